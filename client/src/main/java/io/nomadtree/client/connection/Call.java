@@ -1,5 +1,7 @@
 package io.nomadtree.client.connection;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The destination and limits of one request.
  *
@@ -7,16 +9,19 @@ package io.nomadtree.client.connection;
  * @param timeoutMillis the limit for the whole request, including its reply
  * @param idleTimeoutMillis the limit for each read or write without progress
  * @param connectTimeoutMillis the limit for opening a TCP connection
+ * @param nextUrl the node that a retry would use, or null. The request may fail early with a {@link
+ *     java.net.ConnectException} if that node accepts a connection sooner
  */
 public record Call(
     String url,
     String token,
     long timeoutMillis,
     long idleTimeoutMillis,
-    long connectTimeoutMillis) {
+    long connectTimeoutMillis,
+    @Nullable String nextUrl) {
   /** Uses {@code idleTimeoutMillis} for connecting too. */
   public Call(String url, String token, long timeoutMillis, long idleTimeoutMillis) {
-    this(url, token, timeoutMillis, idleTimeoutMillis, idleTimeoutMillis);
+    this(url, token, timeoutMillis, idleTimeoutMillis, idleTimeoutMillis, null);
   }
 
   /** Omits the token. */

@@ -4,6 +4,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,13 +76,15 @@ public final class Failover {
     // If every node seems silent, the link is more probably slow.
     int doublingCount = Math.min(timeoutCount / urlCount, MAX_IDLE_TIMEOUT_DOUBLINGS);
     long idleTimeoutMillis = IDLE_TIMEOUT_MILLIS << doublingCount;
+    int index = urlIndex.get();
     call =
         new Call(
-            urls.get(Math.floorMod(urlIndex.get(), urlCount)),
+            urls.get(Math.floorMod(index, urlCount)),
             options.tokens().get(),
             remainingMillis,
             idleTimeoutMillis,
-            timeoutCount == 0 && urlCount > 1 ? FIRST_CONNECT_TIMEOUT_MILLIS : idleTimeoutMillis);
+            timeoutCount == 0 && urlCount > 1 ? FIRST_CONNECT_TIMEOUT_MILLIS : idleTimeoutMillis,
+            urlCount > 1 ? urls.get(Math.floorMod(index + 1, urlCount)) : null);
     return call;
   }
 
@@ -116,6 +119,9 @@ public final class Failover {
     }
     urlIndex.incrementAndGet();
     boolean hasUntriedUrl = failure instanceof IOException && failureCount < urlCount;
+    if (hasUntriedUrl && failureCount == 1 && failure instanceof ConnectException) {
+      return 0;
+    }
     long backoffMillis = hasUntriedUrl ? 0 : (nowMillis - firstFailureMillis) / BACKOFF_DIVISOR;
     long delayMillis =
         drawJitter(Math.max(MIN_BACKOFF_MILLIS, Math.min(backoffMillis, MAX_BACKOFF_MILLIS)));

@@ -16,6 +16,7 @@ import io.nomadtree.protocol.WatchFrame;
 import io.nomadtree.protocol.WatchRequest;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -23,6 +24,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -46,6 +48,7 @@ public final class OkHttpConnection implements Connection {
   private static final MediaType MEDIA_TYPE = MediaType.get(PROTOBUF_TYPE);
   private static final int MIN_COMPRESSED_BYTES = 1024;
   private static final int COMPRESSION_LEVEL = 1;
+  private static final long ASSUMED_ROUND_TRIP_MILLIS = 50;
 
   /** Two and a half heartbeat intervals. */
   private static final long WATCH_IDLE_TIMEOUT_MILLIS = 75_000;
@@ -59,6 +62,7 @@ public final class OkHttpConnection implements Connection {
           .build();
 
   private final OkHttpClient client;
+  private final AtomicLong roundTripMillis = new AtomicLong(ASSUMED_ROUND_TRIP_MILLIS);
 
   /** Creates a connection that trusts the platform's certificate authorities. */
   public OkHttpConnection() {
@@ -145,8 +149,15 @@ public final class OkHttpConnection implements Connection {
   }
 
   private okhttp3.Call createCall(Call call, String path, Message message) {
-    return client
-        .newBuilder()
+    OkHttpClient.Builder builder = client.newBuilder();
+    Request.Builder request = createRequest(call, path, message);
+    HttpUrl nextUrl = call.nextUrl() == null ? null : HttpUrl.parse(call.nextUrl());
+    if (nextUrl != null) {
+      ConnectionRace race = new ConnectionRace(() -> createProbe(nextUrl), roundTripMillis);
+      builder.eventListener(race);
+      request.tag(ConnectionRace.class, race);
+    }
+    return builder
         .callTimeout(Math.min(call.timeoutMillis(), Integer.MAX_VALUE), MILLISECONDS)
         .connectTimeout(call.connectTimeoutMillis(), MILLISECONDS)
         .readTimeout(
@@ -154,12 +165,25 @@ public final class OkHttpConnection implements Connection {
             MILLISECONDS)
         .writeTimeout(call.idleTimeoutMillis(), MILLISECONDS)
         .build()
-        .newCall(createRequest(call, path, message));
+        .newCall(request.build());
+  }
+
+  private okhttp3.Call createProbe(HttpUrl baseUrl) {
+    return client.newCall(
+        new Request.Builder().url(baseUrl.newBuilder().addPathSegment("health").build()).build());
   }
 
   /** Returns a successful binary response, which the caller closes. */
   private static Response execute(okhttp3.Call call) throws IOException {
-    Response response = call.execute();
+    Response response;
+    try {
+      response = call.execute();
+    } catch (IOException e) {
+      ConnectionRace race = call.request().tag(ConnectionRace.class);
+      throw race != null && race.isLost()
+          ? new ConnectException("the next node accepted a connection sooner")
+          : e;
+    }
     if (response.code() == 200 && isProtobuf(response)) {
       return response;
     }
@@ -168,7 +192,7 @@ public final class OkHttpConnection implements Connection {
     }
   }
 
-  private static Request createRequest(Call call, String path, Message message) {
+  private static Request.Builder createRequest(Call call, String path, Message message) {
     HttpUrl baseUrl = HttpUrl.parse(call.url());
     if (baseUrl == null) {
       throw new NomadtreeException(
@@ -187,7 +211,7 @@ public final class OkHttpConnection implements Connection {
       body = Zstd.compress(body, COMPRESSION_LEVEL);
       request.header("Content-Encoding", "zstd");
     }
-    return request.post(RequestBody.create(body, MEDIA_TYPE)).build();
+    return request.post(RequestBody.create(body, MEDIA_TYPE));
   }
 
   /** A reply of another type comes from a proxy or a captive portal, so it counts as transient. */

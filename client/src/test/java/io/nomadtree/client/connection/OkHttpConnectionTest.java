@@ -17,10 +17,13 @@ import io.nomadtree.protocol.SyncRequest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,14 +107,63 @@ class OkHttpConnectionTest {
         .isInstanceOf(InterruptedIOException.class);
   }
 
+  @Test
+  void leavesASilentNodeOnceTheNextAnswersAndReusesThatConnection() throws IOException {
+    List<InetSocketAddress> peers = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/",
+        exchange -> {
+          peers.add(exchange.getRemoteAddress());
+          exchange.getRequestBody().readAllBytes();
+          startReply(exchange, 200).close();
+        });
+
+    // The kernel accepts the connection, but nobody answers the TLS handshake.
+    try (ServerSocket silentNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Call call = createCall("https://localhost:" + silentNode.getLocalPort(), getUrl());
+      assertThatThrownBy(() -> connection.sync(call, REQUEST, frames::add))
+          .isInstanceOf(ConnectException.class)
+          .hasMessageContaining("the next node");
+    }
+    sync(LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS);
+
+    assertThat(peers).hasSize(2).containsOnly(peers.get(0));
+  }
+
+  @Test
+  void waitsForALateNodeIfTheNextIsNotHealthy() throws Exception {
+    try (ServerSocket lateNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      server.createContext(
+          "/health",
+          exchange -> {
+            startReply(exchange, 503).close();
+            lateNode.accept().close();
+          });
+      Call call = createCall("https://localhost:" + lateNode.getLocalPort(), getUrl());
+
+      assertThatThrownBy(() -> connection.sync(call, REQUEST, frames::add))
+          .isInstanceOf(IOException.class)
+          .hasMessageNotContaining("the next node");
+    }
+  }
+
+  private static Call createCall(String url, String nextUrl) {
+    return new Call(
+        url, "token", LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, nextUrl);
+  }
+
+  private String getUrl() {
+    return "http://localhost:" + server.getAddress().getPort();
+  }
+
   private void sync(HttpHandler handler) throws IOException {
     server.createContext("/v1/sync", handler);
     sync(LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS);
   }
 
   private void sync(long timeoutMillis, long idleTimeoutMillis) throws IOException {
-    String url = "http://localhost:" + server.getAddress().getPort();
-    connection.sync(new Call(url, "token", timeoutMillis, idleTimeoutMillis), REQUEST, frames::add);
+    connection.sync(
+        new Call(getUrl(), "token", timeoutMillis, idleTimeoutMillis), REQUEST, frames::add);
   }
 
   private static OutputStream startReply(HttpExchange exchange, int status) throws IOException {
