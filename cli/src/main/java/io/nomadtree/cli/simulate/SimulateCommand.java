@@ -70,6 +70,12 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "A shell command to run when the outboxes are full.")
   private @Nullable String beforeStormCommand;
 
+  @Option(
+      names = "--after-storm",
+      paramLabel = "COMMAND",
+      description = "A shell command to run between the storm and the audit.")
+  private @Nullable String afterStormCommand;
+
   @ArgGroup(exclusive = false)
   private @Nullable RemoteOptions remote;
 
@@ -110,7 +116,7 @@ public final class SimulateCommand implements Callable<Integer> {
             clusterDirectory,
             workDirectory,
             remote == null ? null : remote.resolve(),
-            new SimulationOptions.Hooks(afterLoadCommand, beforeStormCommand),
+            new SimulationOptions.Hooks(afterLoadCommand, beforeStormCommand, afterStormCommand),
             syncLogFile);
     checkOutputFile("--report", reportFile);
     if (syncLogFile != null) {

@@ -126,10 +126,11 @@ class SimulateCommandTest {
                   clusterOption,
                   "--sync-log=" + syncLog,
                   "--after-load=echo loaded >> " + hookLog,
-                  "--before-storm=echo ready >> " + hookLog))
+                  "--before-storm=echo ready >> " + hookLog,
+                  "--after-storm=echo synced >> " + hookLog))
           .as(output::toString)
           .isZero();
-      assertThat(hookLog).hasContent("loaded\nready");
+      assertThat(hookLog).hasContent("loaded\nready\nsynced");
       assertThat(Files.readAllLines(syncLog)).hasSize(1 + 4);
     }
   }

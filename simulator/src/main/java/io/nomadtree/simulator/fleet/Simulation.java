@@ -74,6 +74,7 @@ public final class Simulation {
       if (options.syncLogFile() != null) {
         SyncLog.write(options.syncLogFile(), workload, storm.getStartTime(), result.outcomes());
       }
+      runHook("afterStorm", options.hooks().afterStorm());
       StormAnalysis analysis = new StormAnalysis(workload, result);
 
       progress.startPhase("audit", "reading snapshots and the inbox");

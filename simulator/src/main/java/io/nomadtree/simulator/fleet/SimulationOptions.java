@@ -20,7 +20,8 @@ public record SimulationOptions(
     @Nullable Path syncLogFile) {
 
   /** Shell commands that the run waits for between its phases. Null means none. */
-  public record Hooks(@Nullable String afterLoad, @Nullable String beforeStorm) {}
+  public record Hooks(
+      @Nullable String afterLoad, @Nullable String beforeStorm, @Nullable String afterStorm) {}
 
   /**
    * Makes the coordinator wait for device processes that the user starts.
