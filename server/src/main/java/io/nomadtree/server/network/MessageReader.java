@@ -19,17 +19,24 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the messages of an authenticated connection, with one copy from the socket buffer into the
  * message. In the other direction it writes keep-alive bytes, by which the {@link PeerLink} detects
- * a silent failure. It runs on the connection's event loop.
+ * a silent failure: soon after it has read something, and otherwise rarely, because the idle
+ * connections of a cluster grow with the square of its nodes. It runs on the connection's event
+ * loop.
  */
 final class MessageReader extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageReader.class);
-  private static final long KEEP_ALIVE_INTERVAL_MILLIS = 1_000;
+  private static final long KEEP_ALIVE_INTERVAL_MILLIS = 2_000;
+
+  private static final int MAX_IDLE_INTERVAL_COUNT = 5;
 
   private final int peerNodeId;
   private final Function<Channel, Receiver> receivers;
   private final Runnable disconnectHandler;
   private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
   private @Nullable ByteBuffer message;
+
+  /** The intervals until the next keep-alive byte. */
+  private int remainingIntervalCount;
 
   MessageReader(int peerNodeId, Function<Channel, Receiver> receivers, Runnable disconnectHandler) {
     this.peerNodeId = peerNodeId;
@@ -43,15 +50,23 @@ final class MessageReader extends SimpleChannelInboundHandler<ByteBuf> {
         context
             .executor()
             .scheduleWithFixedDelay(
-                () -> Connections.writeAndFlush(context.channel(), Unpooled.buffer(1).writeZero(1)),
+                () -> sendKeepAliveIfDue(context),
                 KEEP_ALIVE_INTERVAL_MILLIS,
                 KEEP_ALIVE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
     var _ = context.channel().closeFuture().addListener(_ -> keepAliveTimer.cancel(false));
   }
 
+  private void sendKeepAliveIfDue(ChannelHandlerContext context) {
+    if (--remainingIntervalCount <= 0) {
+      remainingIntervalCount = MAX_IDLE_INTERVAL_COUNT;
+      Connections.writeAndFlush(context.channel(), Unpooled.buffer(1).writeZero(1));
+    }
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    remainingIntervalCount = 0;
     while (input.isReadable()) {
       if (message == null) {
         if (!fillBuffer(header, input)) {

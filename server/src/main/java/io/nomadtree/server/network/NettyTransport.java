@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The production {@link Transport}: one TCP connection for each peer, channel and direction. Both
  * ends prove that they have the cluster key, inside mutual TLS if that is configured. A message to
- * this node itself takes the same path. A connection that is silent for 5 s counts as closed.
+ * this node itself takes the same path. A connection that is silent for 5 s after a write counts as
+ * closed.
  *
  * <p>Small requests and replies share the connection of {@code RAFT} unless it has a backlog, so
  * that one write call carries all that a node has for a peer.

@@ -13,12 +13,14 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.Transport;
 import java.net.InetSocketAddress;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +39,12 @@ final class PeerLink {
   private static final long QUEUE_CAPACITY_BYTES = 64 << 20;
   private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  /**
+   * Also an unused connection ends before its peer has rebooted, so that no reply is lost in it.
+   */
+  private static final int IDLE_TIMEOUT_SECONDS = 14;
+
   private static final long RECONNECT_DELAY_MILLIS = 50;
 
   /** The two ends of a link. {@code address} is resolved anew for each attempt. */
@@ -55,6 +63,9 @@ final class PeerLink {
 
   /** False from the start of an attempt until the reconnect delay after its failure. */
   private boolean canConnect = true;
+
+  /** Runs from a write until the next keep-alive byte. */
+  private @Nullable Future<?> silenceTimer;
 
   private String lastLoggedFailure = "";
 
@@ -101,6 +112,25 @@ final class PeerLink {
       ByteBuf buffer = connection.alloc().directBuffer(length, length);
       queue.drainTo(buffer);
       Connections.writeAndFlush(connection, buffer);
+      startSilenceTimer(connection);
+    }
+  }
+
+  /** Closes {@code channel} unless the peer sends a keep-alive byte in time. */
+  private void startSilenceTimer(Channel channel) {
+    if (silenceTimer == null) {
+      silenceTimer =
+          eventLoop.schedule(
+              () -> channel.pipeline().fireExceptionCaught(ReadTimeoutException.INSTANCE),
+              NettyTransport.SILENCE_TIMEOUT_SECONDS,
+              TimeUnit.SECONDS);
+    }
+  }
+
+  private void cancelSilenceTimer() {
+    if (silenceTimer != null) {
+      silenceTimer.cancel(false);
+      silenceTimer = null;
     }
   }
 
@@ -162,6 +192,9 @@ final class PeerLink {
 
   private void handleAuthenticated(Channel channel) {
     LOGGER.info("Connected to node {} on channel {}", route.peerNodeId, route.channel);
+    channel
+        .pipeline()
+        .replace(ReadTimeoutHandler.class, null, new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS));
     lastLoggedFailure = "";
     connection = channel;
     flushQueue();
@@ -169,6 +202,7 @@ final class PeerLink {
 
   private void handleClose(String reason) {
     connection = null;
+    cancelSilenceTimer();
     queue.clear();
     if (eventLoop.isShuttingDown()) {
       return;
@@ -203,7 +237,11 @@ final class PeerLink {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf keepAliveBytes) {
-      // Their arrival has reset the read timeout; they have no content.
+      cancelSilenceTimer();
+      // A full socket takes no write that would start the timer.
+      if (!context.channel().isWritable()) {
+        startSilenceTimer(context.channel());
+      }
     }
 
     @Override

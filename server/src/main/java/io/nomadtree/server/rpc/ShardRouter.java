@@ -10,6 +10,7 @@ import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,9 @@ import java.util.function.Function;
 
 /**
  * Sends requests to the leaders of shards. It resends a request when the leader changes or a
- * message may have been lost, so handlers must be idempotent. While a call is slow it asks all of
- * the shard's replicas who leads, which tells a busy leader from a dead or cut-off one.
+ * message may have been lost, so handlers must be idempotent. While a call is slow and its node is
+ * silent, it asks all of the shard's replicas who leads, which tells a busy leader from a dead or
+ * cut-off one.
  *
  * <p>Thread-safe. Futures complete on any thread, never under the router's lock.
  */
@@ -35,6 +37,12 @@ public final class ShardRouter {
 
   /** Calls fail once no leader of their shard has answered for this long. */
   private static final long UNREACHABLE_MILLIS = 2500;
+
+  /**
+   * A node that has replied this recently would reject a call if it no longer led: its followers
+   * wait longer before they elect another leader.
+   */
+  private static final long RESPONSIVE_MILLIS = 1000;
 
   /** Even a call to an unreachable shard gets this long to find a new leader. */
   private static final long MIN_CALL_MILLIS = 100;
@@ -81,6 +89,7 @@ public final class ShardRouter {
   private final RpcEndpoint endpoint;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Map<Integer, Long> lastReplyMillisByNodeId = new HashMap<>();
   private volatile ShardMap shardMap;
   private long nextCallId;
   private boolean isSweepScheduled;
@@ -248,6 +257,7 @@ public final class ShardRouter {
   private void handleReply(int senderNodeId, RpcMessage reply) {
     List<Runnable> actions = new ArrayList<>(1);
     synchronized (this) {
+      lastReplyMillisByNodeId.put(senderNodeId, environment.getMonotonicMillis());
       Route route = routes.get(reply.getShardId());
       if (route == null) {
         // The reply is for an earlier process, which knew a later map.
@@ -338,6 +348,9 @@ public final class ShardRouter {
       for (int shardId : slowShardIds) {
         Route route = getRoute(shardId);
         route.silentSinceMillis = Math.min(route.silentSinceMillis, nowMillis);
+        if (isLeaderResponsive(route, nowMillis)) {
+          continue;
+        }
         RpcMessage query =
             RpcMessage.newBuilder()
                 .setCallId(nextCallId++)
@@ -350,6 +363,13 @@ public final class ShardRouter {
       scheduleSweep();
     }
     actions.forEach(Runnable::run);
+  }
+
+  /** Under load many calls are slow, and a query for each would cost more than the calls. */
+  private boolean isLeaderResponsive(Route route, long nowMillis) {
+    Long lastReplyMillis = lastReplyMillisByNodeId.get(route.leaderNodeId);
+    return lastReplyMillis != null
+        && nowMillis - Math.min(lastReplyMillis, route.silentSinceMillis) < RESPONSIVE_MILLIS;
   }
 
   private static boolean expire(Call call, long nowMillis, List<Runnable> actions) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.cluster.Ports;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.runtime.Transport.Channel;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -161,6 +163,25 @@ class NettyTransportTest {
       sender.transport.send(2, Channel.RAFT, MESSAGE);
 
       assertThat(sender.disconnects.take()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void closesConnectionToPeerThatFallsSilentAfterTheHandshake() throws Exception {
+    try (ServerSocket peer = new ServerSocket()) {
+      peer.bind(addresses.get(2));
+      TestNode sender = startNode(1, key, null);
+      sender.transport.send(2, Channel.RAFT, MESSAGE);
+      try (Socket socket = peer.accept()) {
+        InputStream input = socket.getInputStream();
+        Hello hello = Hello.decode(Unpooled.wrappedBuffer(input.readNBytes(Hello.ENCODED_BYTES)));
+        UUID nonce = UUID.randomUUID();
+        socket.getOutputStream().write(Hello.encodeNonce(nonce));
+        socket.getOutputStream().write(hello.computeProof(key, Hello.Side.ACCEPTOR, nonce));
+
+        assertThat(input.readAllBytes()).endsWith(MESSAGE.toByteArray());
+        assertThat(sender.disconnects.take()).isEqualTo(2);
+      }
     }
   }
 

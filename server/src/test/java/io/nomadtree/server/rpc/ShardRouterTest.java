@@ -22,6 +22,7 @@ final class ShardRouterTest {
   private final Simulation simulation = new Simulation(1);
   private final List<Received> received = new ArrayList<>();
   private ShardRouter router;
+  private int leaderQueryCount;
 
   @BeforeEach
   void startNode() {
@@ -45,6 +46,15 @@ final class ShardRouterTest {
     assertThat(received).hasSize(1);
     received.getFirst().response.complete(ShardResponse.getDefaultInstance());
     assertThat(call).isCompleted();
+  }
+
+  @Test
+  void asksResponsiveLeaderOfSlowCallAtMostOnceEachSecond() {
+    CompletableFuture<ShardResponse> call = sendUpload(1, 1);
+    simulation.runFor(10_000);
+
+    assertThat(call).isNotDone();
+    assertThat(leaderQueryCount).isBetween(5, 11);
   }
 
   @Test
@@ -110,6 +120,7 @@ final class ShardRouterTest {
 
     @Override
     public LeaderHint getLeaderHint() {
+      leaderQueryCount++;
       return LeaderHint.newBuilder().setNodeId(1).setTerm(1).build();
     }
   }
