@@ -76,7 +76,11 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
 
   @Override
   public synchronized LogStore openLog(String name) {
-    LogStore log = new SegmentedLog(createDirectory(name), LOG_SEGMENT_BYTES);
+    LogStore log =
+        new SegmentedLog(
+            createDirectory(name),
+            LOG_SEGMENT_BYTES,
+            Thread.ofPlatform().daemon().name("log-fill")::start);
     closeActionsByName.put(name, log::close);
     return log;
   }

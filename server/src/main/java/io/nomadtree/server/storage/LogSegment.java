@@ -25,11 +25,15 @@ final class LogSegment {
   private long endPosition;
   private int lastChecksum;
 
+  /** The length of the file before the first append. */
+  private long initialBytes;
+
   /** Opens or creates {@code file}. The segment has no records until they are read or appended. */
   LogSegment(Path file, long startPosition) throws IOException {
     channel = FileChannel.open(file, CREATE, READ, WRITE);
     this.startPosition = startPosition;
     endPosition = startPosition;
+    initialBytes = channel.size();
   }
 
   long getStartPosition() {
@@ -38,6 +42,11 @@ final class LogSegment {
 
   long getEndPosition() {
     return endPosition;
+  }
+
+  /** Returns whether the next append makes the file longer. */
+  boolean isAtEndOfFile() {
+    return endPosition - startPosition >= initialBytes;
   }
 
   /** Returns the record at the end position and moves past it, or null if none is intact there. */
@@ -60,7 +69,8 @@ final class LogSegment {
 
   /** Removes all that follows the end position, and makes the rest durable. */
   void truncateTail() throws IOException {
-    channel.truncate(endPosition - startPosition).force(true);
+    initialBytes = endPosition - startPosition;
+    channel.truncate(initialBytes).force(true);
   }
 
   /** Blocks until {@code record} is durable. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * each value in the heap. A commit is one write and one fdatasync.
  *
  * <p>Only the oldest segment is ever removed, once it holds no live value, so a delete need not be
- * kept. If old values hold back too much space, commits copy them forward. The file of a removed
- * segment is reused, because overwriting it needs no sync of file system metadata.
+ * kept. If old values hold back too much space, commits copy them forward. A new segment overwrites
+ * one of the {@link SpareFiles}.
  *
  * <p>Recovery verifies every record. It drops the last segment's records from the first damaged one
  * on, as after a torn write, and treats any other loss as corruption.
@@ -33,7 +34,11 @@ final class SegmentedLog implements LogStore {
   private static final String SEGMENT_SUFFIX = ".log";
   private static final String SPARE_SUFFIX = ".spare";
   private static final int POSITION_DIGITS = 19;
-  private static final int MAX_SPARE_COUNT = 4;
+
+  /**
+   * A spare file is prepared once this fraction of a segment is written, so not for an idle log.
+   */
+  private static final int REPLENISH_DIVISOR = 32;
 
   /** The log can span twice its live bytes and this many segments before values are copied. */
   private static final int SLACK_SEGMENT_COUNT = 4;
@@ -42,7 +47,7 @@ final class SegmentedLog implements LogStore {
 
   private final Path directory;
   private final long segmentBytes;
-  private final Deque<Path> spareFiles = new ArrayDeque<>();
+  private final SpareFiles spareFiles;
 
   /** Oldest first. The committing thread changes it under {@code this}. */
   private final Deque<LogSegment> segments = new ArrayDeque<>();
@@ -54,15 +59,22 @@ final class SegmentedLog implements LogStore {
   private final byte[] encodeBuffer = new byte[1 << 20];
 
   private long liveBytes;
+  private boolean hasReplenishedForSegment;
 
   /**
    * Recovers the log in {@code directory}, which must exist.
    *
    * @param segmentBytes the size from which a segment takes no further commit
+   * @param fillExecutor prepares spare files, which blocks
    */
-  SegmentedLog(Path directory, long segmentBytes) {
+  SegmentedLog(Path directory, long segmentBytes, Executor fillExecutor) {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
+    try {
+      spareFiles = new SpareFiles(directory, listFiles(SPARE_SUFFIX), segmentBytes, fillExecutor);
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
     try {
       recover();
     } catch (IOException | CorruptionException e) {
@@ -80,10 +92,7 @@ final class SegmentedLog implements LogStore {
   @Override
   public void commit(WriteBatch batch) {
     try {
-      LogSegment segment = segments.getLast();
-      if (segment.getEndPosition() - segment.getStartPosition() >= segmentBytes) {
-        segment = addSegment(segment.getEndPosition());
-      }
+      LogSegment segment = selectSegment();
       LogSegment firstNeeded =
           locationsByKey.isEmpty() ? segment : locationsByKey.firstEntry().getValue().segment;
       WriteBatch operations = copyOldestValues(2 * LogRecord.computeOperationBytes(batch));
@@ -101,6 +110,7 @@ final class SegmentedLog implements LogStore {
 
   @Override
   public synchronized void close() {
+    spareFiles.close();
     try {
       for (LogSegment segment : segments) {
         segment.close();
@@ -110,8 +120,23 @@ final class SegmentedLog implements LogStore {
     }
   }
 
+  /** Leaves the last segment when it is full, or when its file would grow and a spare is ready. */
+  private LogSegment selectSegment() throws IOException {
+    LogSegment last = segments.getLast();
+    long usedBytes = last.getEndPosition() - last.getStartPosition();
+    if (usedBytes >= segmentBytes
+        || (usedBytes > 0 && last.isAtEndOfFile() && !spareFiles.isEmpty())) {
+      hasReplenishedForSegment = false;
+      return addSegment(last.getEndPosition());
+    }
+    if (usedBytes > segmentBytes / REPLENISH_DIVISOR && !hasReplenishedForSegment) {
+      hasReplenishedForSegment = true;
+      spareFiles.replenish();
+    }
+    return last;
+  }
+
   private void recover() throws IOException {
-    spareFiles.addAll(listFiles(SPARE_SUFFIX));
     long firstNeededPosition = 0;
     for (Path file : listFiles(SEGMENT_SUFFIX)) {
       long startPosition = Long.parseLong(file.getFileName().toString(), 0, POSITION_DIGITS, 10);
@@ -185,9 +210,7 @@ final class SegmentedLog implements LogStore {
 
   private LogSegment addSegment(long startPosition) throws IOException {
     Path file = getFile(startPosition, SEGMENT_SUFFIX);
-    if (!spareFiles.isEmpty()) {
-      Files.move(spareFiles.remove(), file);
-    }
+    spareFiles.moveFileTo(file);
     LogSegment segment = new LogSegment(file, startPosition);
     synchronized (this) {
       segments.add(segment);
@@ -203,12 +226,9 @@ final class SegmentedLog implements LogStore {
       segment = segments.remove();
     }
     segment.close();
-    Path file = getFile(segment.getStartPosition(), SEGMENT_SUFFIX);
-    if (spareFiles.size() < MAX_SPARE_COUNT) {
-      spareFiles.add(Files.move(file, getFile(segment.getStartPosition(), SPARE_SUFFIX)));
-    } else {
-      Files.delete(file);
-    }
+    spareFiles.recycleFile(
+        getFile(segment.getStartPosition(), SEGMENT_SUFFIX),
+        getFile(segment.getStartPosition(), SPARE_SUFFIX));
     DurableFiles.syncDirectory(directory);
   }
 

@@ -36,6 +36,17 @@ public final class DiskFaults {
     }
   }
 
+  /** Removes the zeros after the records of a log segment, so that damage hits a record. */
+  public static Path trimZeros(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    int length = content.length;
+    while (length > 0 && content[length - 1] == 0) {
+      length--;
+    }
+    truncateFile(file, content.length - length);
+    return file;
+  }
+
   /** Inverts the byte in the middle of {@code file}. */
   public static void corruptFile(Path file) throws IOException {
     byte[] content = Files.readAllBytes(file);

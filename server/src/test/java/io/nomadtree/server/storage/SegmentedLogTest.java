@@ -30,7 +30,7 @@ class SegmentedLogTest {
 
   @BeforeEach
   void openLog() {
-    log = new SegmentedLog(directory, SEGMENT_BYTES);
+    log = new SegmentedLog(directory, SEGMENT_BYTES, Runnable::run);
   }
 
   @AfterEach
@@ -77,6 +77,31 @@ class SegmentedLogTest {
       checkValues();
     }
     assertThat(overwriteCount).as("torn commits in recycled files").isPositive();
+  }
+
+  @Test
+  void overwritesAFilledFileBeforeAnySegmentIsRemoved() throws IOException {
+    for (int key = 0; key < 3; key++) {
+      commitValue(key, 100);
+    }
+    Path filledFile = listFiles(".log").getLast();
+    commitValue(3, 100);
+
+    assertThat(filledFile).hasSize(SEGMENT_BYTES);
+    assertThat(listFiles(".log")).hasSize(2).endsWith(filledFile);
+    reopenLog();
+    checkValues();
+  }
+
+  @Test
+  void appendsIfNoFileCanBeFilled() throws IOException {
+    Files.createDirectories(directory.resolve("zeros/blocked"));
+    for (int key = 0; key < KEY_COUNT; key++) {
+      commitValue(key, 100);
+    }
+
+    reopenLog();
+    checkValues();
   }
 
   @Test

@@ -101,8 +101,8 @@ final class DiskFaultTest extends FaultTestBase {
         applyDamage(Damage.OLD_DISK, backup);
         clearSharedMemory(DAMAGED_NODE_ID);
       }
-      case TORN_LOG_TAIL -> DiskFaults.truncateFile(log, 1001);
-      case CORRUPT_LOG -> DiskFaults.corruptFile(log);
+      case TORN_LOG_TAIL -> DiskFaults.truncateFile(DiskFaults.trimZeros(log), 1001);
+      case CORRUPT_LOG -> DiskFaults.corruptFile(DiskFaults.trimZeros(log));
       case CORRUPT_DATA_FILES -> {
         for (Path store : listStateStores(data)) {
           DiskFaults.corruptFile(DiskFaults.findLargestFile(store, ".sst"));

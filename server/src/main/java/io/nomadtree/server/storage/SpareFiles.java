@@ -1,0 +1,100 @@
+package io.nomadtree.server.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files that a {@link SegmentedLog} overwrites next. Their blocks are allocated and written, so
+ * a commit needs no sync of file system metadata, which halves its time. They are the files of
+ * removed segments, or while the log still grows, files that are filled with zeros in the
+ * background. Owned by the committing thread.
+ */
+final class SpareFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpareFiles.class);
+  private static final String ZERO_FILE_NAME = "zeros";
+  private static final int MAX_RECYCLED_COUNT = 4;
+
+  /** Each part is synced by itself, so that a commit never queues behind a long write. */
+  private static final int FILL_BYTES = 256 << 10;
+
+  private final Path zeroFile;
+  private final long fileBytes;
+  private final Executor fillExecutor;
+  private final Deque<Path> recycledFiles;
+
+  /** Completes with whether {@code zeroFile} is ready. */
+  private CompletableFuture<Boolean> fill = CompletableFuture.completedFuture(false);
+
+  private volatile boolean isClosed;
+
+  SpareFiles(Path directory, List<Path> recycledFiles, long fileBytes, Executor fillExecutor) {
+    zeroFile = directory.resolve(ZERO_FILE_NAME);
+    this.recycledFiles = new ArrayDeque<>(recycledFiles);
+    this.fileBytes = fileBytes;
+    this.fillExecutor = fillExecutor;
+  }
+
+  boolean isEmpty() {
+    return recycledFiles.isEmpty() && !fill.getNow(false);
+  }
+
+  /** Starts filling a file, unless there is a spare one or one is being filled. */
+  void replenish() {
+    if (fill.isDone() && isEmpty()) {
+      fill = CompletableFuture.supplyAsync(this::fillZeroFile, fillExecutor);
+    }
+  }
+
+  /** Renames a spare file to {@code target}, if there is one. */
+  void moveFileTo(Path target) throws IOException {
+    if (!recycledFiles.isEmpty()) {
+      Files.move(recycledFiles.remove(), target);
+    } else if (fill.getNow(false)) {
+      fill = CompletableFuture.completedFuture(false);
+      Files.move(zeroFile, target);
+    }
+  }
+
+  /** Keeps {@code file} as {@code sparePath}, or deletes it. */
+  void recycleFile(Path file, Path sparePath) throws IOException {
+    if (recycledFiles.size() < MAX_RECYCLED_COUNT && Files.size(file) >= fileBytes) {
+      recycledFiles.add(Files.move(file, sparePath));
+    } else {
+      Files.delete(file);
+    }
+  }
+
+  /** Returns once no file is being filled. */
+  void close() {
+    isClosed = true;
+    fill.join();
+  }
+
+  private boolean fillZeroFile() {
+    ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(FILL_BYTES, fileBytes));
+    try (FileChannel channel = FileChannel.open(zeroFile, CREATE, WRITE)) {
+      while (!isClosed && channel.position() < fileBytes) {
+        channel.write(zeros.clear());
+        channel.force(false);
+      }
+      return !isClosed;
+    } catch (IOException e) {
+      LOGGER.warn("Cannot fill {}, so the log appends to its files: {}", zeroFile, e.toString());
+      var _ = zeroFile.toFile().delete();
+      return false;
+    }
+  }
+}
