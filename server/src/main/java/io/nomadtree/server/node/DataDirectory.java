@@ -19,8 +19,8 @@ import java.util.stream.Stream;
  * operating system releases the lock when the process ends.
  */
 final class DataDirectory implements AutoCloseable {
-  /** Version 2 adds records to version 1, so an upgrade rewrites only the identity file. */
-  private static final int FORMAT_VERSION = 2;
+  /** Each version adds records to the earlier ones, so an upgrade rewrites only the identity file. */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int OLDEST_FORMAT_VERSION = 1;
 

@@ -1,5 +1,6 @@
 package io.nomadtree.server.node;
 
+import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.api.ApiServer;
@@ -86,7 +87,7 @@ final class Node implements AutoCloseable {
     FileStorageEngine storage =
         closeAtShutdown(
             new FileStorageEngine(
-                configuration.dataDirectory(), tuning.computeStorageMemoryBytes()));
+                configuration.dataDirectory(), tuning.computeStorageMemoryBytes(), ShardKeys::isIdKey));
     SystemEnvironment environment = closeAtShutdown(new SystemEnvironment());
     NettyTransport transport =
         closeAtShutdown(

@@ -46,7 +46,7 @@ final class SnapshotSender {
             .setPosition(state.getAppliedPosition())
             .setLogBaseIndex(log.getBase().getIndex())
             .build();
-    cursor = state.getStore().openCursor();
+    cursor = state.getStore().openFlushedCursor();
   }
 
   boolean isClosed() {

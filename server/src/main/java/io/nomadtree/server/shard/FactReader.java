@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.tree.FieldVersion;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Resolution;
@@ -60,9 +61,6 @@ final class FactReader {
     for (PackedReader input = new PackedReader(query.getNodes()); input.hasNext(); ) {
       reader.collectAncestry(input.readNode(), histories);
     }
-    // The creator of a node locks none of its fields and slots, so they must not be read from a
-    // view that is older than the cached header.
-    reader.refresh();
     for (PackedReader input = new PackedReader(query.getFields()); input.hasNext(); ) {
       readField(FieldQuery.read(input));
     }
@@ -78,7 +76,7 @@ final class FactReader {
 
   private void readField(FieldQuery query) {
     Cell cell = query.cell();
-    List<ByteString> versions = readSerializedVersions(query);
+    List<ByteString> versions = reader.readSerializedVersions(cell, query.timestamp(), query.limit());
     FieldFact.write(
         fields,
         query,
@@ -86,23 +84,12 @@ final class FactReader {
         versions.size() < query.limit() ? reader.getSerializedInitialValue(cell) : null);
     if (query.base() != NodeHistory.LATEST
         && !versions.isEmpty()
-        && Messages.parse(StoredFieldVersion.parser(), versions.getFirst())
-                .getWriter()
-                .getTimestamp()
+        && FieldVersion.readTimestamp(versions.getFirst())
             > query.base()) {
       readField(new FieldQuery(cell, query.base(), 1));
     }
   }
 
-  private List<ByteString> readSerializedVersions(FieldQuery query) {
-    if (query.limit() == 1 && query.timestamp() == NodeHistory.LATEST) {
-      ByteString newest = reader.readNewestVersion(query.cell());
-      return newest.isEmpty() ? List.of() : List.of(newest);
-    }
-    return reader.readFieldVersions(query.cell(), query.timestamp(), query.limit()).stream()
-        .map(StoredFieldVersion::toByteString)
-        .toList();
-  }
 
   private void readSlot(SlotFact query) {
     if (!query.getChild().isEmpty()

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.PreparedRound;
@@ -29,6 +30,8 @@ import java.util.List;
  * </pre>
  */
 public final class ShardKeys {
+  private static final int TRANSACTIONS = 7;
+
   private ShardKeys() {}
 
   /** The indexes of transactions, each ordered by verdict timestamp. */
@@ -56,6 +59,14 @@ public final class ShardKeys {
     }
   }
 
+  /**
+   * Returns whether {@code key} is that of a transaction or a block, which each commit proves to be
+   * absent. Stores keep hashes of these keys, so a change of the rule is a change of the format.
+   */
+  public static boolean isIdKey(byte[] key) {
+    return (key.length > 0 && key[0] == TRANSACTIONS) || TreeKeys.isBlockKey(key);
+  }
+
   static byte[] getCountersKey() {
     return new byte[] {4};
   }
@@ -77,7 +88,7 @@ public final class ShardKeys {
   }
 
   public static byte[] getTransactionKey(TransactionId id) {
-    return new KeyBuilder(7).addLong(id.getHomeKey()).addLong(id.getNonce()).build();
+    return new KeyBuilder(TRANSACTIONS).addLong(id.getHomeKey()).addLong(id.getNonce()).build();
   }
 
   public static byte[] getResolutionKey(TransactionId id) {
@@ -140,7 +151,7 @@ public final class ShardKeys {
 
   /** Returns the one-byte prefixes that a home key follows. */
   public static List<Integer> listHomeKeyPrefixes() {
-    return List.of(7, 8);
+    return List.of(TRANSACTIONS, 8);
   }
 
   public static byte[] getIndexesPrefix() {

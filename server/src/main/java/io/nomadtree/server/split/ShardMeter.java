@@ -79,7 +79,7 @@ public final class ShardMeter {
       KeyRange measured = range;
       var _ =
           CompletableFuture.runAsync(
-              () -> storedBytes = estimateBytes(measured),
+              () -> storedBytes = estimateBytes(measured) + leadership.getState().getStore().estimateUnflushedBytes(),
               leadership.getEnvironment().getBulkPool());
     }
   }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.storage;
 
+import java.util.concurrent.CompletableFuture;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ final class BufferedStore implements KeyValueStore {
 
   private final RocksStore files;
   private final WriteBufferBudget budget;
+  private final KeyFilter keyFilter;
 
   /** Guards the active buffer and changes of {@link #version}. */
   private final Object writeLock = new Object();
@@ -38,15 +40,28 @@ final class BufferedStore implements KeyValueStore {
   private volatile Version version = new Version(List.of(new WriteBuffer()), new CursorPool());
   private volatile @Nullable StorageException flushFailure;
 
-  BufferedStore(RocksStore files, WriteBufferBudget budget) {
+  /** The size of the last flushed file over that of its buffer, or a typical value. */
+  private volatile double compressionRatio = 0.3;
+
+  BufferedStore(RocksStore files, WriteBufferBudget budget, KeyFilter.Pool filterPool) {
     this.files = files;
     this.budget = budget;
+    try {
+      boolean isComplete = files.isEmpty() || files.get(KeyFilter.RESERVED_PREFIX) != null;
+      keyFilter = new KeyFilter(this, filterPool, writeLock, batch -> version.getActiveBuffer().write(batch), isComplete);
+    } catch (StorageException e) {
+      files.close();
+      throw e;
+    }
     budget.addStore(this);
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
     files.checkUsable();
+    if (keyFilter.provesAbsence(key)) {
+      return null;
+    }
     for (WriteBuffer buffer : version.buffers) {
       int address = buffer.find(key);
       if (address != RecordArena.NONE) {
@@ -66,6 +81,25 @@ final class BufferedStore implements KeyValueStore {
     return openCursor(true);
   }
 
+  @Override
+  public Cursor openFlushedCursor() {
+    CompletableFuture<Cursor> cursor;
+    synchronized (writeLock) {
+      checkWritable();
+      freezeBuffer();
+      if (version.buffers.size() == 1) {
+        return openFileCursor();
+      }
+      cursor = version.buffers.get(1).getFlushResult().thenApply(_ -> openFileCursor());
+    }
+    budget.flushFrozenBuffers(this);
+    return new DeferredCursor(cursor);
+  }
+
+  private Cursor openFileCursor() {
+    return new MergingCursor(new BufferCursor[0], files.openCursor(false), Cursor::close, false);
+  }
+
   private Cursor openCursor(boolean staysWithinPrefix) {
     while (true) {
       files.checkUsable();
@@ -80,7 +114,7 @@ final class BufferedStore implements KeyValueStore {
           new MergingCursor(
               buffers,
               idle != null ? idle : files.openCursor(staysWithinPrefix),
-              staysWithinPrefix ? current.idleCursors::release : Cursor::close);
+              staysWithinPrefix ? current.idleCursors::release : Cursor::close, staysWithinPrefix);
       // Once the active buffer is frozen, the files can hold later writes than this cursor may see.
       if (version.getActiveBuffer() == current.getActiveBuffer()) {
         return cursor;
@@ -96,6 +130,7 @@ final class BufferedStore implements KeyValueStore {
       checkWritable();
       WriteBuffer buffer = version.getActiveBuffer();
       long previousBytes = buffer.getByteCount();
+      keyFilter.addKeys(batch);
       buffer.write(batch);
       hasGrown = buffer.getByteCount() > previousBytes;
     }
@@ -114,6 +149,11 @@ final class BufferedStore implements KeyValueStore {
   @Override
   public long estimateBytes(byte[] firstKey, byte[] endKey) {
     return files.estimateBytes(firstKey, endKey);
+  }
+
+  @Override
+  public long estimateUnflushedBytes() {
+    return (long) (compressionRatio * (getActiveBytes() + getFrozenBytes()));
   }
 
   void createCheckpoint(Path target) {
@@ -138,6 +178,7 @@ final class BufferedStore implements KeyValueStore {
       LOGGER.warn("The last writes of a store were not flushed, and will be replayed", e);
     } finally {
       budget.removeStore(this);
+      keyFilter.close();
       files.close();
     }
   }
@@ -155,6 +196,7 @@ final class BufferedStore implements KeyValueStore {
   void freezeBuffer() {
     synchronized (writeLock) {
       if (getActiveBytes() > 0) {
+        keyFilter.writeHashes();
         List<WriteBuffer> buffers = new ArrayList<>(version.buffers);
         buffers.addFirst(new WriteBuffer());
         version = new Version(List.copyOf(buffers), version.idleCursors);
@@ -170,7 +212,17 @@ final class BufferedStore implements KeyValueStore {
     }
   }
 
-  void closeIdleCursors() {
+  /** Call it periodically. */
+  void releaseIdleResources() {
+    closeIdleCursors();
+    keyFilter.releaseIfIdle();
+  }
+
+  boolean hasLoadedKeyFilter() {
+    return keyFilter.isLoaded();
+  }
+
+  private void closeIdleCursors() {
     removeOldestBuffers(0);
   }
 
@@ -179,8 +231,10 @@ final class BufferedStore implements KeyValueStore {
       try {
         checkWritable();
         while (version.buffers.size() > 1) {
-          files.ingest(version.buffers.getLast());
+          WriteBuffer buffer = version.buffers.getLast();
+          compressionRatio = (double) files.ingest(buffer) / buffer.getByteCount();
           removeOldestBuffers(1);
+          buffer.getFlushResult().complete(null);
           budget.signalFlush();
         }
       } catch (RuntimeException | Error e) {
@@ -188,7 +242,10 @@ final class BufferedStore implements KeyValueStore {
             e instanceof StorageException known
                 ? known
                 : new StorageException("A flush failed: " + e, e);
-        flushFailure = failure;
+        synchronized (writeLock) {
+          flushFailure = failure;
+        }
+        version.buffers.forEach(buffer -> buffer.getFlushResult().completeExceptionally(failure));
         // Its buffers will not be freed, so other stores must not wait for them.
         budget.removeStore(this);
         throw failure;

@@ -1,5 +1,6 @@
 package io.nomadtree.server.storage;
 
+import java.util.function.Predicate;
 import static io.nomadtree.server.runtime.DurableFiles.syncDirectory;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -31,6 +32,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
   private final FileChannel lockFile;
   private final RocksTuning tuning;
   private final WriteBufferBudget bufferBudget;
+  private final KeyFilter.Pool filterPool;
   private final Map<String, Runnable> closeActionsByName = new HashMap<>();
   private final Map<String, BufferedStore> storesByName = new ConcurrentHashMap<>();
   private boolean isClosed;
@@ -39,9 +41,10 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
    * Opens or creates {@code dataDirectory}.
    *
    * @param memoryBudgetBytes half is RocksDB's block cache. The other half, and at most a quarter
-   *     of the heap, is for the state stores' write buffers
+   *     of the heap, is for the state stores' write buffers and key filters
+   * @param isFiltered selects the keys whose absence a {@link KeyFilter} proves. It must be the same whenever the directory is opened
    */
-  public FileStorageEngine(Path dataDirectory, long memoryBudgetBytes) {
+  public FileStorageEngine(Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered) {
     RocksDB.loadLibrary();
     storesDirectory = dataDirectory.resolve("stores");
     quarantineDirectory = dataDirectory.resolve("quarantine");
@@ -60,15 +63,15 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
       throw new StorageException("Cannot open dataDirectory=" + dataDirectory + ": " + e, e);
     }
     tuning = new RocksTuning(memoryBudgetBytes / 2);
-    bufferBudget =
-        new WriteBufferBudget(
-            Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory() / 4));
+    long heapBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory() / 4);
+    bufferBudget = new WriteBufferBudget(heapBytes - heapBytes / 8);
+    filterPool = new KeyFilter.Pool(isFiltered, heapBytes / 8);
   }
 
   @Override
   public synchronized KeyValueStore openStore(String name) {
     BufferedStore store =
-        new BufferedStore(new RocksStore(createDirectory(name), tuning), bufferBudget);
+        new BufferedStore(new RocksStore(createDirectory(name), tuning), bufferBudget, filterPool);
     storesByName.put(name, store);
     closeActionsByName.put(name, store::close);
     return store;
@@ -133,6 +136,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     isClosed = true;
     closeActionsByName.values().forEach(Runnable::run);
     bufferBudget.close();
+    filterPool.close();
     tuning.close();
     try {
       lockFile.close();

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An ordered map of byte strings, in unsigned lexicographic order. One thread writes; any thread
  * can read. A write is durable only after {@link #flush}, and a crash keeps a prefix of the
- * batches. An I/O error or corruption throws {@link StorageException}.
+ * batches. An I/O error or corruption throws {@link StorageException}. The keys that begin with {@link #PREFIX_BYTES} bytes of 255 are reserved.
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The number of leading key bytes that a {@linkplain #openPrefixCursor prefix cursor} keeps. */
@@ -23,14 +23,26 @@ public interface KeyValueStore extends AutoCloseable {
    */
   Cursor openPrefixCursor();
 
+  /**
+   * Like {@link #openCursor}, for a cursor that stays open for long. It keeps no unflushed writes
+   * in memory, so its first seek can wait for a flush.
+   */
+  Cursor openFlushedCursor();
+
   /** Applies {@code batch} atomically. */
   void write(WriteBatch batch);
 
-  /** Deletes the keys from {@code firstKey} up to but excluding {@code endKey}, like one batch. */
+  /**
+   * Deletes the keys from {@code firstKey} up to but excluding {@code endKey}. After a crash during
+   * the call, the range has undefined content until it is deleted again.
+   */
   void deleteRange(byte[] firstKey, byte[] endKey);
 
   /** Estimates the flushed size of that range, without reading it. */
   long estimateBytes(byte[] firstKey, byte[] endKey);
+
+  /** Estimates the size that all unflushed writes will have after a flush. */
+  long estimateUnflushedBytes();
 
   /** Blocks until all earlier writes are durable. Any thread can call it. */
   void flush();

@@ -14,11 +14,13 @@ final class MergingCursor implements KeyValueStore.Cursor {
   /** The buffer that holds the current entry, or null if the files do. */
   private @Nullable BufferCursor source;
 
+  private final boolean staysWithinPrefix;
   private boolean isClosed;
 
   /** {@code releaser} receives {@code files} when this cursor is closed. */
   MergingCursor(
-      BufferCursor[] buffers, KeyValueStore.Cursor files, Consumer<KeyValueStore.Cursor> releaser) {
+      BufferCursor[] buffers, KeyValueStore.Cursor files, Consumer<KeyValueStore.Cursor> releaser, boolean staysWithinPrefix) {
+    this.staysWithinPrefix = staysWithinPrefix;
     this.buffers = buffers;
     this.files = files;
     this.releaser = releaser;
@@ -70,6 +72,10 @@ final class MergingCursor implements KeyValueStore.Cursor {
           key = candidate;
           source = buffers[i];
         }
+      }
+      if (!staysWithinPrefix && key != null && Arrays.compareUnsigned(key, KeyFilter.RESERVED_PREFIX) >= 0) {
+        key = null;
+        return;
       }
       if (source == null || !source.getArena().isDelete(source.getAddress())) {
         return;

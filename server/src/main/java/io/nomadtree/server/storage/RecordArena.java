@@ -89,6 +89,33 @@ final class RecordArena {
     return getSlab(address)[getKeyStart(address) + index] & 0xff;
   }
 
+  /** Returns a byte from one of the cache lines that follow the start of a record. */
+  int touch(int address, int lineIndex) {
+    byte[] bytes = getSlab(address);
+    return bytes[Math.min((address & OFFSET_MASK) + 64 * lineIndex, bytes.length - 1)];
+  }
+
+  boolean haveSameKey(int left, int right) {
+    int leftStart = getKeyStart(left);
+    int rightStart = getKeyStart(right);
+    return Arrays.equals(getSlab(left), leftStart, leftStart + getKeyLength(left), getSlab(right), rightStart, rightStart + getKeyLength(right));
+  }
+
+  int getValueLength(int address) {
+    return readInt(address, VALUE_LENGTH);
+  }
+
+  /** Makes the key the content of {@code target}. */
+  ByteBuffer copyKey(int address, ByteBuffer target) {
+    return target.clear().put(getSlab(address), getKeyStart(address), getKeyLength(address)).flip();
+  }
+
+  /** Makes the value the content of {@code target}. */
+  ByteBuffer copyValue(int address, ByteBuffer target) {
+    int start = getKeyStart(address) + getKeyLength(address);
+    return target.clear().put(getSlab(address), start, getValueLength(address)).flip();
+  }
+
   byte[] copyKey(int address) {
     int start = getKeyStart(address);
     return Arrays.copyOfRange(getSlab(address), start, start + getKeyLength(address));
@@ -99,11 +126,6 @@ final class RecordArena {
     return Arrays.copyOfRange(getSlab(address), start, start + readInt(address, VALUE_LENGTH));
   }
 
-  /** Returns a view of the value. */
-  ByteBuffer wrapValue(int address) {
-    int start = getKeyStart(address) + getKeyLength(address);
-    return ByteBuffer.wrap(getSlab(address), start, readInt(address, VALUE_LENGTH));
-  }
 
   int compareKey(int address, byte[] key) {
     int start = getKeyStart(address);

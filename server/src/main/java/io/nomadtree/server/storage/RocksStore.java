@@ -33,8 +33,6 @@ import org.rocksdb.WriteOptions;
 final class RocksStore {
   private static final String INGESTED_FILE_NAME = "buffer.tmp";
 
-  /** Each of these files slows every read, so a flush waits for the compaction of more. */
-  private static final int MAX_LEVEL_0_FILE_COUNT = 20;
 
   private static final long COMPACTION_POLL_NANOS = 20_000_000;
 
@@ -97,27 +95,38 @@ final class RocksStore {
     }
   }
 
-  /** Adds the records of a frozen buffer, atomically and durably. */
-  void ingest(WriteBuffer buffer) {
+  boolean isEmpty() {
+    long[] fileCount = new long[1];
+    runWhileOpen(() -> fileCount[0] = database.getColumnFamilyMetaData().fileCount());
+    return fileCount[0] == 0;
+  }
+
+  /** Adds the records of a frozen buffer, atomically and durably, and returns their stored size. */
+  long ingest(WriteBuffer buffer) {
+    long[] fileBytes = new long[1];
     Path file = directory.resolve(INGESTED_FILE_NAME);
     runWhileOpen(
         () -> {
           // After a crash, it can be a second link to a file of the database.
           Files.deleteIfExists(file);
           SortedFileWriter.write(buffer, file, tuning.getFlushOptions());
+          fileBytes[0] = Files.size(file);
           awaitCompaction();
           try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
             database.ingestExternalFile(List.of(file.toString()), options);
           }
         });
+    return fileBytes[0];
   }
 
-  /** Deletes the range durably. */
+  /** Deletes the range durably. A crash can leave a part of it, with older values. */
   void deleteRange(byte[] firstKey, byte[] endKey) {
     try (WriteOptions writeOptions = new WriteOptions();
         FlushOptions flushOptions = new FlushOptions()) {
       runWhileOpen(
           () -> {
+            // Compaction would free the space only much later.
+            database.deleteFilesInRanges(database.getDefaultColumnFamily(), List.of(firstKey, endKey), false);
             database.deleteRange(writeOptions.setDisableWAL(true), firstKey, endKey);
             database.flush(flushOptions.setWaitForFlush(true));
           });
@@ -150,11 +159,16 @@ final class RocksStore {
 
   /** RocksDB stalls only its own writes. A failed compaction ends the wait. */
   private void awaitCompaction() throws RocksDBException {
-    while (Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"))
-            >= MAX_LEVEL_0_FILE_COUNT
+    while (countSortedRuns() > RocksTuning.MAX_SORTED_RUN_COUNT
         && database.getLongProperty("rocksdb.background-errors") == 0) {
       LockSupport.parkNanos(COMPACTION_POLL_NANOS);
     }
+  }
+
+  private int countSortedRuns() {
+    return database.getColumnFamilyMetaData().levels().stream()
+        .mapToInt(level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
+        .sum();
   }
 
   /** Waits for calls in progress on other threads. Later calls throw, also on open cursors. */

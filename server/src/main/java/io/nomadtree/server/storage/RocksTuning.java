@@ -1,5 +1,8 @@
 package io.nomadtree.server.storage;
 
+import java.util.Properties;
+import org.rocksdb.DBOptions;
+import org.rocksdb.ColumnFamilyOptions;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -13,6 +16,12 @@ import org.rocksdb.RocksObject;
 
 /** The RocksDB options, and the block cache that all stores of a node share. */
 final class RocksTuning implements AutoCloseable {
+  /** Each sorted run slows reads, so above this number a flush waits for compaction. */
+  static final int MAX_SORTED_RUN_COUNT = 32;
+
+  /** Runs of similar size are merged once there are this many. */
+  private static final int MERGE_WIDTH = 10;
+
   private static final long MIB = 1 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -34,11 +43,29 @@ final class RocksTuning implements AutoCloseable {
   }
 
   private Options createOptions(BlockBasedTableConfig tableFormat) {
-    return new Options()
+    // Keys are random, so a leveled compaction would rewrite a whole level for each few flushes.
+    // The Java API has no setter for max_read_amp, without which fewer runs would be merged.
+    Properties properties = new Properties();
+    properties.setProperty("compaction_style", "kCompactionStyleUniversal");
+    properties.setProperty(
+        "compaction_options_universal",
+        "{stop_style=kCompactionStopStyleSimilarSize;size_ratio=200;min_merge_width=%d;max_read_amp=%d;max_size_amplification_percent=%d}"
+            .formatted(MERGE_WIDTH, MAX_SORTED_RUN_COUNT - 8, 100 * MERGE_WIDTH));
+    try (DBOptions databaseOptions = new DBOptions();
+        ColumnFamilyOptions compaction = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+      return configure(new Options(databaseOptions, compaction), tableFormat);
+    }
+  }
+
+  private static Options configure(Options base, BlockBasedTableConfig tableFormat) {
+    return base
         .setCreateIfMissing(true)
         .useCappedPrefixExtractor(KeyValueStore.PREFIX_BYTES)
-        // Keys are random, so each compaction of level 0 rewrites the whole level below it.
-        .setLevel0FileNumCompactionTrigger(6)
+        .setLevel0FileNumCompactionTrigger(MERGE_WIDTH)
+        // A run in a level of its own consists of small files, which a split can delete.
+        .setNumLevels(MAX_SORTED_RUN_COUNT)
+        .setLevel0SlowdownWritesTrigger(2 * MAX_SORTED_RUN_COUNT)
+        .setLevel0StopWritesTrigger(2 * MAX_SORTED_RUN_COUNT)
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
         // Background files reach the disk gradually, so they do not delay the log's fsync.
         .setBytesPerSync(MIB)

@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
 record SortedChain(int head, int[] older, int[] newer) {
   static final SortedChain EMPTY = new SortedChain(RecordArena.NONE, new int[0], new int[0]);
 
-  private static final int MAX_INSERTION_SORT_COUNT = 12;
+  private static final int MAX_INSERTION_SORT_COUNT = 16;
 
   /** The key bytes in one pass of the radix sort. A fourth byte says how many of them exist. */
   private static final int DIGIT_BYTES = 3;
@@ -75,7 +75,7 @@ record SortedChain(int head, int[] older, int[] newer) {
    * Sorts records whose first {@code depth} key bytes are equal. Each pass reads a record once,
    * which costs fewer cache misses than comparing records.
    */
-  private static void sort(RecordArena arena, int[] addresses, int from, int to, int depth) {
+  static void sort(RecordArena arena, int[] addresses, int from, int to, int depth) {
     if (to - from <= MAX_INSERTION_SORT_COUNT) {
       sortByInsertion(arena, addresses, from, to);
       return;

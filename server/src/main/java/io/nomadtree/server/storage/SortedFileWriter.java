@@ -1,5 +1,6 @@
 package io.nomadtree.server.storage;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -12,8 +13,14 @@ import org.rocksdb.SstFileWriter;
 
 /** Writes a {@link WriteBuffer} as a file that RocksDB can ingest. */
 final class SortedFileWriter {
+  private static final int PREFETCH_COUNT = 256;
+
   private final ByteBuffer key = ByteBuffer.allocateDirect(1 << 10);
   private final ByteBuffer value = ByteBuffer.allocateDirect(64 << 10);
+
+  /** Keeps the compiler from removing the loads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   private SortedFileWriter() {}
 
@@ -35,20 +42,50 @@ final class SortedFileWriter {
 
   private void writeRecords(WriteBuffer buffer, SstFileWriter output) throws RocksDBException {
     RecordArena arena = buffer.getArena();
-    BufferCursor cursor = new BufferCursor(buffer, buffer.getLastAddress(), false);
-    cursor.seek(new byte[0]);
-    for (byte[] current; (current = cursor.getKey()) != null; cursor.next()) {
-      int address = cursor.getAddress();
-      if (arena.isDelete(address)) {
-        output.delete(current);
-      } else if (current.length <= key.capacity()
-          && arena.wrapValue(address).remaining() <= value.capacity()) {
-        // Unlike arrays, direct buffers cross JNI without an allocation.
-        output.put(
-            key.clear().put(current).flip(), value.clear().put(arena.wrapValue(address)).flip());
-      } else {
-        output.put(current, arena.copyValue(address));
+    long[] items = buffer.takeSortedItems();
+    int[] addresses = Arrays.stream(items).mapToInt(item -> (int) item).toArray();
+    int prefetchedCount = 0;
+    for (int start = 0, end = 0; start < items.length; start = end) {
+      while (end < items.length && items[end] >> Integer.SIZE == items[start] >> Integer.SIZE) {
+        end++;
       }
+      if (end > prefetchedCount) {
+        int from = prefetchedCount;
+        prefetchedCount = Math.min(end + PREFETCH_COUNT, items.length);
+        prefetch(arena, addresses, from, prefetchedCount);
+      }
+      SortedChain.sort(arena, addresses, start, end, 0);
+      for (int i = start; i < end; i++) {
+        if (i == start || !arena.haveSameKey(addresses[i - 1], addresses[i])) {
+          writeRecord(arena, addresses[i], output);
+        }
+      }
+    }
+  }
+
+  /** The loads are independent, so their cache misses overlap. */
+  private void prefetch(RecordArena arena, int[] addresses, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += arena.touch(addresses[i], 0) + arena.touch(addresses[i], 1);
+    }
+    for (int i = from; i < to; i++) {
+      int lineCount = Math.min(arena.getValueLength(addresses[i]) / 64 + 2, 16);
+      for (int line = 2; line < lineCount; line++) {
+        sum += arena.touch(addresses[i], line);
+      }
+    }
+    prefetchedSum += sum;
+  }
+
+  private void writeRecord(RecordArena arena, int address, SstFileWriter output) throws RocksDBException {
+    if (arena.isDelete(address)) {
+      output.delete(arena.copyKey(address));
+    } else if (arena.getKeyLength(address) <= key.capacity() && arena.getValueLength(address) <= value.capacity()) {
+      // Unlike arrays, direct buffers cross JNI without an allocation.
+      output.put(arena.copyKey(address, key), arena.copyValue(address, value));
+    } else {
+      output.put(arena.copyKey(address), arena.copyValue(address));
     }
   }
 }

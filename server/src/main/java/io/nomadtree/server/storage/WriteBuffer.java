@@ -1,5 +1,8 @@
 package io.nomadtree.server.storage;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import io.nomadtree.core.Hashes;
 import java.util.Arrays;
 import java.util.Map;
@@ -16,6 +19,7 @@ final class WriteBuffer {
   static final int SECTION_COUNT = 1 << Byte.SIZE;
 
   private static final int SLOT_BITS = 17;
+  private static final int SORT_BYTES_PER_RECORD = 2 * Long.BYTES + Integer.BYTES;
 
   /** A longer chain stays sorted between reads. */
   private static final int MAX_SHORT_CHAIN_LENGTH = 32;
@@ -26,6 +30,12 @@ final class WriteBuffer {
   private final AtomicIntegerArray heads = new AtomicIntegerArray(SECTION_COUNT + (1 << SLOT_BITS));
 
   private final Map<Integer, SortedChain> sortedChains = new ConcurrentHashMap<>();
+  private final CompletableFuture<@Nullable Void> flushResult = new CompletableFuture<>();
+
+  /** For each record, the first four bytes of its key and its address. Sorting them reads no record. */
+  private final LongStream.Builder sortItems = LongStream.builder();
+
+  private long recordCount;
   private volatile int lastAddress = RecordArena.NONE;
   private volatile long byteCount;
 
@@ -42,6 +52,29 @@ final class WriteBuffer {
     return byteCount;
   }
 
+  /** Completes when the store's files hold this buffer and no later one. */
+  CompletableFuture<@Nullable Void> getFlushResult() {
+    return flushResult;
+  }
+
+  /**
+   * Returns the addresses in the lower halves of numbers that are ordered by their upper halves,
+   * the beginnings of the keys. Call it once, after the last write.
+   */
+  long[] takeSortedItems() {
+    long[] items = sortItems.build().toArray();
+    Arrays.sort(items);
+    return items;
+  }
+
+  private static long createSortItem(byte[] key, int address) {
+    int head = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      head = (head << Byte.SIZE) | (i < key.length ? key[i] & 0xff : 0);
+    }
+    return ((long) (head ^ Integer.MIN_VALUE) << Integer.SIZE) | address;
+  }
+
   void write(WriteBatch batch) {
     int address = lastAddress;
     for (int i = 0; i < batch.size(); i++) {
@@ -53,8 +86,11 @@ final class WriteBuffer {
               heads.getPlain(prefixChain), heads.getPlain(section), key, batch.getValue(i));
       heads.setRelease(prefixChain, address);
       heads.setRelease(section, address);
+      sortItems.add(createSortItem(key, address));
     }
-    byteCount = arena.getAllocatedBytes();
+    recordCount += batch.size();
+    // In steps, because each change makes the store check the budget.
+    byteCount = arena.getAllocatedBytes() + SORT_BYTES_PER_RECORD * (recordCount & -4096L);
     lastAddress = address;
   }
 

@@ -30,7 +30,7 @@ final class WriteBufferBudget implements AutoCloseable {
     this.maxBytes = maxBytes;
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> stores.forEach(BufferedStore::closeIdleCursors),
+            () -> stores.forEach(BufferedStore::releaseIdleResources),
             CURSOR_LIFETIME_SECONDS,
             CURSOR_LIFETIME_SECONDS,
             TimeUnit.SECONDS);
@@ -74,6 +74,11 @@ final class WriteBufferBudget implements AutoCloseable {
 
   private void startFlush(BufferedStore store) {
     store.freezeBuffer();
+    flushFrozenBuffers(store);
+  }
+
+  /** Returns at once. */
+  void flushFrozenBuffers(BufferedStore store) {
     flushers.execute(store::flushInBackground);
   }
 

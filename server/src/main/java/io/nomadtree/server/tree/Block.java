@@ -48,6 +48,7 @@ final class Block {
   private byte[] record = new byte[0];
 
   private int headerCount;
+  private long sequence;
   private volatile int versionBytes;
   private volatile int estimatedVersionBytes;
 
@@ -100,6 +101,16 @@ final class Block {
 
   NodeId getFirstId() {
     return firstId;
+  }
+
+  /** Returns the block's position in the order in which blocks were cached. */
+  long getSequence() {
+    return sequence;
+  }
+
+  /** Call it before the block is shared. */
+  void setSequence(long sequence) {
+    this.sequence = sequence;
   }
 
   /** Returns whether none of the nodes has ever existed. */

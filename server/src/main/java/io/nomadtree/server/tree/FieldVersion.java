@@ -1,5 +1,8 @@
 package io.nomadtree.server.tree;
 
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.WireReader;
+import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
@@ -14,6 +17,14 @@ import io.nomadtree.server.proto.StoredFieldVersion;
 public record FieldVersion(Writer writer, Value value, Value operand) {
   public static FieldVersion of(StoredFieldVersion stored) {
     return new FieldVersion(Writer.of(stored.getWriter()), stored.getValue(), stored.getOperand());
+  }
+
+  /** Returns the commit timestamp of a serialized {@link StoredFieldVersion}. */
+  public static long readTimestamp(ByteString stored) {
+    WireReader version = WireReader.of(stored);
+    version.findField(StoredFieldVersion.WRITER_FIELD_NUMBER);
+    WireReader writer = version.openMessage();
+    return writer.findField(StoredWriter.TIMESTAMP_FIELD_NUMBER) ? writer.getScalar() : 0;
   }
 
   /** Returns the version that {@code writer} makes of {@code previous}. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.nomadtree.core.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class HotState {
 
   private final TreeCaches caches;
   private final int treeId;
+  private final AtomicLong blockSequence = new AtomicLong();
 
   /** Tracks headers by block, and names by slot. */
   private final WriteTracker positionWrites;
@@ -54,9 +56,17 @@ final class HotState {
     return caches.blocks.getIfPresent(createKey(firstId, ""));
   }
 
-  /** Offers a block that was read after {@code batchNumber}, and returns the one to use. */
-  Block addBlock(NodeId firstId, Block block, long batchNumber) {
-    return block.isEmpty() ? block : add(caches.blocks, createKey(firstId, ""), block, batchNumber);
+  /** A cursor that is opened later sees all that the blocks up to this sequence number hold. */
+  long getBlockSequence() {
+    return blockSequence.get();
+  }
+
+  /** Offers a block that was read after {@code batchNumber}. */
+  void addBlock(Block block, long batchNumber) {
+    if (!block.isEmpty()) {
+      block.setSequence(blockSequence.incrementAndGet());
+      add(caches.blocks, createKey(block.getFirstId(), ""), block, batchNumber);
+    }
   }
 
   @Nullable Edge findNameHolder(NodeId parent, String name) {
@@ -67,14 +77,9 @@ final class HotState {
     add(caches.nameHolders, createKey(parent, holder.name()), holder, batchNumber);
   }
 
-  private <V> V add(Cache<TreeCaches.Key, V> cache, TreeCaches.Key key, V value, long batchNumber) {
+  private <V> void add(Cache<TreeCaches.Key, V> cache, TreeCaches.Key key, V value, long batchNumber) {
     // The check and the insert are atomic with respect to the writer's invalidation.
-    V cached =
-        cache
-            .asMap()
-            .computeIfAbsent(
-                key, _ -> positionWrites.isUnchangedSince(key, batchNumber) ? value : null);
-    return cached == null ? value : cached;
+    cache.asMap().computeIfAbsent(key, _ -> positionWrites.isUnchangedSince(key, batchNumber) ? value : null);
   }
 
   /**

@@ -25,7 +25,7 @@ public final class TreeBackup {
     if (key[0] == TreeKeys.createChangePrefix().build()[0]) {
       return ByteBuffer.wrap(key).getLong(PARTITION_PREFIX_BYTES);
     }
-    return key.length == TreeKeys.createBlockKey(NodeId.ROOT).length
+    return TreeKeys.isBlockKey(key)
         ? Messages.parse(StoredBlock.parser(), value).getWriter().getTimestamp()
         : TreeKeys.getTimestamp(key);
   }

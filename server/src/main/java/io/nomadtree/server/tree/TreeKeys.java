@@ -33,6 +33,7 @@ public final class TreeKeys {
   private static final int CHANGES = 2;
   private static final int LINKS = 3;
   private static final int BLOCK_RECORD = 0;
+  private static final int BLOCK_KEY_BYTES = 2 + NodeId.BYTE_COUNT;
   private static final int EDGES = 2;
   private static final int REFERENCES = 3;
 
@@ -72,6 +73,10 @@ public final class TreeKeys {
 
   static byte[] createBlockKey(NodeId node) {
     return createBlockPrefix(node).addByte(BLOCK_RECORD).build();
+  }
+
+  public static boolean isBlockKey(byte[] key) {
+    return key.length == BLOCK_KEY_BYTES && key[0] == NODES;
   }
 
   static KeyBuilder createHeaderPrefix(NodeId node) {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -33,19 +34,15 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   private final HotState hotState;
   private final long batchNumber;
   private final Map<NodeId, Block> recentBlocks = new HashMap<>();
-  private RangeCursor cursor;
+  private final long blockSequence;
+  private final RangeCursor cursor;
 
   /** The store already holds the write batches up to {@code batchNumber}. */
   TreeReader(KeyValueStore store, HotState hotState, long batchNumber) {
     this.store = store;
     this.hotState = hotState;
     this.batchNumber = batchNumber;
-    cursor = RangeCursor.openWithinPrefix(store);
-  }
-
-  /** Moves the view to the present. Blocks that have been read stay as they are. */
-  public void refresh() {
-    cursor.close();
+    blockSequence = hotState.getBlockSequence();
     cursor = RangeCursor.openWithinPrefix(store);
   }
 
@@ -163,15 +160,23 @@ public final class TreeReader implements Ancestry, AutoCloseable {
    * belong to an earlier validity interval of an ensured node.
    */
   public List<StoredFieldVersion> readFieldVersions(Cell cell, long timestamp, int limit) {
-    ByteString newest = limit == 1 ? readNewestVersion(cell) : null;
-    if (newest != null && newest.isEmpty()) {
-      return List.of();
+    return readSerializedVersions(cell, timestamp, limit).stream()
+        .map(version -> Messages.parse(StoredFieldVersion.parser(), version))
+        .toList();
+  }
+
+  /** As {@link #readFieldVersions}, without parsing the versions. */
+  public List<ByteString> readSerializedVersions(Cell cell, long timestamp, int limit) {
+    if (limit == 1) {
+      ByteString newest = readNewestVersion(cell);
+      if (newest.isEmpty()) {
+        return List.of();
+      }
+      if (timestamp == NodeHistory.LATEST || FieldVersion.readTimestamp(newest) <= timestamp) {
+        return List.of(newest);
+      }
     }
-    StoredFieldVersion version =
-        newest == null ? null : Messages.parse(StoredFieldVersion.parser(), newest);
-    return version != null && version.getWriter().getTimestamp() <= timestamp
-        ? List.of(version)
-        : scanFieldVersions(cell, timestamp, limit);
+    return scanFieldVersions(cell, timestamp, limit);
   }
 
   /** Returns a serialized {@link StoredFieldVersion}, or an empty string if the field has none. */
@@ -179,13 +184,13 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return new NewestVersionReader(cursor, hotState, batchNumber).read(getBlock(cell.node()), cell);
   }
 
-  private List<StoredFieldVersion> scanFieldVersions(Cell cell, long timestamp, int limit) {
+  private List<ByteString> scanFieldVersions(Cell cell, long timestamp, int limit) {
     byte[] prefix = TreeKeys.createFieldPrefix(cell.node()).addText(cell.name()).build();
-    List<StoredFieldVersion> versions = new ArrayList<>(1);
+    List<ByteString> versions = new ArrayList<>(1);
     for (cursor.seek(TreeKeys.getVersionBound(prefix, timestamp));
         cursor.isWithin(prefix);
         cursor.next()) {
-      versions.add(cursor.parseValue(StoredFieldVersion.parser()));
+      versions.add(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
       if (versions.size() == limit) {
         break;
       }
@@ -242,8 +247,11 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     Block block = recentBlocks.get(firstId);
     if (block == null) {
       block = hotState.findBlock(firstId);
-      if (block == null) {
-        block = hotState.addBlock(firstId, new Block(cursor, firstId), batchNumber);
+      // A block that was cached after the cursor was opened can have a header whose commit the
+      // cursor does not see. The node would then lack the fields and children of that commit.
+      if (block == null || block.getSequence() > blockSequence) {
+        block = new Block(cursor, firstId);
+        hotState.addBlock(block, batchNumber);
       }
       if (recentBlocks.size() == MAX_RECENT_BLOCKS) {
         recentBlocks.clear();

@@ -41,10 +41,10 @@ class DataDirectoryTest {
 
   @Test
   void rejectsLaterFormat() throws IOException {
-    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":3,\"zone\":\"a\"}");
+    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":4,\"zone\":\"a\"}");
 
     assertThatThrownBy(() -> openAndClose(layout, 1))
-        .hasMessageContainingAll("format version 3", "versions 1 to 2");
+        .hasMessageContainingAll("format version 4", "versions 1 to 3");
   }
 
   @Test
@@ -58,7 +58,7 @@ class DataDirectoryTest {
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class).formatVersion()).isEqualTo(1);
     openAndClose(layout, 1);
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class))
-        .isEqualTo(new DataDirectory.Identity(2, owner));
+        .isEqualTo(new DataDirectory.Identity(3, owner));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.nomadtree.server.replication;
 
+import io.nomadtree.server.shard.ShardKeys;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.runtime.Transport;
@@ -38,7 +39,7 @@ final class RocksCluster implements AutoCloseable {
 
     Node(int nodeId) {
       this.nodeId = nodeId;
-      engine = new FileStorageEngine(getDataDirectory(nodeId), 64 << 20);
+      engine = new FileStorageEngine(getDataDirectory(nodeId), 64 << 20, ShardKeys::isIdKey);
       SharedMemoryMarker marker = SharedMemoryMarker.open(getIdentity(nodeId));
       var replication = new RaftReplication(nodeId, environment, this, engine, marker, options);
       replica =

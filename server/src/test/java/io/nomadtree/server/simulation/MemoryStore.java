@@ -65,6 +65,16 @@ public final class MemoryStore implements KeyValueStore, LogStore {
   }
 
   @Override
+  public Cursor openFlushedCursor() {
+    return openCursor();
+  }
+
+  @Override
+  public long estimateUnflushedBytes() {
+    return 0;
+  }
+
+  @Override
   public void write(WriteBatch batch) {
     checkUsable();
     onStep.run();

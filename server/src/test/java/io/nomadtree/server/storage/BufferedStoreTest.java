@@ -1,5 +1,8 @@
 package io.nomadtree.server.storage;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -32,7 +35,7 @@ class BufferedStoreTest {
   void agreesWithASortedMap(int seed) {
     Random random = new Random(seed);
     TreeMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
-    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES)) {
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0)) {
       KeyValueStore store = engine.openStore("state");
       Deque<View> views = new ArrayDeque<>();
       for (int step = 0; step < 1500; step++) {
@@ -53,7 +56,7 @@ class BufferedStoreTest {
         }
       }
     }
-    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES);
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
         KeyValueStore.Cursor cursor = engine.openStore("state").openCursor()) {
       checkRange(new View(cursor, false, expected), new byte[0], Integer.MAX_VALUE);
     }
@@ -61,7 +64,7 @@ class BufferedStoreTest {
 
   @Test
   void showsReadersOnlyWholeBatches() {
-    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES)) {
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0)) {
       KeyValueStore store = engine.openStore("state");
       writeNumber(store, 0);
       CompletableFuture<Void> writer =
@@ -77,6 +80,77 @@ class BufferedStoreTest {
         }
       }
       assertThat(previous).isEqualTo(3000);
+    }
+  }
+
+  @Test
+  void flushedCursorSeesTheWritesBeforeItAndKeepsNoBuffer() {
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> true)) {
+      KeyValueStore store = engine.openStore("state");
+      writeNumber(store, 1);
+      assertThat(store.estimateUnflushedBytes()).isPositive();
+      try (KeyValueStore.Cursor cursor = store.openFlushedCursor()) {
+        writeNumber(store, 2);
+        store.flush();
+        assertThat(store.estimateUnflushedBytes()).isZero();
+        assertThat(readNumber(cursor, 7)).isEqualTo(1);
+        cursor.next();
+        assertThat(cursor.getKey()).isNull();
+      }
+    }
+  }
+
+  @Test
+  void failedFlushRefusesWritesKeepsReadsAndDoesNotBlockOtherStores() throws IOException {
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> false)) {
+      KeyValueStore store = engine.openStore("state");
+      writeNumber(store, 1);
+      store.flush();
+      // A flush cannot replace a directory that is not empty.
+      Files.createDirectories(directory.resolve("stores/state/buffer.tmp/obstacle"));
+      writeNumber(store, 2);
+      try (KeyValueStore.Cursor cursor = store.openFlushedCursor()) {
+        assertThatThrownBy(() -> readNumber(cursor, 0)).isInstanceOf(StorageException.class);
+      }
+      assertThatThrownBy(store::flush).isInstanceOf(StorageException.class);
+      assertThatThrownBy(() -> writeNumber(store, 3)).isInstanceOf(StorageException.class);
+      try (KeyValueStore.Cursor cursor = store.openCursor()) {
+        assertThat(readNumber(cursor, 0)).isEqualTo(2);
+      }
+      KeyValueStore other = engine.openStore("other");
+      IntStream.range(0, 3000).forEach(number -> writeNumber(other, number));
+    }
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> false);
+        KeyValueStore.Cursor cursor = engine.openStore("state").openCursor()) {
+      assertThat(readNumber(cursor, 0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void writerThatWaitsForMemoryLearnsOfAFailedFlush() throws IOException {
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> false)) {
+      KeyValueStore store = engine.openStore("state");
+      Files.createDirectories(directory.resolve("stores/state/buffer.tmp/obstacle"));
+      assertThatThrownBy(() -> IntStream.range(0, 100_000).forEach(number -> writeNumber(store, number)))
+          .isInstanceOf(StorageException.class);
+    }
+  }
+
+  @Test
+  void deletesOnlyTheRangeFromCompactedFiles() {
+    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> false)) {
+      KeyValueStore store = engine.openStore("state");
+      // More flushes than sorted runs are allowed, so the last ones need a compaction.
+      for (int number = 0; number < 2 * RocksTuning.MAX_SORTED_RUN_COUNT; number++) {
+        writeNumber(store, number);
+        store.flush();
+      }
+      store.deleteRange(new KeyBuilder(1).addLong(1).build(), new KeyBuilder(1).addLong(7).build());
+      try (KeyValueStore.Cursor cursor = store.openCursor()) {
+        assertThat(readNumber(cursor, 0)).isEqualTo(2 * RocksTuning.MAX_SORTED_RUN_COUNT - 1);
+        cursor.next();
+        assertThat(cursor.getKey()).isEqualTo(new KeyBuilder(1).addLong(7).build());
+      }
     }
   }
 
@@ -135,7 +209,7 @@ class BufferedStoreTest {
 
   /** Returns short keys, keys with a few busy prefixes and keys with many rare ones. */
   private static byte[] createKey(Random random) {
-    KeyBuilder key = new KeyBuilder(List.of(0, 1, 2, 255).get(random.nextInt(4)));
+    KeyBuilder key = new KeyBuilder(List.of(0, 1, 2, 254).get(random.nextInt(4)));
     if (random.nextInt(10) > 0) {
       key.addLong(
           random.nextBoolean()

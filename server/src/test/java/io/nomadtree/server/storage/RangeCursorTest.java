@@ -19,7 +19,7 @@ class RangeCursorTest {
 
   @Test
   void findsKeysInRocksDb(@TempDir Path directory) {
-    try (FileStorageEngine engine = new FileStorageEngine(directory, 64 << 20)) {
+    try (FileStorageEngine engine = new FileStorageEngine(directory, 64 << 20, _ -> false)) {
       checkStore(engine.openStore("state"));
     }
   }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import io.nomadtree.server.proto.HeaderWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
@@ -34,6 +35,10 @@ class TreeStoreTest {
                     .setKind(OperationKind.ADD)
                     .setOperand(Values.ofDecimal(BigDecimal.valueOf(delta))))
             .build();
+    applyWrite(write);
+  }
+
+  private void applyWrite(PartitionWrite write) {
     WriteBatch batch = new WriteBatch();
     tree.apply(List.of(write.toByteString()), batch);
     store.write(batch);
@@ -53,6 +58,26 @@ class TreeStoreTest {
     applyAddition(10, 1);
     applyAddition(20, 10);
     assertThat(readBalances(9, 10, 20, 30)).containsExactly("", "1", "11", "111");
+  }
+
+  @Test
+  void readerIgnoresABlockThatWasCachedAfterItsCursorWasOpened() {
+    NodeId node = NodeId.ofEnsured(NodeId.ROOT, "stock");
+    Writer creator = new Writer(1, 2, 10, 0, OperationKind.ENSURE, "rep");
+    PartitionWrite write =
+        PartitionWrite.newBuilder()
+            .setWriter(StoredWriter.newBuilder().setTimestamp(10))
+            .addHeaders(HeaderWrite.newBuilder().setNode(node.toBytes()).setHeader(Header.createLive(creator, NodeId.ROOT, "stock").toStored()))
+            .build();
+    try (TreeReader earlier = tree.openReader()) {
+      applyWrite(write);
+      // Until the next entry is applied, a reader cannot prove that its block is current.
+      applyAddition(20, 1);
+      try (TreeReader later = tree.openReader()) {
+        assertThat(later.getHistory(node).isEmpty()).isFalse();
+      }
+      assertThat(earlier.getHistory(node).isEmpty()).isTrue();
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.faults;
 
+import io.nomadtree.server.shard.ShardKeys;
 import static io.nomadtree.simulator.faults.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -188,7 +189,7 @@ final class RetentionTest extends FaultTestBase {
     cluster.stopNode(nodeId);
     long keyCount = 0;
     try (FileStorageEngine engine =
-        new FileStorageEngine(cluster.getDataDirectory(nodeId), 64 << 20)) {
+        new FileStorageEngine(cluster.getDataDirectory(nodeId), 64 << 20, ShardKeys::isIdKey)) {
       String name =
           engine.listStores().stream()
               .filter(n -> n.startsWith("group-1-"))
