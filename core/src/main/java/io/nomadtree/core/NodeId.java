@@ -88,10 +88,15 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
 
   public byte[] toByteArray() {
     byte[] array = new byte[BYTE_COUNT];
-    LONGS.set(array, 0, placementKey);
-    LONGS.set(array, Long.BYTES, group);
-    INTS.set(array, 2 * Long.BYTES, ordinal);
+    write(array, 0);
     return array;
+  }
+
+  /** Encodes the 20 bytes from {@code offset} on. */
+  public void write(byte[] array, int offset) {
+    LONGS.set(array, offset, placementKey);
+    LONGS.set(array, offset + Long.BYTES, group);
+    INTS.set(array, offset + 2 * Long.BYTES, ordinal);
   }
 
   public ByteString toBytes() {

@@ -90,6 +90,11 @@ public final class WireReader {
     return start;
   }
 
+  /** Returns the size of that content. */
+  public int getLength() {
+    return position - start;
+  }
+
   /** Returns that content without copying it. */
   public ByteString getBytes() {
     return UnsafeByteOperations.unsafeWrap(bytes, start, position - start);

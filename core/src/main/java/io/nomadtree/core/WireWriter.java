@@ -3,15 +3,17 @@ package io.nomadtree.core;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import java.util.Arrays;
 
 /**
- * Writes a protobuf message of known size from serialized parts, without creating objects for its
- * fields. Field numbers are below 16.
+ * Writes a protobuf message from serialized parts, without creating objects for its fields. Field
+ * numbers are below 16.
  */
 public final class WireWriter {
-  private final byte[] bytes;
+  private byte[] bytes;
   private int position;
 
+  /** With the exact size as {@code size}, nothing is copied. */
   public WireWriter(int size) {
     bytes = new byte[size];
   }
@@ -40,26 +42,67 @@ public final class WireWriter {
   }
 
   public WireWriter addContent(ByteString content) {
-    content.copyTo(bytes, position);
-    position += content.size();
+    int offset = reserve(content.size());
+    content.copyTo(bytes, offset);
     return this;
+  }
+
+  public WireWriter addContent(byte[] source, int start, int length) {
+    int offset = reserve(length);
+    System.arraycopy(source, start, bytes, offset, length);
+    return this;
+  }
+
+  public WireWriter addContent(NodeId node) {
+    int offset = reserve(NodeId.BYTE_COUNT);
+    node.write(bytes, offset);
+    return this;
+  }
+
+  public WireWriter addFixed64(int fieldNumber, long value) {
+    addNumber((fieldNumber << 3) | WireFormat.WIRETYPE_FIXED64);
+    int offset = reserve(Long.BYTES);
+    for (int i = 0; i < Long.BYTES; i++) {
+      bytes[offset + i] = (byte) (value >>> (Byte.SIZE * i));
+    }
+    return this;
+  }
+
+  /** Adds an unsigned varint without a tag. */
+  public WireWriter addNumber(int value) {
+    int offset = reserve(CodedOutputStream.computeUInt32SizeNoTag(value));
+    int rest = value;
+    for (; (rest & ~0x7f) != 0; rest >>>= 7) {
+      bytes[offset++] = (byte) (rest | 0x80);
+    }
+    bytes[offset] = (byte) rest;
+    return this;
+  }
+
+  public int getSize() {
+    return position;
+  }
+
+  /** Returns whether the bytes written from {@code offset} on equal a part of {@code source}. */
+  public boolean hasContent(int offset, byte[] source, int start, int length) {
+    return Arrays.equals(
+        bytes, offset, Math.min(offset + length, position), source, start, start + length);
   }
 
   public byte[] build() {
-    if (position != bytes.length) {
-      throw new IllegalStateException(
-          "the message has " + position + " bytes; expected " + bytes.length);
-    }
-    return bytes;
+    return position == bytes.length ? bytes : Arrays.copyOf(bytes, position);
   }
 
   private WireWriter addHead(int fieldNumber, int wireType, int value) {
-    bytes[position++] = (byte) ((fieldNumber << 3) | wireType);
-    int rest = value;
-    for (; (rest & ~0x7f) != 0; rest >>>= 7) {
-      bytes[position++] = (byte) (rest | 0x80);
+    return addNumber((fieldNumber << 3) | wireType).addNumber(value);
+  }
+
+  /** Returns the index of the reserved bytes. It can replace the array. */
+  private int reserve(int byteCount) {
+    if (bytes.length - position < byteCount) {
+      bytes = Arrays.copyOf(bytes, 2 * (position + byteCount));
     }
-    bytes[position++] = (byte) rest;
-    return this;
+    position += byteCount;
+    return position - byteCount;
   }
 }

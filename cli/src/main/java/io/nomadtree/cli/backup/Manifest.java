@@ -29,7 +29,8 @@ record Manifest(
     int epoch,
     List<Origin> origins,
     List<PageFile> files) {
-  static final int FORMAT_VERSION = 1;
+  /** Version 2 adds packed blocks to the records of version 1. */
+  static final int FORMAT_VERSION = 2;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
@@ -62,9 +63,9 @@ record Manifest(
     checkPresent(directory, FILE_NAME);
     Path file = directory.resolve(FILE_NAME);
     int version = JsonFiles.read(file, Version.class).formatVersion;
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          "backup %s has format version %d; this release reads version %d"
+          "backup %s has format version %d; this release reads versions 1 to %d"
               .formatted(directory, version, FORMAT_VERSION));
     }
     checkPresent(directory, CHECKSUM_FILE_NAME);

@@ -61,9 +61,9 @@ class DamagedBackupTest {
 
   @Test
   void refusesNewerFormat() throws IOException {
-    Files.writeString(manifest, "{\"formatVersion\": 2, \"volumes\": []}");
+    Files.writeString(manifest, "{\"formatVersion\": 3, \"volumes\": []}");
 
-    verifyBackup().assertFailure(1, "has format version 2; this release reads version 1");
+    verifyBackup().assertFailure(1, "has format version 3; this release reads versions 1 to 2");
   }
 
   private CommandResult verifyBackup() {

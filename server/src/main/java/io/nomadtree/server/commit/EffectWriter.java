@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.EdgeWrite;
@@ -12,6 +13,7 @@ import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodePacker;
 import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
@@ -30,7 +32,7 @@ final class EffectWriter {
     PartitionWrite.Builder part = PartitionWrite.newBuilder();
     int partIndex;
     int partByteCount;
-    final InsertedNodes blockNodes = new InsertedNodes();
+    @Nullable NodePacker blockNodes;
     final List<NodeId> outerParents = new ArrayList<>(1);
     int blockIndex;
 
@@ -39,9 +41,16 @@ final class EffectWriter {
     }
 
     void closeBlock() {
-      if (!blockNodes.isEmpty()) {
+      if (blockNodes != null) {
+        byte[] packed = blockNodes.build();
+        partByteCount += blockNodes.getUnpackedBytes();
+        part.setUnpackingBytes(
+            part.getUnpackingBytes() + Math.max(0, blockNodes.getUnpackedBytes() - packed.length));
+        blockNodes = null;
         BlockWrite.Builder block =
-            BlockWrite.newBuilder().setBlockIndex(blockIndex).setNodes(blockNodes.takeEncoded());
+            BlockWrite.newBuilder()
+                .setBlockIndex(blockIndex)
+                .setPackedNodes(UnsafeByteOperations.unsafeWrap(packed));
         for (NodeId parent : outerParents) {
           block.addOuterParents(parent.toBytes());
         }
@@ -77,7 +86,10 @@ final class EffectWriter {
 
   void addInsertedNode(NodeId id, Header header, byte[] encodedFields) {
     Partition partition = getPartition(id, header.writer());
-    partition.partByteCount += partition.blockNodes.add(id, header, encodedFields);
+    if (partition.blockNodes == null) {
+      partition.blockNodes = new NodePacker();
+    }
+    partition.blockNodes.add(id, header.parent(), header.name(), encodedFields);
     if (!TreeKeys.areInSameBlock(id, header.parent())) {
       if (!partition.outerParents.contains(header.parent())) {
         partition.outerParents.add(header.parent());

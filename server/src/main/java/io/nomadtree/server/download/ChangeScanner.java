@@ -16,6 +16,7 @@ import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.ChangeLog;
+import io.nomadtree.server.tree.EncodedBlockWrite;
 import io.nomadtree.server.tree.EncodedFieldWrite;
 import io.nomadtree.server.tree.EncodedWrite;
 import io.nomadtree.server.tree.Header;
@@ -157,7 +158,7 @@ final class ChangeScanner {
       output.addWork(StepOutput.OVERHEAD_BYTES);
       for (WireReader item = write.openItems();
           item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
-        addBlock(item.openMessage(), kept, mayHaveHeaderChanges);
+        addBlock(write, item, kept, mayHaveHeaderChanges);
       }
       if (write.hasHeaders()) {
         write.parse().getHeadersList().forEach(header -> addHeaderChange(header, kept, since));
@@ -174,23 +175,21 @@ final class ChangeScanner {
         });
   }
 
-  private void addBlock(WireReader block, KeptNodes kept, boolean mayHaveHeaderChanges) {
-    ByteString nodes = ByteString.EMPTY;
+  private void addBlock(
+      EncodedWrite write, WireReader item, KeptNodes kept, boolean mayHaveHeaderChanges) {
     boolean isCarriedWhole = true;
     boolean isOutOfScope = true;
-    while (block.nextField()) {
-      if (block.getNumber() == BlockWrite.NODES_FIELD_NUMBER) {
-        nodes = block.getBytes();
-      } else if (block.getNumber() == BlockWrite.OUTER_PARENTS_FIELD_NUMBER) {
-        Scope scope = kept.getScope(block.getNodeId());
-        isCarriedWhole &= scope != null && scope.carriesWholeSubtree();
-        isOutOfScope &=
-            scope == null || (!scope.carriesAllChildren() && scope.namedChildren().isEmpty());
-      }
+    for (WireReader block = item.openMessage();
+        block.findField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER); ) {
+      Scope scope = kept.getScope(block.getNodeId());
+      isCarriedWhole &= scope != null && scope.carriesWholeSubtree();
+      isOutOfScope &=
+          scope == null || (!scope.carriesAllChildren() && scope.namedChildren().isEmpty());
     }
     if (isCarriedWhole && !mayHaveHeaderChanges) {
-      output.addEncoded(nodes);
+      output.addEncoded(new EncodedBlockWrite(write, item).unpackNodes());
     } else if (!isOutOfScope) {
+      ByteString nodes = new EncodedBlockWrite(write, item).unpackNodes();
       for (Node node : Messages.parse(Changes.parser(), nodes).getNodesList()) {
         Scope scope = kept.getScope(NodeId.of(node.getId()));
         if (scope != null) {

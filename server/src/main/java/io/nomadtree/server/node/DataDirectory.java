@@ -19,7 +19,9 @@ import java.util.stream.Stream;
  * operating system releases the lock when the process ends.
  */
 final class DataDirectory implements AutoCloseable {
-  /** Each version adds records to the earlier ones, so an upgrade rewrites only the identity file. */
+  /**
+   * Each version adds records to the earlier ones, so an upgrade rewrites only the identity file.
+   */
   private static final int FORMAT_VERSION = 3;
 
   private static final int OLDEST_FORMAT_VERSION = 1;

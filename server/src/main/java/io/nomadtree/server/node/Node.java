@@ -1,6 +1,5 @@
 package io.nomadtree.server.node;
 
-import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.api.ApiServer;
@@ -13,6 +12,7 @@ import io.nomadtree.server.network.NettyTransport;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.runtime.SystemEnvironment;
+import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
 import io.nomadtree.server.storage.SharedMemoryMarker;
 import io.nomadtree.server.sync.NodeCore;
@@ -87,7 +87,9 @@ final class Node implements AutoCloseable {
     FileStorageEngine storage =
         closeAtShutdown(
             new FileStorageEngine(
-                configuration.dataDirectory(), tuning.computeStorageMemoryBytes(), ShardKeys::isIdKey));
+                configuration.dataDirectory(),
+                tuning.computeStorageMemoryBytes(),
+                ShardKeys::isIdKey));
     SystemEnvironment environment = closeAtShutdown(new SystemEnvironment());
     NettyTransport transport =
         closeAtShutdown(

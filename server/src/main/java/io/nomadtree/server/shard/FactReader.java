@@ -1,6 +1,5 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.server.tree.FieldVersion;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Resolution;
@@ -12,14 +11,13 @@ import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SinceQuery;
 import io.nomadtree.server.proto.SlotFact;
-import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.EdgeReader;
+import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
@@ -76,7 +74,8 @@ final class FactReader {
 
   private void readField(FieldQuery query) {
     Cell cell = query.cell();
-    List<ByteString> versions = reader.readSerializedVersions(cell, query.timestamp(), query.limit());
+    List<ByteString> versions =
+        reader.readSerializedVersions(cell, query.timestamp(), query.limit());
     FieldFact.write(
         fields,
         query,
@@ -84,12 +83,10 @@ final class FactReader {
         versions.size() < query.limit() ? reader.getSerializedInitialValue(cell) : null);
     if (query.base() != NodeHistory.LATEST
         && !versions.isEmpty()
-        && FieldVersion.readTimestamp(versions.getFirst())
-            > query.base()) {
+        && FieldVersion.readTimestamp(versions.getFirst()) > query.base()) {
       readField(new FieldQuery(cell, query.base(), 1));
     }
   }
-
 
   private void readSlot(SlotFact query) {
     if (!query.getChild().isEmpty()

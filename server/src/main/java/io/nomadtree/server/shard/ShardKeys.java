@@ -1,10 +1,10 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.PreparedRound;
 import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.tree.TreeKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -79,7 +79,10 @@ public final class ShardMeter {
       KeyRange measured = range;
       var _ =
           CompletableFuture.runAsync(
-              () -> storedBytes = estimateBytes(measured) + leadership.getState().getStore().estimateUnflushedBytes(),
+              () ->
+                  storedBytes =
+                      estimateBytes(measured)
+                          + leadership.getState().getStore().estimateUnflushedBytes(),
               leadership.getEnvironment().getBulkPool());
     }
   }

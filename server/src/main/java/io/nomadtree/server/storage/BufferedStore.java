@@ -1,9 +1,9 @@
 package io.nomadtree.server.storage;
 
-import java.util.concurrent.CompletableFuture;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,13 @@ final class BufferedStore implements KeyValueStore {
     this.budget = budget;
     try {
       boolean isComplete = files.isEmpty() || files.get(KeyFilter.RESERVED_PREFIX) != null;
-      keyFilter = new KeyFilter(this, filterPool, writeLock, batch -> version.getActiveBuffer().write(batch), isComplete);
+      keyFilter =
+          new KeyFilter(
+              this,
+              filterPool,
+              writeLock,
+              batch -> version.getActiveBuffer().write(batch),
+              isComplete);
     } catch (StorageException e) {
       files.close();
       throw e;
@@ -114,7 +120,8 @@ final class BufferedStore implements KeyValueStore {
           new MergingCursor(
               buffers,
               idle != null ? idle : files.openCursor(staysWithinPrefix),
-              staysWithinPrefix ? current.idleCursors::release : Cursor::close, staysWithinPrefix);
+              staysWithinPrefix ? current.idleCursors::release : Cursor::close,
+              staysWithinPrefix);
       // Once the active buffer is frozen, the files can hold later writes than this cursor may see.
       if (version.getActiveBuffer() == current.getActiveBuffer()) {
         return cursor;

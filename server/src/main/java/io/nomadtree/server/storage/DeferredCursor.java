@@ -5,7 +5,8 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor that another thread opens later. Its first use waits for that. */
-record DeferredCursor(CompletableFuture<KeyValueStore.Cursor> opened) implements KeyValueStore.Cursor {
+record DeferredCursor(CompletableFuture<KeyValueStore.Cursor> opened)
+    implements KeyValueStore.Cursor {
   @Override
   public void seek(byte[] key) {
     awaitCursor().seek(key);

@@ -1,6 +1,5 @@
 package io.nomadtree.server.storage;
 
-import java.util.function.Predicate;
 import static io.nomadtree.server.runtime.DurableFiles.syncDirectory;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
 
@@ -42,9 +42,11 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
    *
    * @param memoryBudgetBytes half is RocksDB's block cache. The other half, and at most a quarter
    *     of the heap, is for the state stores' write buffers and key filters
-   * @param isFiltered selects the keys whose absence a {@link KeyFilter} proves. It must be the same whenever the directory is opened
+   * @param isFiltered selects the keys whose absence a {@link KeyFilter} proves. It must be the
+   *     same whenever the directory is opened
    */
-  public FileStorageEngine(Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered) {
+  public FileStorageEngine(
+      Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered) {
     RocksDB.loadLibrary();
     storesDirectory = dataDirectory.resolve("stores");
     quarantineDirectory = dataDirectory.resolve("quarantine");

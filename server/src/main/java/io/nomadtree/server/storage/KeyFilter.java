@@ -27,7 +27,8 @@ final class KeyFilter {
     private final Predicate<byte[]> isFiltered;
     private final Semaphore freeBytes;
     private final ExecutorService loader =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("key-filter").factory());
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("key-filter").factory());
 
     Pool(Predicate<byte[]> isFiltered, long maxBytes) {
       this.isFiltered = isFiltered;
@@ -74,7 +75,12 @@ final class KeyFilter {
    * @param recordWriter adds reserved records to the store, while {@code lock} is held
    * @param isComplete the store is empty or has the key {@link #RESERVED_PREFIX}
    */
-  KeyFilter(KeyValueStore store, Pool pool, Object lock, Consumer<WriteBatch> recordWriter, boolean isComplete) {
+  KeyFilter(
+      KeyValueStore store,
+      Pool pool,
+      Object lock,
+      Consumer<WriteBatch> recordWriter,
+      boolean isComplete) {
     this.store = store;
     this.pool = pool;
     this.lock = lock;
@@ -149,7 +155,8 @@ final class KeyFilter {
     if (unwrittenHashes.position() == MAX_RECORD_BYTES) {
       writeHashes();
     } else if (!unwrittenHashes.hasRemaining()) {
-      unwrittenHashes = ByteBuffer.allocate(4 * unwrittenHashes.capacity()).put(unwrittenHashes.flip());
+      unwrittenHashes =
+          ByteBuffer.allocate(4 * unwrittenHashes.capacity()).put(unwrittenHashes.flip());
     }
     unwrittenHashes.putInt(hash);
     hashCount++;
@@ -220,7 +227,8 @@ final class KeyFilter {
       hashCount = storedCount[0] + unwrittenHashes.position() / Integer.BYTES;
       capacity = Math.max(MIN_CAPACITY, 2 * hashCount);
     }
-    if (!pool.freeBytes.tryAcquire(Math.clamp(HashFilter.computeBytes(capacity), 0, Integer.MAX_VALUE))) {
+    if (!pool.freeBytes.tryAcquire(
+        Math.clamp(HashFilter.computeBytes(capacity), 0, Integer.MAX_VALUE))) {
       return;
     }
     HashFilter loaded = new HashFilter(capacity);

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An ordered map of byte strings, in unsigned lexicographic order. One thread writes; any thread
  * can read. A write is durable only after {@link #flush}, and a crash keeps a prefix of the
- * batches. An I/O error or corruption throws {@link StorageException}. The keys that begin with {@link #PREFIX_BYTES} bytes of 255 are reserved.
+ * batches. An I/O error or corruption throws {@link StorageException}. The keys that begin with
+ * {@link #PREFIX_BYTES} bytes of 255 are reserved.
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The number of leading key bytes that a {@linkplain #openPrefixCursor prefix cursor} keeps. */

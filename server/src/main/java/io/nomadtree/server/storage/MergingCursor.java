@@ -19,7 +19,10 @@ final class MergingCursor implements KeyValueStore.Cursor {
 
   /** {@code releaser} receives {@code files} when this cursor is closed. */
   MergingCursor(
-      BufferCursor[] buffers, KeyValueStore.Cursor files, Consumer<KeyValueStore.Cursor> releaser, boolean staysWithinPrefix) {
+      BufferCursor[] buffers,
+      KeyValueStore.Cursor files,
+      Consumer<KeyValueStore.Cursor> releaser,
+      boolean staysWithinPrefix) {
     this.staysWithinPrefix = staysWithinPrefix;
     this.buffers = buffers;
     this.files = files;
@@ -73,7 +76,9 @@ final class MergingCursor implements KeyValueStore.Cursor {
           source = buffers[i];
         }
       }
-      if (!staysWithinPrefix && key != null && Arrays.compareUnsigned(key, KeyFilter.RESERVED_PREFIX) >= 0) {
+      if (!staysWithinPrefix
+          && key != null
+          && Arrays.compareUnsigned(key, KeyFilter.RESERVED_PREFIX) >= 0) {
         key = null;
         return;
       }

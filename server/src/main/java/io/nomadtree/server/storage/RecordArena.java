@@ -98,7 +98,13 @@ final class RecordArena {
   boolean haveSameKey(int left, int right) {
     int leftStart = getKeyStart(left);
     int rightStart = getKeyStart(right);
-    return Arrays.equals(getSlab(left), leftStart, leftStart + getKeyLength(left), getSlab(right), rightStart, rightStart + getKeyLength(right));
+    return Arrays.equals(
+        getSlab(left),
+        leftStart,
+        leftStart + getKeyLength(left),
+        getSlab(right),
+        rightStart,
+        rightStart + getKeyLength(right));
   }
 
   int getValueLength(int address) {
@@ -125,7 +131,6 @@ final class RecordArena {
     int start = getKeyStart(address) + getKeyLength(address);
     return Arrays.copyOfRange(getSlab(address), start, start + readInt(address, VALUE_LENGTH));
   }
-
 
   int compareKey(int address, byte[] key) {
     int start = getKeyStart(address);

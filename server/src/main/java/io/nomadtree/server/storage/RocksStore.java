@@ -33,7 +33,6 @@ import org.rocksdb.WriteOptions;
 final class RocksStore {
   private static final String INGESTED_FILE_NAME = "buffer.tmp";
 
-
   private static final long COMPACTION_POLL_NANOS = 20_000_000;
 
   /** Written when corruption is found, because opening a database verifies few of its blocks. */
@@ -126,7 +125,8 @@ final class RocksStore {
       runWhileOpen(
           () -> {
             // Compaction would free the space only much later.
-            database.deleteFilesInRanges(database.getDefaultColumnFamily(), List.of(firstKey, endKey), false);
+            database.deleteFilesInRanges(
+                database.getDefaultColumnFamily(), List.of(firstKey, endKey), false);
             database.deleteRange(writeOptions.setDisableWAL(true), firstKey, endKey);
             database.flush(flushOptions.setWaitForFlush(true));
           });
@@ -167,7 +167,8 @@ final class RocksStore {
 
   private int countSortedRuns() {
     return database.getColumnFamilyMetaData().levels().stream()
-        .mapToInt(level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
+        .mapToInt(
+            level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
         .sum();
   }
 

@@ -1,13 +1,13 @@
 package io.nomadtree.server.storage;
 
-import java.util.Properties;
-import org.rocksdb.DBOptions;
-import org.rocksdb.ColumnFamilyOptions;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
@@ -52,14 +52,14 @@ final class RocksTuning implements AutoCloseable {
         "{stop_style=kCompactionStopStyleSimilarSize;size_ratio=200;min_merge_width=%d;max_read_amp=%d;max_size_amplification_percent=%d}"
             .formatted(MERGE_WIDTH, MAX_SORTED_RUN_COUNT - 8, 100 * MERGE_WIDTH));
     try (DBOptions databaseOptions = new DBOptions();
-        ColumnFamilyOptions compaction = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+        ColumnFamilyOptions compaction =
+            ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
       return configure(new Options(databaseOptions, compaction), tableFormat);
     }
   }
 
   private static Options configure(Options base, BlockBasedTableConfig tableFormat) {
-    return base
-        .setCreateIfMissing(true)
+    return base.setCreateIfMissing(true)
         .useCappedPrefixExtractor(KeyValueStore.PREFIX_BYTES)
         .setLevel0FileNumCompactionTrigger(MERGE_WIDTH)
         // A run in a level of its own consists of small files, which a split can delete.

@@ -1,11 +1,11 @@
 package io.nomadtree.server.storage;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -78,10 +78,12 @@ final class SortedFileWriter {
     prefetchedSum += sum;
   }
 
-  private void writeRecord(RecordArena arena, int address, SstFileWriter output) throws RocksDBException {
+  private void writeRecord(RecordArena arena, int address, SstFileWriter output)
+      throws RocksDBException {
     if (arena.isDelete(address)) {
       output.delete(arena.copyKey(address));
-    } else if (arena.getKeyLength(address) <= key.capacity() && arena.getValueLength(address) <= value.capacity()) {
+    } else if (arena.getKeyLength(address) <= key.capacity()
+        && arena.getValueLength(address) <= value.capacity()) {
       // Unlike arrays, direct buffers cross JNI without an allocation.
       output.put(arena.copyKey(address, key), arena.copyValue(address, value));
     } else {

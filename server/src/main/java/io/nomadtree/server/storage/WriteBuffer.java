@@ -1,13 +1,13 @@
 package io.nomadtree.server.storage;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import io.nomadtree.core.Hashes;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent writes of a store, in the heap. A write only appends a record and links it into two
@@ -32,7 +32,9 @@ final class WriteBuffer {
   private final Map<Integer, SortedChain> sortedChains = new ConcurrentHashMap<>();
   private final CompletableFuture<@Nullable Void> flushResult = new CompletableFuture<>();
 
-  /** For each record, the first four bytes of its key and its address. Sorting them reads no record. */
+  /**
+   * For each record, the first four bytes of its key and its address. Sorting them reads no record.
+   */
   private final LongStream.Builder sortItems = LongStream.builder();
 
   private long recordCount;

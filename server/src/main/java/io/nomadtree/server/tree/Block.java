@@ -2,13 +2,11 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
-import io.nomadtree.protocol.Field;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.StoredBlock;
 import io.nomadtree.server.proto.StoredHeader;
-import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.charset.StandardCharsets;
@@ -28,12 +26,11 @@ final class Block {
   private static final int HEAP_BYTES_PER_HEADER = 240;
   private static final int ARRAY_HEAP_BYTES = 16;
 
-  /** In a serialized node, the last byte of the ID, after that field's tag and length. */
-  private static final int ORDINAL_BYTE_INDEX = 1 + NodeId.BYTE_COUNT;
-
   private final NodeId firstId;
 
-  /** For each offset, where its inserted node begins in {@link #record}, or 0. */
+  /**
+   * For each offset, one more than the index of its inserted node in {@link #packedNodes}, or 0.
+   */
   private final int[] nodeStarts = new int[TreeKeys.BLOCK_SIZE];
 
   private final AtomicReferenceArray<byte @Nullable []> newestVersions =
@@ -44,8 +41,8 @@ final class Block {
 
   private Writer inserter = Writer.NONE;
 
-  /** A serialized {@link StoredBlock}. */
-  private byte[] record = new byte[0];
+  /** From a {@link NodePacker}. */
+  private byte[] packedNodes = new byte[0];
 
   private int headerCount;
   private long sequence;
@@ -61,8 +58,7 @@ final class Block {
     byte[] recordKey = TreeKeys.createBlockKey(firstId);
     cursor.seek(recordKey);
     if (cursor.isWithin(recordKey)) {
-      record = cursor.getValue();
-      indexInsertedNodes();
+      indexInsertedNodes(cursor.parseValue(StoredBlock.parser()));
       cursor.next();
     }
     byte[] headersPrefix =
@@ -86,16 +82,14 @@ final class Block {
     headerCount += history.headers().size();
   }
 
-  private void indexInsertedNodes() {
-    for (WireReader block = new WireReader(record, 0, record.length); block.nextField(); ) {
-      if (block.getNumber() == StoredBlock.WRITER_FIELD_NUMBER) {
-        inserter = Writer.of(Messages.parse(StoredWriter.parser(), block.getBytes()));
-      } else if (block.getNumber() == StoredBlock.NODES_FIELD_NUMBER) {
-        for (WireReader nodes = block.openMessage(); nodes.nextField(); ) {
-          int offset = record[nodes.getStart() + ORDINAL_BYTE_INDEX] & (TreeKeys.BLOCK_SIZE - 1);
-          nodeStarts[offset] = nodes.getTagStart();
-        }
-      }
+  private void indexInsertedNodes(StoredBlock stored) {
+    inserter = Writer.of(stored.getWriter());
+    packedNodes =
+        stored.getNodes().isEmpty()
+            ? stored.getPackedNodes().toByteArray()
+            : NodePacker.repack(stored.getNodes());
+    for (var node = new PackedNodeReader(packedNodes, firstId, 0); node.nextNode(); ) {
+      nodeStarts[node.getOffset()] = node.getNodeStart() + 1;
     }
   }
 
@@ -115,14 +109,14 @@ final class Block {
 
   /** Returns whether none of the nodes has ever existed. */
   boolean isEmpty() {
-    return record.length == 0 && histories == null;
+    return packedNodes.length == 0 && histories == null;
   }
 
   /** Leaves room for more field versions, so that the estimate seldom has to be renewed. */
   int estimateHeapBytes() {
     estimatedVersionBytes = FIXED_HEAP_BYTES / 2 + versionBytes * 3 / 2;
     return FIXED_HEAP_BYTES
-        + record.length
+        + packedNodes.length
         + HEAP_BYTES_PER_HEADER * headerCount
         + estimatedVersionBytes;
   }
@@ -140,26 +134,21 @@ final class Block {
     if (history != null || nodeStarts[offset] == 0) {
       return history != null ? history : NodeHistory.EMPTY;
     }
-    NodeId parent = NodeId.ROOT;
-    String name = "";
-    for (WireReader node = findNode(offset).openMessage();
-        node.nextField() && node.getNumber() <= Node.NAME_FIELD_NUMBER; ) {
-      if (node.getNumber() == Node.PARENT_FIELD_NUMBER) {
-        parent = node.getNodeId();
-      } else if (node.getNumber() == Node.NAME_FIELD_NUMBER) {
-        name = node.getText();
-      }
-    }
+    PackedNodeReader node = findNode(offset);
     Writer creator = inserter.withOperation(firstId.ordinal() + offset, OperationKind.INSERT);
-    return new NodeHistory(List.of(Header.createLive(creator, parent, name)));
+    return new NodeHistory(List.of(Header.createLive(creator, node.getParent(), node.getName())));
   }
 
   /** Returns the node as it was inserted, or null for the root and for an ensured node. */
   @Nullable Node getInsertedNode(NodeId node) {
     int offset = TreeKeys.getBlockOffset(node);
-    return nodeStarts[offset] == 0
-        ? null
-        : Messages.parse(Node.parser(), findNode(offset).getBytes());
+    if (nodeStarts[offset] == 0) {
+      return null;
+    }
+    PackedNodeReader packed = findNode(offset);
+    WireWriter output =
+        packed.writeNode(new WireWriter(packed.computeNodeSize()), inserter.timestamp());
+    return Messages.parse(Node.parser(), output.build());
   }
 
   /** Returns the serialized {@link Value} that the node's insert gave a field. Empty is absent. */
@@ -169,42 +158,29 @@ final class Block {
       return ByteString.EMPTY;
     }
     byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
-    for (WireReader node = findNode(offset).openMessage(); node.nextField(); ) {
-      if (node.getNumber() == Node.FIELDS_FIELD_NUMBER) {
-        ByteString value = ByteString.EMPTY;
-        boolean hasName = false;
-        for (WireReader field = node.openMessage(); field.nextField(); ) {
-          if (field.getNumber() == Field.NAME_FIELD_NUMBER) {
-            hasName = field.hasBytes(name);
-          } else if (field.getNumber() == Field.VALUE_FIELD_NUMBER) {
-            value = field.getBytes();
-          }
-        }
-        if (hasName) {
-          return value;
-        }
+    for (PackedNodeReader node = findNode(offset); node.nextField(); ) {
+      if (node.hasFieldName(name)) {
+        return node.getValue();
       }
     }
     return ByteString.EMPTY;
   }
 
   /** Returns a reader that is positioned on an inserted node. */
-  private WireReader findNode(int offset) {
-    WireReader nodes = new WireReader(record, nodeStarts[offset], record.length);
-    nodes.nextField();
-    return nodes;
+  private PackedNodeReader findNode(int offset) {
+    PackedNodeReader node = new PackedNodeReader(packedNodes, firstId, nodeStarts[offset] - 1);
+    node.nextNode();
+    return node;
   }
 
   /** Returns the nodes that were inserted under {@code parent}. Those edges have no own record. */
   List<NodeId> getInsertedChildren(NodeId parent) {
     List<NodeId> children = new ArrayList<>(0);
-    byte[] parentBytes = parent.toByteArray();
     for (int offset = TreeKeys.getBlockOffset(parent) + 1; offset < nodeStarts.length; offset++) {
       if (nodeStarts[offset] != 0) {
-        WireReader node = findNode(offset).openMessage();
-        if (node.findField(Node.PARENT_FIELD_NUMBER) && node.hasBytes(parentBytes)) {
-          children.add(
-              new NodeId(firstId.placementKey(), firstId.group(), firstId.ordinal() + offset));
+        PackedNodeReader node = findNode(offset);
+        if (node.getParent().equals(parent)) {
+          children.add(node.getId());
         }
       }
     }

@@ -73,8 +73,8 @@ public final class ChangeLog {
       if (byteCount >= maxBytes || (byteCount > 0 && isBoundary.test(change.timestamp()))) {
         return new Page(writes, new Position(change.timestamp(), change.partIndex()));
       }
-      byteCount += change.write().size();
       writes.add(new EncodedWrite(change.write()));
+      byteCount += change.write().size() + writes.getLast().getUnpackingBytes();
     }
     return new Page(writes, null);
   }

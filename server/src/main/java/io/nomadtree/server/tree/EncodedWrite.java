@@ -19,6 +19,7 @@ public final class EncodedWrite {
   private long nonce;
   private long timestamp;
   private int partIndex;
+  private int unpackingBytes;
 
   /** A bit for each field number that occurs. */
   private long presentFields;
@@ -31,6 +32,8 @@ public final class EncodedWrite {
       switch (input.getNumber()) {
         case PartitionWrite.PLACEMENT_KEY_FIELD_NUMBER -> placementKey = input.getScalar();
         case PartitionWrite.PART_INDEX_FIELD_NUMBER -> partIndex = (int) input.getScalar();
+        case PartitionWrite.UNPACKING_BYTES_FIELD_NUMBER ->
+            unpackingBytes = (int) input.getScalar();
         case PartitionWrite.WRITER_FIELD_NUMBER -> readWriter(input);
         default -> {}
       }
@@ -103,6 +106,11 @@ public final class EncodedWrite {
 
   public long getTimestamp() {
     return timestamp;
+  }
+
+  /** Returns how much larger the blocks are in a download. */
+  int getUnpackingBytes() {
+    return unpackingBytes;
   }
 
   int getPartIndex() {

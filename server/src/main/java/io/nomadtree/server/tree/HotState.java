@@ -1,8 +1,8 @@
 package io.nomadtree.server.tree;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.nomadtree.core.NodeId;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,9 +77,13 @@ final class HotState {
     add(caches.nameHolders, createKey(parent, holder.name()), holder, batchNumber);
   }
 
-  private <V> void add(Cache<TreeCaches.Key, V> cache, TreeCaches.Key key, V value, long batchNumber) {
+  private <V> void add(
+      Cache<TreeCaches.Key, V> cache, TreeCaches.Key key, V value, long batchNumber) {
     // The check and the insert are atomic with respect to the writer's invalidation.
-    cache.asMap().computeIfAbsent(key, _ -> positionWrites.isUnchangedSince(key, batchNumber) ? value : null);
+    cache
+        .asMap()
+        .computeIfAbsent(
+            key, _ -> positionWrites.isUnchangedSince(key, batchNumber) ? value : null);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.StoredBlock;
 import io.nomadtree.server.storage.Messages;
 import java.nio.ByteBuffer;

@@ -53,7 +53,9 @@ public final class TreeKeys {
   }
 
   public static boolean areInSameBlock(NodeId left, NodeId right) {
-    return getFirstIdOfBlock(left).equals(getFirstIdOfBlock(right));
+    return left.placementKey() == right.placementKey()
+        && left.group() == right.group()
+        && getBlockIndex(left.ordinal()) == getBlockIndex(right.ordinal());
   }
 
   static int getBlockOffset(NodeId node) {

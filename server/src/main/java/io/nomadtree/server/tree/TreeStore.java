@@ -3,13 +3,10 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireReader;
-import io.nomadtree.core.WireWriter;
-import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ReferenceWrite;
-import io.nomadtree.server.proto.StoredBlock;
 import io.nomadtree.server.proto.StoredLink;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -80,7 +77,8 @@ public final class TreeStore {
       EncodedWrite write = new EncodedWrite(serialized);
       for (WireReader item = write.openItems(); item.nextField(); ) {
         switch (item.getNumber()) {
-          case PartitionWrite.BLOCKS_FIELD_NUMBER -> putBlock(write, item.openMessage(), batch);
+          case PartitionWrite.BLOCKS_FIELD_NUMBER ->
+              putBlock(new EncodedBlockWrite(write, item), batch);
           case PartitionWrite.HEADERS_FIELD_NUMBER -> putHeader(item.getBytes(), batch);
           case PartitionWrite.FIELDS_FIELD_NUMBER -> fields.add(new EncodedFieldWrite(write, item));
           case PartitionWrite.EDGES_FIELD_NUMBER -> putEdge(write, item.openMessage(), batch);
@@ -107,26 +105,8 @@ public final class TreeStore {
         write.getSerialized());
   }
 
-  private static void putBlock(EncodedWrite write, WireReader block, WriteBatch batch) {
-    int blockIndex = 0;
-    ByteString nodes = ByteString.EMPTY;
-    while (block.nextField()) {
-      if (block.getNumber() == BlockWrite.BLOCK_INDEX_FIELD_NUMBER) {
-        blockIndex = (int) block.getScalar();
-      } else if (block.getNumber() == BlockWrite.NODES_FIELD_NUMBER) {
-        nodes = block.getBytes();
-      }
-    }
-    int size =
-        WireWriter.computeSize(write.getWriter().size()) + WireWriter.computeSize(nodes.size());
-    batch.put(
-        TreeKeys.createBlockKey(
-            new NodeId(
-                write.getPlacementKey(), write.getNonce(), blockIndex * TreeKeys.BLOCK_SIZE)),
-        new WireWriter(size)
-            .addField(StoredBlock.WRITER_FIELD_NUMBER, write.getWriter())
-            .addField(StoredBlock.NODES_FIELD_NUMBER, nodes)
-            .build());
+  private static void putBlock(EncodedBlockWrite block, WriteBatch batch) {
+    batch.put(block.createKey(), block.encodeBlock());
   }
 
   private void putHeader(ByteString serialized, WriteBatch batch) {

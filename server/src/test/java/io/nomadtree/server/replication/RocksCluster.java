@@ -1,9 +1,9 @@
 package io.nomadtree.server.replication;
 
-import io.nomadtree.server.shard.ShardKeys;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
 import io.nomadtree.server.storage.SharedMemoryMarker;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.nomadtree.server.storage;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.IOException;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -35,7 +35,8 @@ class BufferedStoreTest {
   void agreesWithASortedMap(int seed) {
     Random random = new Random(seed);
     TreeMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
-    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0)) {
+    try (var engine =
+        new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0)) {
       KeyValueStore store = engine.openStore("state");
       Deque<View> views = new ArrayDeque<>();
       for (int step = 0; step < 1500; step++) {
@@ -56,7 +57,8 @@ class BufferedStoreTest {
         }
       }
     }
-    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
+    try (var engine =
+            new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
         KeyValueStore.Cursor cursor = engine.openStore("state").openCursor()) {
       checkRange(new View(cursor, false, expected), new byte[0], Integer.MAX_VALUE);
     }
@@ -64,7 +66,8 @@ class BufferedStoreTest {
 
   @Test
   void showsReadersOnlyWholeBatches() {
-    try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0)) {
+    try (var engine =
+        new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0)) {
       KeyValueStore store = engine.openStore("state");
       writeNumber(store, 0);
       CompletableFuture<Void> writer =
@@ -131,7 +134,8 @@ class BufferedStoreTest {
     try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> false)) {
       KeyValueStore store = engine.openStore("state");
       Files.createDirectories(directory.resolve("stores/state/buffer.tmp/obstacle"));
-      assertThatThrownBy(() -> IntStream.range(0, 100_000).forEach(number -> writeNumber(store, number)))
+      assertThatThrownBy(
+              () -> IntStream.range(0, 100_000).forEach(number -> writeNumber(store, number)))
           .isInstanceOf(StorageException.class);
     }
   }

@@ -28,7 +28,9 @@ class FileStorageEngineTest {
 
   @BeforeEach
   void openEngine() {
-    engine = new FileStorageEngine(directory.resolve("data"), MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
+    engine =
+        new FileStorageEngine(
+            directory.resolve("data"), MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
   }
 
   @AfterEach
@@ -141,7 +143,9 @@ class FileStorageEngineTest {
   }
 
   private List<String> readKeysOfCopy(String name) {
-    try (var copy = new FileStorageEngine(directory.resolve("crashed"), MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
+    try (var copy =
+            new FileStorageEngine(
+                directory.resolve("crashed"), MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
         KeyValueStore.Cursor cursor = copy.openStore(name).openCursor()) {
       return readKeys(cursor);
     }

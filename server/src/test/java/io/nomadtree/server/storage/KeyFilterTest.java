@@ -1,9 +1,11 @@
 package io.nomadtree.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +48,8 @@ class KeyFilterTest {
     try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> false)) {
       KeyValueStore store = engine.openStore("state");
       putKeys(store, 0, 1000);
-      store.deleteRange(KeyFilter.RESERVED_PREFIX, new KeyBuilder(KeyFilter.RESERVED_PREFIX).addByte(-1).build());
+      store.deleteRange(
+          KeyFilter.RESERVED_PREFIX, new KeyBuilder(KeyFilter.RESERVED_PREFIX).addByte(-1).build());
     }
     // Flushes without a load must not declare the hashes complete.
     try (FileStorageEngine engine = openEngine(directory)) {
@@ -76,9 +79,12 @@ class KeyFilterTest {
   private static void assertKeys(BufferedStore store, int keyCount) {
     while (!store.hasLoadedKeyFilter()) {
       assertThat(store.get(createKey(0))).isNotNull();
-      Thread.yield();
+      LockSupport.parkNanos(1_000_000);
     }
-    assertThat(IntStream.range(0, 2 * keyCount).filter(number -> store.get(createKey(number)) != null).toArray())
+    assertThat(
+            IntStream.range(0, 2 * keyCount)
+                .filter(number -> store.get(createKey(number)) != null)
+                .toArray())
         .isEqualTo(IntStream.range(0, keyCount).toArray());
   }
 

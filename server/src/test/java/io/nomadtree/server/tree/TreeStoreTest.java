@@ -1,12 +1,12 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.server.proto.HeaderWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.FieldWrite;
+import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.simulation.MemoryStore;
@@ -67,7 +67,10 @@ class TreeStoreTest {
     PartitionWrite write =
         PartitionWrite.newBuilder()
             .setWriter(StoredWriter.newBuilder().setTimestamp(10))
-            .addHeaders(HeaderWrite.newBuilder().setNode(node.toBytes()).setHeader(Header.createLive(creator, NodeId.ROOT, "stock").toStored()))
+            .addHeaders(
+                HeaderWrite.newBuilder()
+                    .setNode(node.toBytes())
+                    .setHeader(Header.createLive(creator, NodeId.ROOT, "stock").toStored()))
             .build();
     try (TreeReader earlier = tree.openReader()) {
       applyWrite(write);

@@ -1,6 +1,5 @@
 package io.nomadtree.simulator.faults;
 
-import io.nomadtree.server.shard.ShardKeys;
 import static io.nomadtree.simulator.faults.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.node.NodeTuning;
+import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
 import java.io.IOException;
 import java.time.Duration;
