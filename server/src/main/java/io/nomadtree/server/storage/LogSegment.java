@@ -25,6 +25,9 @@ final class LogSegment {
   private long endPosition;
   private int lastChecksum;
 
+  /** Of the values that no later record replaces or deletes. The log maintains it. */
+  long liveBytes;
+
   /** The length of the file before the first append. */
   private long initialBytes;
 

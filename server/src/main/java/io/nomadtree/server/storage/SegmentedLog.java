@@ -43,6 +43,9 @@ final class SegmentedLog implements LogStore {
   /** The log can span twice its live bytes and this many segments before values are copied. */
   private static final int SLACK_SEGMENT_COUNT = 4;
 
+  /** So are those of an oldest segment that is emptier than this fraction, as for an idle group. */
+  private static final int SPARSE_DIVISOR = 32;
+
   private record Location(LogSegment segment, long position, int length, int checksum) {}
 
   private final Path directory;
@@ -168,22 +171,33 @@ final class SegmentedLog implements LogStore {
         operation -> {
           ByteString key = UnsafeByteOperations.unsafeWrap(operation.key());
           Location previous = locationsByKey.remove(key);
-          liveBytes -= previous == null ? 0 : computeStoredBytes(key, previous);
+          if (previous != null) {
+            addLiveBytes(previous.segment, -computeStoredBytes(key, previous));
+          }
           ByteBuffer value = operation.value();
           if (value != null) {
             long position = recordPosition + value.position();
             Location location =
                 new Location(segment, position, value.remaining(), computeChecksum(value));
             locationsByKey.put(key, location);
-            liveBytes += computeStoredBytes(key, location);
+            addLiveBytes(segment, computeStoredBytes(key, location));
           }
         });
+  }
+
+  private void addLiveBytes(LogSegment segment, long byteCount) {
+    liveBytes += byteCount;
+    segment.liveBytes += byteCount;
   }
 
   /** Returns puts of about {@code maxBytes} of the values that make the log too long, if any. */
   private WriteBatch copyOldestValues(long maxBytes) {
     long minPosition =
         segments.getLast().getEndPosition() - 2 * liveBytes - SLACK_SEGMENT_COUNT * segmentBytes;
+    LogSegment oldest = segments.getFirst();
+    if (segments.size() > SLACK_SEGMENT_COUNT && oldest.liveBytes < segmentBytes / SPARSE_DIVISOR) {
+      minPosition = Math.max(minPosition, oldest.getEndPosition());
+    }
     WriteBatch copies = new WriteBatch();
     long byteCount = 0;
     for (Map.Entry<ByteString, Location> entry : locationsByKey.entrySet()) {

@@ -27,8 +27,10 @@ final class SpareFiles {
   private static final String ZERO_FILE_NAME = "zeros";
   private static final int MAX_RECYCLED_COUNT = 4;
 
-  /** Each part is synced by itself, so that a commit never queues behind a long write. */
-  private static final int FILL_BYTES = 256 << 10;
+  private static final int WRITE_BYTES = 256 << 10;
+
+  /** A fill is synced in parts, so that a commit never queues behind a long write. */
+  private static final int SYNC_BYTES = 4 * WRITE_BYTES;
 
   private final Path zeroFile;
   private final long fileBytes;
@@ -84,12 +86,15 @@ final class SpareFiles {
   }
 
   private boolean fillZeroFile() {
-    ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(FILL_BYTES, fileBytes));
+    ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(WRITE_BYTES, fileBytes));
     try (FileChannel channel = FileChannel.open(zeroFile, CREATE, WRITE)) {
       while (!isClosed && channel.position() < fileBytes) {
         channel.write(zeros.clear());
-        channel.force(false);
+        if (channel.position() % SYNC_BYTES == 0) {
+          channel.force(false);
+        }
       }
+      channel.force(false);
       return !isClosed;
     } catch (IOException e) {
       LOGGER.warn("Cannot fill {}, so the log appends to its files: {}", zeroFile, e.toString());

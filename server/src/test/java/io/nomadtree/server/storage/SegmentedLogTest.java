@@ -52,6 +52,20 @@ class SegmentedLogTest {
     checkValues();
   }
 
+  @Test
+  void removesASegmentThatOnlyASmallValueHolds() throws IOException {
+    commitValue(0, 1);
+    Path firstFile = listFiles(".log").getFirst();
+    commitValue(1, SEGMENT_BYTES);
+    for (int key = 1; key < 10; key++) {
+      commitValue(key, SEGMENT_BYTES);
+    }
+
+    assertThat(firstFile).doesNotExist();
+    reopenLog();
+    checkValues();
+  }
+
   /** A crash leaves any mixture of the bytes from before and after the last write. */
   @Test
   void recoversTheStateBeforeOrAfterATornCommit() throws IOException {
