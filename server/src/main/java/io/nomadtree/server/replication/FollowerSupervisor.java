@@ -50,6 +50,11 @@ final class FollowerSupervisor {
 
   private long lastCurrentMillis;
 
+  /** The bounds of the latest period in which the preferred leader could have taken over. */
+  private long firstEligibleMillis;
+
+  private long lastEligibleMillis = Long.MIN_VALUE;
+
   FollowerSupervisor(
       ReplicaContext context,
       BackgroundQueue background,
@@ -178,8 +183,18 @@ final class FollowerSupervisor {
         && nowMillis >= earliestTransferMillis
         && preferredNodeId != context.nodeId()
         && membership.getCommitted().getVoterNodeIdsList().contains(preferredNodeId)) {
+      transferAfterDelay(preferredNodeId, nowMillis);
+    }
+  }
+
+  private void transferAfterDelay(int nodeId, long nowMillis) {
+    if (nowMillis >= lastEligibleMillis + RESPONSIVE_MILLIS) {
+      firstEligibleMillis = nowMillis;
+    }
+    lastEligibleMillis = nowMillis;
+    if (nowMillis - firstEligibleMillis >= membership.getPlacement().getTransferDelayMillis()) {
       earliestTransferMillis = nowMillis + TRANSFER_RETRY_MILLIS;
-      var _ = driver.transferLeadership(preferredNodeId);
+      var _ = driver.transferLeadership(nodeId);
     }
   }
 }

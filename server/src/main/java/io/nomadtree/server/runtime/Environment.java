@@ -13,6 +13,11 @@ public interface Environment {
   /** Returns a time that never decreases and has an arbitrary origin. */
   long getMonotonicMillis();
 
+  /**
+   * Returns the busy share of the machine's or container's CPU since the last call, from 0 to 1.
+   */
+  double measureCpuLoad();
+
   long nextRandomLong();
 
   /** Creates a scheduler for tasks that rarely block. They need not all run on one thread. */

@@ -1,5 +1,7 @@
 package io.nomadtree.server.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +69,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long getWallClockMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public double measureCpuLoad() {
+    // The first call, and a platform without the figure, give a negative number or NaN.
+    double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    return load > 0 ? load : 0;
   }
 
   @Override

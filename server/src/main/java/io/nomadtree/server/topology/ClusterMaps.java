@@ -25,6 +25,9 @@ import java.util.stream.Stream;
 public final class ClusterMaps {
   public static final int METADATA_GROUP_ID = 0;
 
+  /** A node gets its leaderships this far apart, so that few shards have cold caches at once. */
+  private static final int TRANSFER_INTERVAL_MILLIS = 500;
+
   private static final ClusterSettings DEFAULT_SETTINGS =
       ClusterSettings.newBuilder()
           .setBalances(true)
@@ -130,7 +133,14 @@ public final class ClusterMaps {
         .toList();
   }
 
-  static GroupPlacement toPlacement(ClusterShard shard) {
+  static GroupPlacement toPlacement(ClusterMap map, ClusterShard shard) {
+    long earlierShardCount =
+        listDataShards(map).stream()
+            .filter(
+                other ->
+                    other.getId() < shard.getId()
+                        && other.getTargetNodeIds(0) == shard.getTargetNodeIds(0))
+            .count();
     return GroupPlacement.newBuilder()
         .setConfiguration(
             GroupConfiguration.newBuilder()
@@ -139,6 +149,7 @@ public final class ClusterMaps {
                 .setTargetVersion(shard.getConfiguredTargetVersion()))
         .addAllTargetNodeIds(shard.getTargetNodeIdsList())
         .setTargetVersion(shard.getTargetVersion())
+        .setTransferDelayMillis((int) earlierShardCount * TRANSFER_INTERVAL_MILLIS)
         .build();
   }
 }

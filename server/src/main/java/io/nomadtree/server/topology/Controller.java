@@ -1,5 +1,7 @@
 package io.nomadtree.server.topology;
 
+import static io.nomadtree.server.topology.Topology.TICKS_PER_SECOND;
+
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ChangeClusterResponse;
 import io.nomadtree.protocol.ClusterMap;
@@ -18,7 +20,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Controller {
   private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
-  private static final long TICKS_PER_SECOND = 1000 / Topology.TICK_MILLIS;
   private static final long RESPONSIVE_TICKS = 3 * TICKS_PER_SECOND;
 
   /** How long a shard that could not be split is left alone. */
@@ -44,6 +44,7 @@ final class Controller {
   private final Topology topology;
   private final Map<Integer, ReceivedReport> reportsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> nextSplitTicksByShardId = new HashMap<>();
+  private final LoadBalancer loadBalancer = new LoadBalancer();
 
   /** The last map that was appended. It need not be committed yet. */
   private ClusterMap map;
@@ -139,13 +140,20 @@ final class Controller {
   private void plan(ClusterMap.Builder next) {
     MapEdits.removeDrainedNodes(next);
     // A new leader first hears from everybody, so that it does not plan for a part of the nodes.
-    if (tickCount >= TICKS_PER_SECOND) {
-      new PlacementPlanner(
-              next,
-              reportsByNodeId.keySet().stream()
-                  .filter(this::isResponsive)
-                  .collect(Collectors.toSet()))
-          .plan();
+    if (tickCount < TICKS_PER_SECOND) {
+      return;
+    }
+    Map<Integer, NodeReport> reports = new TreeMap<>();
+    reportsByNodeId.forEach(
+        (nodeId, received) -> {
+          if (isResponsive(nodeId)) {
+            reports.put(nodeId, received.report);
+          }
+        });
+    new PlacementPlanner(next, reports.keySet())
+        .plan(/* evensLeaderCounts= */ !loadBalancer.holdsLeaders(tickCount));
+    if (next.getSettings().getBalances()) {
+      loadBalancer.balance(next, reports, tickCount);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 
 /**
@@ -39,7 +40,7 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
       new ConcurrentSkipListMap<>();
 
   private volatile long servingTerm;
-  private long requestCount;
+  private final AtomicLong requestCount = new AtomicLong();
 
   protected GroupReplica(Context context) {
     this.context = context;
@@ -64,6 +65,10 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
 
   protected final ReplicatedLog getLog() {
     return log.join();
+  }
+
+  final long getRequestCount() {
+    return requestCount.get();
   }
 
   final void start(Replication replication, GroupPlacement placement) {
@@ -129,7 +134,7 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
             response.completeExceptionally(new NotLeaderException(context.groupId));
             return;
           }
-          long requestNumber = requestCount++;
+          long requestNumber = requestCount.getAndIncrement();
           pendingResponses.put(requestNumber, response);
           Executor completer =
               completion -> {

@@ -4,7 +4,6 @@ import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterShard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -72,9 +71,7 @@ final class LeaderBalancer {
   }
 
   private void apply(Transfer transfer, int receiver) {
-    List<Integer> targets = new ArrayList<>(transfer.shard.getTargetNodeIdsList());
-    Collections.swap(targets, 0, targets.indexOf(receiver));
-    MapEdits.setTargets(transfer.shard, targets);
+    MapEdits.setPreferredLeader(transfer.shard, receiver);
     getShards(transfer.previousNodeId).removeIf(shard -> shard.getId() == transfer.shard.getId());
     getShards(receiver).add(transfer.shard);
   }

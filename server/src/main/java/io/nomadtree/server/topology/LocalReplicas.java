@@ -83,13 +83,13 @@ final class LocalReplicas {
         boolean canStart = shard.getParentShardId() == 0 || forkedGroupIds.contains(shard.getId());
         if (!deletingGroupIds.contains(shard.getId())
             && (storedGroupIds.remove(shard.getId()) || (isHost && canStart))) {
-          start(shard);
+          start(map, shard);
         }
       } else if (!isHost && isAsCurrentAs(shard, replica)) {
         delete(shard.getId());
       } else {
         if (!shard.equals(appliedShardsById.put(shard.getId(), shard))) {
-          replica.getLog().setPlacement(ClusterMaps.toPlacement(shard));
+          replica.getLog().setPlacement(ClusterMaps.toPlacement(map, shard));
         }
         replica.followMap();
       }
@@ -102,14 +102,14 @@ final class LocalReplicas {
     return known != null && shard.getConfigurationVersion() >= known.getVersion();
   }
 
-  private void start(ClusterShard shard) {
+  private void start(ClusterMap map, ClusterShard shard) {
     int groupId = shard.getId();
     Scheduler scheduler =
         schedulersByGroupId.computeIfAbsent(
             groupId, _ -> node.environment().createScheduler("shard-" + groupId));
     GroupReplica replica =
         factory.apply(new GroupReplica.Context(node.getId(), groupId, scheduler, forkListener));
-    replica.start(node.replication(), ClusterMaps.toPlacement(shard));
+    replica.start(node.replication(), ClusterMaps.toPlacement(map, shard));
     appliedShardsById.put(groupId, shard);
     replicasByGroupId.put(groupId, replica);
     router.addReplica(groupId, replica);

@@ -18,6 +18,7 @@ import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -260,6 +261,13 @@ public final class MapEdits {
           targets.stream().filter(nodeId -> !shard.getHostNodeIdsList().contains(nodeId)).toList());
     }
     shard.clearTargetNodeIds().addAllTargetNodeIds(targets);
+  }
+
+  /** Requires that {@code nodeId} is one of the targets. */
+  static void setPreferredLeader(ClusterShard.Builder shard, int nodeId) {
+    List<Integer> targets = new ArrayList<>(shard.getTargetNodeIdsList());
+    Collections.swap(targets, 0, targets.indexOf(nodeId));
+    setTargets(shard, targets);
   }
 
   static NomadtreeException createUnknownShardError(ClusterMapOrBuilder map, int shardId) {

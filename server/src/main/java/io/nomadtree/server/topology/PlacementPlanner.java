@@ -46,7 +46,7 @@ final class PlacementPlanner {
     map.getShardsBuilderList().forEach(shard -> count(shard, 1));
   }
 
-  void plan() {
+  void plan(boolean evensLeaderCounts) {
     if (MapEdits.hasUnreportedHost(map)) {
       return;
     }
@@ -60,7 +60,7 @@ final class PlacementPlanner {
     if (map.getSettings().getBalances()) {
       shards.forEach(this::spreadOverZones);
       balanceReplicas(shards);
-      if (ClusterMaps.isSettled(map.build())) {
+      if (evensLeaderCounts && ClusterMaps.isSettled(map.build())) {
         new LeaderBalancer(map, usableNodeIds).balance();
       }
     }

@@ -33,11 +33,12 @@ import java.util.function.Function;
 public final class Topology {
   static final long TICK_MILLIS = 250;
 
-  private static final int TICKS_PER_GOSSIP = 4;
+  static final long TICKS_PER_SECOND = 1000 / TICK_MILLIS;
 
   private final NodeResources node;
   private final Scheduler scheduler;
   private final MapStore store;
+  private final LoadMeter loadMeter;
   private final ShardRouter router;
   private final CompletableFuture<LocalReplicas> replicas = new CompletableFuture<>();
   private volatile ClusterMap map;
@@ -50,6 +51,7 @@ public final class Topology {
     scheduler = node.environment().createScheduler("topology");
     store = MapStore.open(node.storage(), node.foundingMap());
     map = store.getMap();
+    loadMeter = new LoadMeter(node.environment());
     router =
         new ShardRouter(
             node.getId(), ClusterMaps.toShardMap(map), node.environment(), node.transport());
@@ -185,6 +187,9 @@ public final class Topology {
   private void tick() {
     scheduler.schedule(() -> execute(this::tick), TICK_MILLIS);
     replicas.join().reconcile(map);
+    if (tickCount % TICKS_PER_SECOND == 0) {
+      loadMeter.update(replicas.join().getAll());
+    }
     NodeReport report = createReport();
     ByteString message = TopologyMessage.newBuilder().setReport(report).build().toByteString();
     for (int nodeId : map.getShards(ClusterMaps.METADATA_GROUP_ID).getHostNodeIdsList()) {
@@ -195,7 +200,7 @@ public final class Topology {
       }
     }
     // The whole map goes out, because a node with an old one may not know where to answer.
-    if (tickCount++ % TICKS_PER_GOSSIP == 0) {
+    if (tickCount++ % TICKS_PER_SECOND == 0) {
       List<Integer> peers = listPeerNodeIds(map);
       if (!peers.isEmpty()) {
         sendMap(peers.get(Math.floorMod(node.environment().nextRandomLong(), peers.size())), map);
@@ -205,13 +210,19 @@ public final class Topology {
 
   private NodeReport createReport() {
     NodeReport.Builder report =
-        NodeReport.newBuilder().setMapVersion(map.getVersion()).setNode(node.self());
+        NodeReport.newBuilder()
+            .setMapVersion(map.getVersion())
+            .setNode(node.self())
+            .setCpuPercent(loadMeter.getCpuPercent());
     for (GroupReplica replica : replicas.join().getAll()) {
       ReplicaStatus status = replica.getStatus();
       GroupConfiguration configuration = replica.getLog().getStatus().configuration();
       if (status.getServing() && configuration != null) {
         report.addLeaders(
-            LeaderReport.newBuilder().setStatus(status).setConfiguration(configuration));
+            LeaderReport.newBuilder()
+                .setStatus(status)
+                .setConfiguration(configuration)
+                .setRequestsPerSecond(loadMeter.getRequestsPerSecond(status.getShardId())));
       }
     }
     return report.build();

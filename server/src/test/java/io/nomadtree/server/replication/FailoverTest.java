@@ -81,6 +81,25 @@ class FailoverTest {
   }
 
   @Test
+  void transfersTheLeadershipAfterThePlacementsDelay() {
+    cluster.awaitLeader();
+    simulation.runFor(10_000);
+    cluster
+        .getLiveReplicas(1)
+        .forEach(
+            replica ->
+                replica.setPlacement(
+                    Replication.createPlacement(List.of(2, 1, 3)).toBuilder()
+                        .setTransferDelayMillis(3000)
+                        .build()));
+
+    simulation.runFor(2900);
+    assertThat(cluster.awaitLeader().getNodeId()).isEqualTo(1);
+    simulation.runFor(600);
+    assertThat(cluster.awaitLeader().getNodeId()).isEqualTo(2);
+  }
+
+  @Test
   void keepsItsLeaderThroughShortStallsFalseHintsAndAnIsolatedFollower() {
     long term = cluster.awaitLeader().getLeaderTerm();
     for (int nodeId = 1; nodeId <= 3; nodeId++) {

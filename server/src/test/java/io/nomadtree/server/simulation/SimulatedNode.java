@@ -16,6 +16,7 @@ public final class SimulatedNode {
   private SimulatedProcess process;
   private boolean hasPower = true;
   private long clockOffsetMillis;
+  private double cpuLoad;
 
   SimulatedNode(Simulation simulation, int nodeId, Consumer<SimulatedProcess> program) {
     this.simulation = simulation;
@@ -76,6 +77,11 @@ public final class SimulatedNode {
     }
   }
 
+  /** Sets what the node measures, from 0 to 1. It slows nothing down. */
+  public void setCpuLoad(double load) {
+    cpuLoad = load;
+  }
+
   /** Sets the error of the wall clock. Changing it makes the clock jump. */
   public void setClockOffset(long offsetMillis) {
     clockOffsetMillis = offsetMillis;
@@ -111,6 +117,10 @@ public final class SimulatedNode {
 
   boolean hasPower() {
     return hasPower;
+  }
+
+  double getCpuLoad() {
+    return cpuLoad;
   }
 
   long getClockOffsetMillis() {

@@ -58,6 +58,11 @@ public final class SimulatedProcess implements Environment, Transport {
   }
 
   @Override
+  public double measureCpuLoad() {
+    return node.getCpuLoad();
+  }
+
+  @Override
   public long getWallClockMillis() {
     return START_WALL_CLOCK_MILLIS + simulation.getNowMillis() + node.getClockOffsetMillis();
   }

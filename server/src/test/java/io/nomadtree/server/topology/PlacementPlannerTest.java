@@ -47,7 +47,7 @@ class PlacementPlannerTest {
     found(3, 6, _ -> "");
     addNodes(3, _ -> "");
 
-    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5, 6)).plan();
+    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5, 6)).plan(true);
 
     assertThat(map.getShardsList())
         .anyMatch(ClusterMaps::isMoving)
@@ -139,7 +139,7 @@ class PlacementPlannerTest {
     for (int round = 0; !map.build().equals(previous); round++) {
       assertThat(round).isLessThan(100);
       previous = map.build();
-      new PlacementPlanner(map, responsiveNodeIds).plan();
+      new PlacementPlanner(map, responsiveNodeIds).plan(true);
       Map<Integer, Long> incomingCounts = countByNode(PlacementPlannerTest::listLearners);
       assertThat(incomingCounts.values())
           .allMatch(count -> count <= PlacementPlanner.MAX_INCOMING_MOVE_COUNT);

@@ -103,6 +103,22 @@ class ScalingScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void movesALeadershipOffANodeThatItsRequestsSaturate() {
+    SimulatedDevice device = addDeviceOnShard(2);
+    simulation.getNode(2).setCpuLoad(1);
+    simulation.getNode(1).setCpuLoad(0.3);
+    long endMillis = simulation.getNowMillis() + 10_000;
+    while (simulation.getNowMillis() < endMillis) {
+      commit(device, tx -> tx.add(bolt, "stock", 1));
+    }
+
+    assertThat(cluster.getMap().getShards(2).getTargetNodeIds(0)).isEqualTo(3);
+    assertThat(cluster.getReplicas())
+        .filteredOn(replica -> replica.getShardId() == 2)
+        .allMatch(replica -> replica.getLeaderNodeId() == 3);
+  }
+
+  @Test
   void replacesADeadNodeOnceThereIsASpare() {
     configure(ClusterSettings.newBuilder().setReplaceAfterSeconds(2));
     simulation.runFor(1000);
