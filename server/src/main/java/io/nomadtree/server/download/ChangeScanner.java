@@ -12,7 +12,6 @@ import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
-import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.ChangeLog;
@@ -24,7 +23,6 @@ import io.nomadtree.server.tree.NetChanges;
 import io.nomadtree.server.tree.TreeReader;
 import io.nomadtree.server.tree.Writer;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,29 +53,44 @@ final class ChangeScanner {
     this.output = output;
   }
 
-  /** Sends the changes from the commit {@code firstChange} on, or adds the tasks that will. */
-  void start(long firstChange) {
+  /** Sends the changes above {@code from}, or adds the tasks that will. */
+  void start(long from, StepCache cache) {
+    if (reader.hasNetChanges(placementKey)) {
+      long firstChange = reader.getChangeLog().findFirstChange(placementKey, from);
+      if (firstChange <= to) {
+        addSummaryTasks(firstChange);
+      }
+      return;
+    }
+    ChangeLog.Page page =
+        reader
+            .getChangeLog()
+            .read(
+                placementKey,
+                new ChangeLog.Position(from + 1, 0),
+                to,
+                Math.min(MAX_DIRECT_BYTES, output.getMaxBytes()),
+                _ -> false);
+    if (page.writes().isEmpty()) {
+      return;
+    }
+    long firstChange = page.writes().getFirst().getTimestamp();
+    if (page.next() != null) {
+      addSummaryTasks(firstChange);
+    } else if (output.isWorthOwnChunk(page.byteCount())
+        && cache.recordDemand(task, firstChange, page.writes().getLast().getTimestamp())) {
+      addLogTask(ScanTask.Kind.LOG, firstChange - 1, new ChangeLog.Position(firstChange, 0));
+    } else {
+      addWrites(page, firstChange - 1, page.hasHeaders(), true);
+    }
+  }
+
+  private void addSummaryTasks(long firstChange) {
     // All devices whose watermark precedes the same change get the same tasks.
     long since = firstChange - 1;
-    ChangeLog.Position start = new ChangeLog.Position(firstChange, 0);
-    if (!reader.hasNetChanges(placementKey)) {
-      ChangeLog.Page page =
-          reader
-              .getChangeLog()
-              .read(
-                  placementKey,
-                  start,
-                  to,
-                  Math.min(MAX_DIRECT_BYTES, output.getMaxBytes()),
-                  _ -> false);
-      if (page.next() == null) {
-        addWrites(page, since, page.writes().stream().anyMatch(EncodedWrite::hasHeaders), true);
-        return;
-      }
-    }
     NetChanges summary = reader.loadNetChanges(placementKey, since, to);
     if (summary == null) {
-      addLogTask(ScanTask.Kind.LOG, since, start);
+      addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(firstChange, 0));
       return;
     }
     if (summary.hasHeaderChanges(since, to)) {
@@ -97,7 +110,7 @@ final class ChangeScanner {
             ChangePosition.newBuilder().setSince(since).build().toByteString()));
   }
 
-  private void addLogTask(ScanTask.Kind kind, long since, ChangeLog.@Nullable Position position) {
+  void addLogTask(ScanTask.Kind kind, long since, ChangeLog.@Nullable Position position) {
     if (position != null && position.timestamp() <= to) {
       ChangePosition.Builder encoded =
           ChangePosition.newBuilder()
@@ -110,7 +123,7 @@ final class ChangeScanner {
 
   /** Runs a {@code LOG}, {@code STRUCTURE} or {@code INSERTS} task. */
   void readLog() {
-    ChangePosition position = getPosition();
+    ChangePosition position = task.getChangePosition();
     ChangeLog.Position start =
         new ChangeLog.Position(position.getTimestamp(), position.getPartIndex());
     NetChanges summary =
@@ -146,10 +159,6 @@ final class ChangeScanner {
     return Hashes.getSlot(timestamp, PAGE_BOUNDARY_BITS) == 0;
   }
 
-  private ChangePosition getPosition() {
-    return Messages.parse(ChangePosition.parser(), Objects.requireNonNull(task.position()));
-  }
-
   private void addWrites(
       ChangeLog.Page page, long since, boolean mayHaveHeaderChanges, boolean includesFields) {
     KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
@@ -169,7 +178,7 @@ final class ChangeScanner {
     }
     lastFieldWrites.forEach(
         (cell, write) -> {
-          if (carriesFields(kept.getScope(cell.node()))) {
+          if (kept.carriesFields(cell.node())) {
             output.addEncoded(NetChanges.encodeUpdate(cell, reader.readWrittenValue(write, to)));
           }
         });
@@ -227,66 +236,5 @@ final class ChangeScanner {
     if (scope != null) {
       output.addTask(ScanTask.createFullWalk(node, scope));
     }
-  }
-
-  /** Runs a {@code FIELDS} task. */
-  void readNetFields() {
-    ChangePosition position = getPosition();
-    long since = position.getSince();
-    NetChanges summary = reader.loadNetChanges(placementKey, since, to);
-    if (summary == null) {
-      addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(since + 1, 0));
-      return;
-    }
-    KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
-    boolean hasHeaderChanges = summary.hasHeaderChanges(since, to);
-    Cell after =
-        position.getNode().isEmpty()
-            ? null
-            : new Cell(NodeId.of(position.getNode()), position.getField());
-    List<NetChanges.FieldChange> changes = summary.listFields(since, after, output.getMaxBytes());
-    output.addWork(Math.min(summary.getFieldCount(), output.getMaxBytes()));
-    long byteCount = 0;
-    for (NetChanges.FieldChange change : changes) {
-      byteCount += change.update().size();
-      addFieldChange(change, kept, since, hasHeaderChanges);
-    }
-    if (byteCount >= output.getMaxBytes()) {
-      Cell last = changes.getLast().cell();
-      output.addTask(
-          task.continueAs(
-              ScanTask.Kind.FIELDS,
-              position.toBuilder()
-                  .setNode(last.node().toBytes())
-                  .setField(last.name())
-                  .build()
-                  .toByteString()));
-    }
-  }
-
-  private void addFieldChange(
-      NetChanges.FieldChange change, KeptNodes kept, long since, boolean hasHeaderChanges) {
-    NodeId node = change.cell().node();
-    if (change.timestamp() <= to) {
-      // Without header changes the node is where it was when it changed, which saves its lookup.
-      boolean needsLookup = hasHeaderChanges || node.equals(task.node()) || node.isRoot();
-      if (carriesFields(
-          needsLookup
-              ? kept.getScope(node)
-              : kept.getChildScope(change.header().parent(), change.header().name()))) {
-        output.addEncoded(change.update());
-      }
-      return;
-    }
-    for (StoredFieldVersion version : reader.readFieldVersions(change.cell(), to, 1)) {
-      if (version.getWriter().getTimestamp() > since && carriesFields(kept.getScope(node))) {
-        output.addEncoded(
-            NetChanges.encodeUpdate(change.cell(), version.getValue().toByteString()));
-      }
-    }
-  }
-
-  private static boolean carriesFields(@Nullable Scope scope) {
-    return scope != null && scope.carriesFields();
   }
 }

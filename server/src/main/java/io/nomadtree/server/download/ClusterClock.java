@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  * right. Thread-safe.
  */
 public final class ClusterClock {
+  private static final int MAX_COVERAGE_SCORE = 8;
+
   /** The probes of one shard. Callers that arrive during a probe share the next one. */
   private final class Prober {
     private final int shardId;
+
+    /** Positive if the uploads of most recent syncs made a probe unnecessary. */
+    private final AtomicInteger coverageScore = new AtomicInteger();
+
     private boolean isRunning;
     private @Nullable CompletableFuture<Long> next;
 
@@ -109,7 +116,25 @@ public final class ClusterClock {
    * the router gives the shard after it.
    */
   public CompletableFuture<Long> probe(int shardId) {
-    return probers.computeIfAbsent(shardId, Prober::new).probe();
+    return getProber(shardId).probe();
+  }
+
+  /** Records whether a sync's upload made a probe of a shard in its scope unnecessary. */
+  void recordCoverage(int shardId, boolean isCovered) {
+    getProber(shardId)
+        .coverageScore
+        .updateAndGet(
+            score ->
+                Math.clamp(score + (isCovered ? 1 : -1), -MAX_COVERAGE_SCORE, MAX_COVERAGE_SCORE));
+  }
+
+  boolean isUsuallyCovered(int shardId) {
+    return getProber(shardId).coverageScore.get() > 0;
+  }
+
+  private Prober getProber(int shardId) {
+    Prober prober = probers.get(shardId);
+    return prober != null ? prober : probers.computeIfAbsent(shardId, Prober::new);
   }
 
   /** As {@link #probe}, for all shards. */

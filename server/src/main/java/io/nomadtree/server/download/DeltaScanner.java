@@ -8,7 +8,6 @@ import io.nomadtree.server.tree.ChangeFilter;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.EdgeReader;
 import io.nomadtree.server.tree.Header;
-import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.List;
 import java.util.Objects;
@@ -76,18 +75,14 @@ final class DeltaScanner {
     return false;
   }
 
-  void plan(ScanTask task) {
+  void plan(ScanTask task, StepCache cache) {
     if (!task.scope().equals(task.previous()) || !task.scope().carriesAllChildren()) {
       output.addTask(task.continueAs(ScanTask.Kind.WALK, null));
       return;
     }
     long placementKey = task.node().placementKey();
-    long firstChange =
-        filter.getChangeBound(placementKey) > from
-            ? reader.getChangeLog().findFirstChange(placementKey, from)
-            : NodeHistory.LATEST;
-    if (firstChange <= to) {
-      new ChangeScanner(reader, task, to, output).start(firstChange);
+    if (filter.getChangeBound(placementKey) > from) {
+      new ChangeScanner(reader, task, to, output).start(from, cache);
     }
     if (filter.mayHaveLinks(placementKey)) {
       output.addTask(task.continueAs(ScanTask.Kind.LINKS, ByteString.EMPTY));

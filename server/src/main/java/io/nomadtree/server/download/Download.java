@@ -17,8 +17,6 @@ import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.ResumeState;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
-import io.nomadtree.server.proto.ShardRequest;
-import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
@@ -27,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +61,7 @@ public final class Download {
   private final Scope scope;
   private final boolean isScopeUnchanged;
   private final Map<Integer, Long> probedTimestamps = new ConcurrentHashMap<>();
+  private final Map<Integer, CompletableFuture<Long>> earlyProbes = new HashMap<>();
   private final Deque<ScanTask> tasks = new ArrayDeque<>();
 
   private final Set<Integer> shardIds = new TreeSet<>();
@@ -72,6 +72,7 @@ public final class Download {
   private long from;
   private long watermark;
   private long unsentByteCount;
+  private boolean isUploading;
   private boolean canRestart;
   private boolean mayAssumeChildren;
 
@@ -125,34 +126,53 @@ public final class Download {
                 resumed == null ? 0 : resumed.getTarget().getWatermark()));
   }
 
-  private CompletableFuture<?> probeLikelyShards() {
-    if (resumed != null) {
-      return CompletableFuture.completedFuture(null);
+  /**
+   * Starts the probes that the upload is unlikely to replace, so that they run alongside it. Call
+   * it at most once, before {@link #run}.
+   */
+  public Download startProbes(boolean hasTransactions) {
+    isUploading = hasTransactions;
+    for (int shardId : listLikelyShardIds()) {
+      if (!hasTransactions || !services.clock().isUsuallyCovered(shardId)) {
+        earlyProbes.put(shardId, services.clock().probe(shardId));
+      }
     }
+    return this;
+  }
+
+  private List<Integer> listLikelyShardIds() {
+    List<Integer> ids = new ArrayList<>();
     ShardMap shardMap = services.router().getShardMap();
-    List<Integer> unprobedIds = new ArrayList<>();
-    if (cursor != null && isScopeUnchanged) {
-      unprobedIds.addAll(cursor.getShardIdsList());
-    } else {
-      shardMap.shards().forEach(shard -> unprobedIds.add(shard.id()));
+    if (resumed == null && cursor != null && isScopeUnchanged) {
+      ids.addAll(cursor.getShardIdsList());
+      ids.removeIf(id -> !shardMap.containsShard(id));
+    } else if (resumed == null) {
+      shardMap.shards().forEach(shard -> ids.add(shard.id()));
     }
-    unprobedIds.removeIf(id -> probedTimestamps.containsKey(id) || !shardMap.containsShard(id));
+    return ids;
+  }
+
+  private CompletableFuture<?> probeLikelyShards() {
+    List<Integer> ids = listLikelyShardIds();
+    if (isUploading) {
+      ids.forEach(id -> services.clock().recordCoverage(id, probedTimestamps.containsKey(id)));
+    }
+    ids.removeIf(probedTimestamps::containsKey);
     // A shard that does not answer matters only if the download reaches it.
-    return unprobedIds.isEmpty()
+    return ids.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : probe(unprobedIds).exceptionally(_ -> List.of());
+        : probe(ids).exceptionally(_ -> List.of());
   }
 
   private CompletableFuture<List<Long>> probe(Collection<Integer> ids) {
-    return Futures.collect(
-        ids.stream()
-            .map(
-                id ->
-                    services
-                        .clock()
-                        .probe(id)
-                        .thenApply(timestamp -> probedTimestamps.merge(id, timestamp, Math::max)))
-            .toList());
+    List<CompletableFuture<Long>> probes = new ArrayList<>();
+    for (int id : ids) {
+      CompletableFuture<Long> early = earlyProbes.remove(id);
+      probes.add(
+          (early != null ? early : services.clock().probe(id))
+              .thenApply(timestamp -> probedTimestamps.merge(id, timestamp, Math::max)));
+    }
+    return Futures.collect(probes);
   }
 
   /**
@@ -235,7 +255,7 @@ public final class Download {
                       ? raiseWatermark(sink)
                       : CompletableFuture.completedFuture(null));
     }
-    List<CompletableFuture<ShardResponse>> responses = new ArrayList<>();
+    List<CompletableFuture<ScanResponse>> responses = new ArrayList<>();
     tasksByShard.forEach(
         (shardId, shardTasks) -> {
           ScanRequest.Builder scan =
@@ -245,10 +265,7 @@ public final class Download {
                   .setTasks(ScanTask.encode(shardTasks))
                   .setPageBytes(pageBytes)
                   .setSubject(subject);
-          responses.add(
-              services
-                  .router()
-                  .call(shardMap.getShard(shardId), ShardRequest.newBuilder().setScan(scan)));
+          responses.add(new ScanClient(services, shardMap.getShard(shardId), scan.build()).scan());
         });
     return Futures.collect(responses)
         .thenComposeAsync(
@@ -304,9 +321,8 @@ public final class Download {
   }
 
   private CompletableFuture<Void> addResponses(
-      List<ShardResponse> responses, Function<SyncFrame, CompletableFuture<Void>> sink) {
-    for (ShardResponse response : responses) {
-      ScanResponse scan = response.getScan();
+      List<ScanResponse> responses, Function<SyncFrame, CompletableFuture<Void>> sink) {
+    for (ScanResponse scan : responses) {
       scan.getChunksList()
           .forEach(chunk -> unsentFrames.add(SyncFrame.newBuilder().setChunk(chunk).build()));
       anchors.addAll(scan.getAnchorsList());

@@ -60,6 +60,12 @@ final class KeptNodes {
     return scope;
   }
 
+  /** Returns whether {@code node} is kept, and carried with its fields. */
+  boolean carriesFields(NodeId node) {
+    Scope scope = getScope(node);
+    return scope != null && scope.carriesFields();
+  }
+
   /** Returns the scope of a position under a kept parent, or null. */
   @Nullable Scope getChildScope(NodeId parent, String name) {
     Scope scope = getScope(parent);

@@ -1,14 +1,12 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.TreeReader;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,15 +14,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One page of a download or snapshot read on one shard. It runs tasks, and the tasks that they
  * yield, until the page is full or the rest belong to other shards. For one thread at a time.
  */
 final class Scan {
-  /** A step with this much output gets its own chunk, which other devices can share. */
-  private static final int MIN_SHARED_BYTES = 16 << 10;
+  /** Below the page size divided by this, a chunk costs less than the call that may fetch it. */
+  private static final int MIN_NAMED_BYTES_DIVISOR = 32;
 
   private final ScanRequest request;
   private final ShardState state;
@@ -56,6 +53,7 @@ final class Scan {
       if (oldestTimestamp > 0) {
         state.checkRetained(oldestTimestamp);
       }
+      StepRunner runner = new StepRunner(request, state, reader, cache);
       while (!tasks.isEmpty()
           && !isFull()
           && !(isSnapshotRead() && foreignTasks.size() + deferredTasks.size() > 0)) {
@@ -67,7 +65,7 @@ final class Scan {
         } else if (isSnapshotRead()) {
           runSnapshotStep(reader, task, admission);
         } else {
-          runDownloadStep(reader, task);
+          runDownloadStep(runner, task);
         }
       }
     }
@@ -111,85 +109,36 @@ final class Scan {
     addResult(output.getByteCount(), output.nextTasks, List.of());
   }
 
-  private void runDownloadStep(TreeReader reader, ScanTask task) {
-    StepCache.Key key = getCacheKey(reader, task);
-    StepCache.Entry entry = key == null ? null : cache.get(key);
-    if (entry == null || entry.lowestWatermark() > request.getTo()) {
-      StepOutput output = compute(reader, task);
-      List<ByteString> pieces = output.serialize();
-      boolean isPageOfInserts = task.kind() == ScanTask.Kind.INSERTS;
-      boolean isShared =
-          isPageOfInserts
-              ? output.getLowestWatermark() <= request.getTo()
-              : output.getByteCount() >= MIN_SHARED_BYTES;
-      if (key == null || !isShared) {
-        uncompressedPieces.addAll(pieces);
+  private void runDownloadStep(StepRunner runner, ScanTask task) {
+    switch (runner.run(task)) {
+      case StepRunner.Private(StepOutput output) -> {
+        uncompressedPieces.addAll(output.serialize());
         addResult(output.getByteCount(), output.nextTasks, output.anchors);
-        return;
       }
-      ByteString chunk = pieces.isEmpty() ? ByteString.EMPTY : compress(pieces);
-      entry =
-          new StepCache.Entry(
-              chunk,
-              isPageOfInserts ? output.getLowestWatermark() : 0,
-              output.nextTasks,
-              output.anchors);
-      cache.put(key, entry);
-    }
-    if (!entry.chunk().isEmpty()) {
-      // A device applies chunks in order, and only updates depend on earlier nodes.
-      if (task.kind() == ScanTask.Kind.FIELDS || task.kind() == ScanTask.Kind.LOG) {
-        flushChunk();
+      case StepRunner.Shared(StepCache.Entry entry, boolean isNew) -> {
+        // A device applies chunks in order, and only updates depend on earlier nodes.
+        if (task.kind() == ScanTask.Kind.FIELDS || task.kind() == ScanTask.Kind.LOG) {
+          flushChunk();
+        }
+        entry.pages().forEach(page -> addPage(page, isNew));
+        addResult(
+            (long) StepOutput.OVERHEAD_BYTES * entry.nextTasks().size(),
+            entry.nextTasks(),
+            entry.anchors());
       }
-      response.addChunks(entry.chunk());
     }
-    addResult(
-        entry.chunk().size() + (long) StepOutput.OVERHEAD_BYTES * entry.nextTasks().size(),
-        entry.nextTasks(),
-        entry.anchors());
   }
 
-  private StepCache.@Nullable Key getCacheKey(TreeReader reader, ScanTask task) {
-    long placementKey = task.node().placementKey();
-    long changeBound = state.getTree().getChangeFilter().getChangeBound(placementKey);
-    long to = Math.min(request.getTo(), changeBound);
-    // Only the later pages of a large walk are worth the lookups.
-    if (changeBound > to && task.kind() == ScanTask.Kind.WALK && task.position() != null) {
-      to =
-          cache.watermarks.find(
-              placementKey,
-              to,
-              state.getCounters().getHorizon(),
-              timestamp -> reader.getChangeLog().findFirstChange(placementKey, timestamp));
+  private void addPage(Page page, boolean isNew) {
+    byteCount += page.chunk().size();
+    if (isNew
+        || !request.getAcceptsPageDigests()
+        || page.chunk().size() < request.getPageBytes() / MIN_NAMED_BYTES_DIVISOR) {
+      response.addChunks(page.chunk());
+    } else {
+      cache.pages.add(page);
+      response.addChunks(ByteString.EMPTY).addPageDigests(page.digest());
     }
-
-    return switch (task.kind()) {
-      case WALK ->
-          new StepCache.Key(
-              task, task.previous() == null ? 0 : request.getFrom(), to, request.getPageBytes());
-      case LOG, STRUCTURE, FIELDS -> new StepCache.Key(task, 0, to, request.getPageBytes());
-      case INSERTS -> new StepCache.Key(task, 0, 0, request.getPageBytes());
-      case DELTA, LINKS, ANCHOR, ANCHOR_AND_CHILDREN -> null;
-    };
-  }
-
-  private StepOutput compute(TreeReader reader, ScanTask task) {
-    StepOutput output = new StepOutput(request.getPageBytes(), Integer.MAX_VALUE);
-    DeltaScanner delta =
-        new DeltaScanner(
-            reader, state.getTree().getChangeFilter(), request.getFrom(), request.getTo(), output);
-    switch (task.kind()) {
-      case WALK ->
-          SubtreeWalker.forDownload(reader, request.getFrom(), request.getTo(), output).run(task);
-      case DELTA -> delta.plan(task);
-      case LOG, STRUCTURE, INSERTS ->
-          new ChangeScanner(reader, task, request.getTo(), output).readLog();
-      case FIELDS -> new ChangeScanner(reader, task, request.getTo(), output).readNetFields();
-      case LINKS -> delta.readLinks(task);
-      case ANCHOR -> delta.checkAnchor(task);
-      case ANCHOR_AND_CHILDREN -> delta.checkAnchorAndChildren(task);
-    }
-    return output;
   }
 
   private void addResult(long stepByteCount, List<ScanTask> nextTasks, List<Anchor> anchors) {
@@ -200,14 +149,8 @@ final class Scan {
 
   private void flushChunk() {
     if (!uncompressedPieces.isEmpty()) {
-      response.addChunks(compress(uncompressedPieces));
+      response.addChunks(StepOutput.compress(uncompressedPieces));
       uncompressedPieces.clear();
     }
-  }
-
-  private static ByteString compress(List<ByteString> pieces) {
-    ByteBuffer joined = ByteBuffer.allocate(pieces.stream().mapToInt(ByteString::size).sum());
-    pieces.forEach(piece -> piece.copyTo(joined));
-    return Chunks.compress(joined.array());
   }
 }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.download;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -51,6 +52,11 @@ public final class ScanService {
     }
     Scan scan = new Scan(request, leadership.getState(), cache, leadership.getRange()::contains);
     return continueScan(scan, request.getTo(), Set.of());
+  }
+
+  /** Returns the chunk of a page that a scan has named, or an empty string. */
+  public ByteString findPage(ByteString digest) {
+    return cache.pages.find(digest);
   }
 
   private CompletableFuture<ScanResponse> continueScan(

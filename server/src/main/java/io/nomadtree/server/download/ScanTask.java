@@ -3,14 +3,17 @@ package io.nomadtree.server.download;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
+import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.EncodedScanTask;
 import io.nomadtree.server.proto.EncodedScanTasks;
 import io.nomadtree.server.proto.EncodedScope;
+import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +76,11 @@ record ScanTask(
 
   ScanTask continueAs(Kind nextKind, @Nullable ByteString nextPosition) {
     return new ScanTask(nextKind, node, previous, scope, nextPosition);
+  }
+
+  /** Returns the position of a task that reads a partition's changes. */
+  ChangePosition getChangePosition() {
+    return Messages.parse(ChangePosition.parser(), Objects.requireNonNull(position));
   }
 
   static EncodedScanTasks encode(Collection<ScanTask> tasks) {

@@ -1,56 +1,60 @@
 package io.nomadtree.server.download;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.ByteString;
+import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Scope;
 import io.nomadtree.server.proto.Anchor;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The compressed results of large download steps, such as a page of the price list or its changes
- * since a commit, so that each is read and compressed once for all devices. A key names a final
- * snapshot, so an entry never goes stale. One for each node; thread-safe.
+ * The compressed results of the download steps that many devices need, such as a page of the price
+ * list or its changes since a commit, so that a leader reads and compresses each once. A key names
+ * a final snapshot, so an entry never goes stale. One for each node; thread-safe.
  */
 public final class StepCache {
   /**
    * Identifies a step.
    *
    * @param from 0 if the result does not depend on it
-   * @param to any timestamp with the same state of the partition as the watermark, or 0 if the
-   *     result does not depend on it
+   * @param to any timestamp with the same state of the partition as the watermark, or {@link
+   *     #ANY_WATERMARK}
    */
-  record Key(ScanTask task, long from, long to, int pageBytes) {}
+  record Key(ScanTask task, long from, long to, int pageBytes) {
+    static final long ANY_WATERMARK = -1;
+  }
 
-  /**
-   * {@code chunk} is empty if there are no changes. It is valid from {@code lowestWatermark} on.
-   */
+  /** Under a key for any watermark, it was computed for {@code lowestWatermark}. */
   record Entry(
-      ByteString chunk, long lowestWatermark, List<ScanTask> nextTasks, List<Anchor> anchors) {}
+      List<Page> pages, long lowestWatermark, List<ScanTask> nextTasks, List<Anchor> anchors) {}
 
   private static final int BYTES_PER_TASK = 128;
   private static final int BYTES_PER_NAMED_CHILD = 160;
+  private static final int MAX_FIELD_PAGES_PER_KEY = 8;
+  private static final int FINGERPRINT_BITS = 10;
 
   final EquivalentWatermarks watermarks = new EquivalentWatermarks();
+  final PageCache pages;
+  private final LruCache<Key, Entry> entries;
+  private final LruCache<Key, List<FieldPage>> fieldPages;
+  private final Map<Key, Object> computationLocks = new ConcurrentHashMap<>();
+  private final AtomicLongArray recentFingerprints = new AtomicLongArray(1 << FINGERPRINT_BITS);
 
-  private final Cache<Key, Entry> entries;
-
-  public StepCache(long maxBytes) {
-    entries =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(maxBytes)
-            .<Key, Entry>weigher(StepCache::estimateHeapBytes)
-            .build();
+  public StepCache(long maxBytes, PageCache pages) {
+    this.pages = pages;
+    entries = new LruCache<>(maxBytes - maxBytes / 4);
+    fieldPages = new LruCache<>(maxBytes / 4);
   }
 
-  /** The scopes of the next tasks are parts of those in the key. */
-  private static int estimateHeapBytes(Key key, Entry entry) {
-    return entry.chunk.size()
-        + BYTES_PER_TASK * (2 + entry.nextTasks.size())
+  /** The scopes of an entry's next tasks are parts of those in its key. */
+  private static long estimateHeapBytes(Key key) {
+    return 2L * BYTES_PER_TASK
         + estimateHeapBytes(key.task.scope())
         + estimateHeapBytes(Objects.requireNonNullElse(key.task.previous(), Scope.STUB));
   }
@@ -64,11 +68,61 @@ public final class StepCache {
     return byteCount;
   }
 
-  @Nullable Entry get(Key key) {
-    return entries.getIfPresent(key);
+  /** Returns the entry for {@code key}, unless it was computed above {@code watermark}. */
+  @Nullable Entry find(Key key, long watermark) {
+    Entry entry = entries.get(key);
+    return entry == null || entry.lowestWatermark > watermark ? null : entry;
   }
 
   void put(Key key, Entry entry) {
-    entries.put(key, entry);
+    long byteCount = estimateHeapBytes(key) + (long) BYTES_PER_TASK * entry.nextTasks.size();
+    for (Page page : entry.pages) {
+      byteCount += page.chunk().size();
+    }
+    entries.put(key, entry, byteCount);
+  }
+
+  /** Returns the page that covers most of {@code (since, to]} and nothing else, or null. */
+  @Nullable FieldPage findFieldPage(Key key, long since, long to) {
+    return Objects.requireNonNullElse(fieldPages.get(key), List.<FieldPage>of()).stream()
+        .filter(page -> page.since() >= since && page.to() <= to)
+        .min(Comparator.comparingLong(FieldPage::since))
+        .orElse(null);
+  }
+
+  /** Adds {@code added} in place of the page with the same start, or else of the oldest one. */
+  synchronized void addFieldPage(Key key, FieldPage added) {
+    List<FieldPage> retained = new ArrayList<>(List.of(added));
+    long byteCount = estimateHeapBytes(key) + added.page().chunk().size();
+    for (FieldPage page : Objects.requireNonNullElse(fieldPages.get(key), List.<FieldPage>of())) {
+      if (page.since() != added.since() && retained.size() < MAX_FIELD_PAGES_PER_KEY) {
+        retained.add(page);
+        byteCount += BYTES_PER_TASK + page.page().chunk().size();
+      }
+    }
+    fieldPages.put(key, retained, byteCount);
+  }
+
+  /** Runs {@code computation} once no other thread runs one for {@code key}. */
+  <T> T computeExclusively(Key key, Supplier<T> computation) {
+    Object lock = computationLocks.computeIfAbsent(key, _ -> new Object());
+    synchronized (lock) {
+      try {
+        return computation.get();
+      } finally {
+        computationLocks.remove(key, lock);
+      }
+    }
+  }
+
+  /**
+   * Records that a device needs a result, and returns whether another one has recently needed the
+   * same. A wrong answer only costs time.
+   */
+  boolean recordDemand(ScanTask task, long from, long to) {
+    long fingerprint =
+        Objects.hash(task.node(), task.scope(), task.position()) + 31 * (31 * from + to);
+    int slot = Hashes.getSlot(fingerprint, FINGERPRINT_BITS);
+    return recentFingerprints.getAndSet(slot, fingerprint) == fingerprint;
   }
 }

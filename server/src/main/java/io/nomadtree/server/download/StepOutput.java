@@ -1,12 +1,14 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.tree.NodeHistory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +16,12 @@ import java.util.List;
 final class StepOutput {
   /** What a follow-up task, or a node that is visited and not sent, counts toward the budget. */
   static final int OVERHEAD_BYTES = 32;
+
+  /** A result of the page size divided by this is cached even if only one device has needed it. */
+  private static final int LARGE_BYTES_DIVISOR = 16;
+
+  /** A result below the page size divided by this compresses badly by itself. */
+  private static final int OWN_CHUNK_BYTES_DIVISOR = 128;
 
   final Changes.Builder changes = Changes.newBuilder();
 
@@ -84,6 +92,23 @@ final class StepOutput {
     return byteCount;
   }
 
+  /** Returns the bytes that were passed to {@link #addEncoded}. */
+  long getEncodedByteCount() {
+    return encodedChanges.stream().mapToLong(ByteString::size).sum();
+  }
+
+  boolean isLarge() {
+    return byteCount >= maxBytes / LARGE_BYTES_DIVISOR;
+  }
+
+  boolean isWorthOwnChunk() {
+    return isWorthOwnChunk(byteCount);
+  }
+
+  boolean isWorthOwnChunk(long resultByteCount) {
+    return resultByteCount >= maxBytes / OWN_CHUNK_BYTES_DIVISOR;
+  }
+
   int getMaxBytes() {
     return maxBytes;
   }
@@ -99,5 +124,16 @@ final class StepOutput {
       pieces.add(changes.build().toByteString());
     }
     return pieces;
+  }
+
+  /** Returns the chunk for results of {@link #serialize}. */
+  static ByteString compress(List<ByteString> pieces) {
+    int size = 0;
+    for (ByteString piece : pieces) {
+      size += piece.size();
+    }
+    ByteBuffer joined = ByteBuffer.allocate(size);
+    pieces.forEach(piece -> piece.copyTo(joined));
+    return Chunks.compress(joined.array());
   }
 }

@@ -3,6 +3,7 @@ package io.nomadtree.server.rpc;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;
@@ -71,7 +72,8 @@ final class RpcEndpoint {
   }
 
   void send(int targetNodeId, RpcMessage message) {
-    boolean isBulk = message.getRequest().hasScan() || message.getRequest().hasFind();
+    ShardRequest request = message.getRequest();
+    boolean isBulk = request.hasScan() || request.hasReadPage() || request.hasFind();
     send(targetNodeId, isBulk ? Transport.Channel.BULK : Transport.Channel.COMMIT, message);
   }
 

@@ -25,6 +25,7 @@ import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
+import io.nomadtree.server.download.PageCache;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.download.StepCache;
@@ -67,19 +68,21 @@ public final class NodeCore implements NodeService {
     environment = node.environment();
     topology = new Topology(node);
     router = topology.getRouter();
+    long downloadCacheBytes = settings.cacheBytes() / 5;
+    PageCache pages = new PageCache(downloadCacheBytes / 2);
     services =
         new ReadServices(
             router,
             new ClusterClock(router, environment),
             new TokenSigner(clusterKey),
+            pages,
             environment.getCommitPool());
-    long stepCacheBytes = settings.cacheBytes() / 5;
     ShardLeader.Shared shared =
         new ShardLeader.Shared(
             router,
             new AncestorCache(router),
-            new StepCache(stepCacheBytes),
-            new TreeCaches(settings.cacheBytes() - stepCacheBytes),
+            new StepCache(downloadCacheBytes / 2, pages),
+            new TreeCaches(settings.cacheBytes() - downloadCacheBytes),
             settings.retention(),
             settings.isRestoreTarget());
     topology.start(context -> new ShardReplica(context, environment, shared));

@@ -126,6 +126,9 @@ final class ShardLeader {
                           .setTimestamp(leadership.getState().getCounters().getClock())
                           .build());
       case SCAN -> scans.scan(request.getScan()).thenApply(scan -> response.setScan(scan).build());
+      case READ_PAGE ->
+          CompletableFuture.completedFuture(
+              response.setPage(scans.findPage(request.getReadPage())).build());
       case HEADERS ->
           scans
               .readHeaders(request.getHeaders())

@@ -87,7 +87,8 @@ final class Sync {
         request.getSkipDownload()
             ? new CompletableFuture<>()
             : CompletableFuture.completedFuture(request)
-                .thenApply(_ -> new Download(services, principal, request));
+                .thenApply(_ -> new Download(services, principal, request))
+                .thenApply(created -> created.startProbes(!transactions.isEmpty()));
     long highestTimestamp = Math.max(request.getMinimumWatermark(), request.getOldestBase());
     for (SyncInput.SerializedTransaction transaction : transactions) {
       highestTimestamp = Math.max(highestTimestamp, transaction.base());

@@ -2,11 +2,14 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,16 @@ public final class ChangeLog {
    *
    * @param next the record that follows them in the requested range, or null
    */
-  public record Page(List<EncodedWrite> writes, @Nullable Position next) {}
+  public record Page(List<EncodedWrite> writes, long byteCount, @Nullable Position next) {
+    public boolean hasHeaders() {
+      for (EncodedWrite write : writes) {
+        if (write.hasHeaders()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
   private final RangeCursor cursor;
   private final ChangeTail changeTail;
@@ -71,12 +83,27 @@ public final class ChangeLog {
         continue;
       }
       if (byteCount >= maxBytes || (byteCount > 0 && isBoundary.test(change.timestamp()))) {
-        return new Page(writes, new Position(change.timestamp(), change.partIndex()));
+        return new Page(writes, byteCount, new Position(change.timestamp(), change.partIndex()));
       }
       writes.add(new EncodedWrite(change.write()));
       byteCount += change.write().size() + writes.getLast().getUnpackingBytes();
     }
-    return new Page(writes, null);
+    return new Page(writes, byteCount, null);
+  }
+
+  /**
+   * Returns the nodes whose fields changed in {@code (from, to]}, or null if anything else in the
+   * partition changed or the records exceed {@code maxBytes}.
+   */
+  public @Nullable Set<NodeId> findNodesWithFieldChanges(
+      long placementKey, long from, long to, int maxBytes) {
+    Page page = read(placementKey, new Position(from + 1, 0), to, maxBytes, _ -> false);
+    if (page.next != null || page.writes.stream().anyMatch(EncodedWrite::changesStructure)) {
+      return null;
+    }
+    Set<NodeId> nodes = new HashSet<>();
+    page.writes.forEach(write -> write.forEachField(field -> nodes.add(field.getCell().node())));
+    return nodes;
   }
 
   private Iterator<ChangeTail.Change> iterateStored(long placementKey, Position start, long to) {

@@ -77,10 +77,11 @@ public final class EncodedWrite {
 
   /** Returns whether it writes more than references, which no device sees. */
   boolean changesTree() {
-    return hasHeaders()
-        || hasBlocks()
-        || has(PartitionWrite.FIELDS_FIELD_NUMBER)
-        || has(PartitionWrite.EDGES_FIELD_NUMBER);
+    return changesStructure() || has(PartitionWrite.FIELDS_FIELD_NUMBER);
+  }
+
+  boolean changesStructure() {
+    return hasHeaders() || hasBlocks() || has(PartitionWrite.EDGES_FIELD_NUMBER);
   }
 
   private boolean has(int fieldNumber) {

@@ -3,13 +3,11 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.protocol.Value;
-import io.nomadtree.server.proto.PartitionWrite;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +18,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,21 +93,20 @@ public final class NetChanges {
   private boolean add(TreeReader reader, long from, long to, long maxBytes) {
     Map<Cell, EncodedFieldWrite> lastWrites = new HashMap<>();
     ChangeLog.Position position = new ChangeLog.Position(from + 1, 0);
-    long addedBytes = 0;
+    AtomicLong addedBytes = new AtomicLong();
     while (position != null) {
       ChangeLog.Page page =
           reader.getChangeLog().read(placementKey, position, to, READ_BYTES, _ -> false);
       for (EncodedWrite write : page.writes()) {
         addStructure(write);
-        for (WireReader item = write.openItems();
-            item.findField(PartitionWrite.FIELDS_FIELD_NUMBER); ) {
-          EncodedFieldWrite field = new EncodedFieldWrite(write, item);
-          if (lastWrites.put(field.getCell(), field) == null) {
-            addedBytes += HEAP_BYTES_PER_FIELD + field.getOperand().size();
-          }
-        }
+        write.forEachField(
+            field -> {
+              if (lastWrites.put(field.getCell(), field) == null) {
+                addedBytes.addAndGet(HEAP_BYTES_PER_FIELD + field.getOperand().size());
+              }
+            });
       }
-      if (Math.max(heapBytes, addedBytes) > maxBytes) {
+      if (Math.max(heapBytes, addedBytes.get()) > maxBytes) {
         return false;
       }
       position = page.next();
@@ -157,16 +156,19 @@ public final class NetChanges {
   }
 
   /**
-   * Returns, in cell order, the fields whose last known change is above {@code from}, until they
-   * pass {@code maxBytes}. That change can be above the caller's watermark.
+   * Returns, in cell order, the fields for whose last known change {@code isNeeded} holds, until
+   * they pass {@code maxBytes}. That change can be above the caller's watermark.
    *
    * @param after the last cell of the previous call, or null
+   * @param last the last cell to consider, or null
    */
-  public synchronized List<FieldChange> listFields(long from, @Nullable Cell after, int maxBytes) {
+  public synchronized List<FieldChange> listFields(
+      LongPredicate isNeeded, @Nullable Cell after, @Nullable Cell last, long maxBytes) {
+    NavigableMap<Cell, FieldChange> range = after == null ? fields : fields.tailMap(after, false);
     List<FieldChange> changes = new ArrayList<>();
     long byteCount = 0;
-    for (FieldChange change : (after == null ? fields : fields.tailMap(after, false)).values()) {
-      if (change.timestamp > from) {
+    for (FieldChange change : (last == null ? range : range.headMap(last, true)).values()) {
+      if (isNeeded.test(change.timestamp)) {
         changes.add(change);
         byteCount += change.update.size();
         if (byteCount >= maxBytes) {

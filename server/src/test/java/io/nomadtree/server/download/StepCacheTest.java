@@ -2,7 +2,6 @@ package io.nomadtree.server.download;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.Subscription;
@@ -27,12 +26,11 @@ class StepCacheTest {
   }
 
   private static long countRetainedEntries(Scope scope) {
-    StepCache cache = new StepCache(1 << 20);
+    StepCache cache = new StepCache(1 << 20, new PageCache(0));
     ScanTask task = ScanTask.createFullWalk(NodeId.ROOT, scope);
     List<StepCache.Key> keys =
         LongStream.range(0, KEY_COUNT).mapToObj(to -> new StepCache.Key(task, 0, to, 1)).toList();
-    keys.forEach(
-        key -> cache.put(key, new StepCache.Entry(ByteString.EMPTY, 0, List.of(), List.of())));
-    return keys.stream().filter(key -> cache.get(key) != null).count();
+    keys.forEach(key -> cache.put(key, new StepCache.Entry(List.of(), 0, List.of(), List.of())));
+    return keys.stream().filter(key -> cache.find(key, 0) != null).count();
   }
 }

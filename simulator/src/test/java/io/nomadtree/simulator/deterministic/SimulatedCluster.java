@@ -96,6 +96,7 @@ final class SimulatedCluster {
                 _ -> {}),
             new byte[32],
             settings);
+    coverage.addPageCache(core.getReadServices().pages());
     programsByNodeId.put(nodeId, new Program(process, core));
   }
 

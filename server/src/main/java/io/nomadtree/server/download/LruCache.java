@@ -1,0 +1,39 @@
+package io.nomadtree.server.download;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cache that evicts the least recently used entries. Unlike Caffeine, it admits every new entry
+ * and uses no randomness: its hits decide which messages are sent, and a simulation must replay
+ * those exactly. Thread-safe.
+ */
+final class LruCache<K, V> {
+  private record Slot<V>(V value, long byteCount) {}
+
+  private final SequencedMap<K, Slot<V>> slots = new LinkedHashMap<>(16, 0.75f, true);
+  private final long maxBytes;
+  private long totalBytes;
+
+  LruCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  synchronized @Nullable V get(K key) {
+    Slot<V> slot = slots.get(key);
+    return slot == null ? null : slot.value;
+  }
+
+  /** Does nothing if {@code byteCount} exceeds the size of the cache. */
+  synchronized void put(K key, V value, long byteCount) {
+    if (byteCount > maxBytes) {
+      return;
+    }
+    Slot<V> replaced = slots.put(key, new Slot<>(value, byteCount));
+    totalBytes += byteCount - (replaced == null ? 0 : replaced.byteCount);
+    while (totalBytes > maxBytes) {
+      totalBytes -= slots.pollFirstEntry().getValue().byteCount;
+    }
+  }
+}

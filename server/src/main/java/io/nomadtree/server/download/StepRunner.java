@@ -1,0 +1,235 @@
+package io.nomadtree.server.download;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.ChangePosition;
+import io.nomadtree.server.proto.ScanRequest;
+import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.ChangeLog;
+import io.nomadtree.server.tree.NetChanges;
+import io.nomadtree.server.tree.TreeReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs single tasks of a download on a leader. A result that is large, or that a second device
+ * needs, is compressed by itself and kept in the {@link StepCache}. For one thread at a time.
+ */
+final class StepRunner {
+  /** What a task yields. */
+  sealed interface Result {}
+
+  /** A result for one device, which is compressed together with its others. */
+  record Private(StepOutput output) implements Result {}
+
+  /** A result for many devices. If it {@code isNew}, no other node can have it yet. */
+  record Shared(StepCache.Entry entry, boolean isNew) implements Result {}
+
+  private final ScanRequest request;
+  private final ShardState state;
+  private final TreeReader reader;
+  private final StepCache cache;
+  private final int pageBytes;
+
+  StepRunner(ScanRequest request, ShardState state, TreeReader reader, StepCache cache) {
+    this.request = request;
+    this.state = state;
+    this.reader = reader;
+    this.cache = cache;
+    pageBytes = request.getPageBytes();
+  }
+
+  /** The partition of {@code task} is final at the request's watermark. */
+  Result run(ScanTask task) {
+    StepCache.Key key = getCacheKey(task);
+    if (key == null) {
+      return new Private(compute(task));
+    }
+    StepCache.Entry entry = cache.find(key, request.getTo());
+    return entry != null
+        ? new Shared(entry, false)
+        : cache.computeExclusively(key, () -> findOrCompute(key));
+  }
+
+  private StepCache.@Nullable Key getCacheKey(ScanTask task) {
+    return switch (task.kind()) {
+      case WALK -> {
+        long from = task.previous() == null ? 0 : request.getFrom();
+        yield new StepCache.Key(task, from, findEquivalentWatermark(task), pageBytes);
+      }
+      case LOG, STRUCTURE, FIELDS ->
+          new StepCache.Key(task, 0, findEquivalentWatermark(task), pageBytes);
+      case INSERTS -> createKeyForAnyWatermark(task);
+      case DELTA, LINKS, ANCHOR, ANCHOR_AND_CHILDREN -> null;
+    };
+  }
+
+  private StepCache.Key createKeyForAnyWatermark(ScanTask task) {
+    return new StepCache.Key(task, 0, StepCache.Key.ANY_WATERMARK, pageBytes);
+  }
+
+  /** Returns a timestamp at which the task's partition is as at the request's watermark. */
+  private long findEquivalentWatermark(ScanTask task) {
+    long placementKey = task.node().placementKey();
+    long changeBound = state.getTree().getChangeFilter().getChangeBound(placementKey);
+    // Only the later pages of a large walk are worth the lookups.
+    if (changeBound <= request.getTo()
+        || task.kind() != ScanTask.Kind.WALK
+        || task.position() == null) {
+      return Math.min(request.getTo(), changeBound);
+    }
+    return cache.watermarks.find(
+        placementKey,
+        request.getTo(),
+        state.getCounters().getHorizon(),
+        timestamp -> reader.getChangeLog().findFirstChange(placementKey, timestamp));
+  }
+
+  private Result findOrCompute(StepCache.Key key) {
+    StepCache.Entry entry = cache.find(key, request.getTo());
+    if (entry != null) {
+      return new Shared(entry, false);
+    }
+    ScanTask task = key.task();
+    if (task.kind() == ScanTask.Kind.FIELDS) {
+      return computeFields(key);
+    }
+    if (task.kind() == ScanTask.Kind.WALK && task.previous() == null) {
+      return computeFullWalk(key);
+    }
+    StepOutput output = compute(task);
+    if (task.kind() != ScanTask.Kind.INSERTS) {
+      return isWorthSharing(key, output) ? share(key, output, 0) : new Private(output);
+    }
+    return output.getLowestWatermark() <= request.getTo()
+        ? share(key, output, output.getLowestWatermark())
+        : new Private(output);
+  }
+
+  private boolean isWorthSharing(StepCache.Key key, StepOutput output) {
+    return output.isLarge()
+        || (output.isWorthOwnChunk() && cache.recordDemand(key.task(), key.from(), key.to()));
+  }
+
+  private Shared share(StepCache.Key key, StepOutput output, long lowestWatermark) {
+    StepCache.Entry entry =
+        new StepCache.Entry(encodePages(output), lowestWatermark, output.nextTasks, output.anchors);
+    cache.put(key, entry);
+    return new Shared(entry, true);
+  }
+
+  private List<Page> encodePages(StepOutput output) {
+    List<ByteString> pieces = output.serialize();
+    if (pieces.isEmpty()) {
+      return List.of();
+    }
+    cache.pages.countEvent(PageCache.Event.ENCODED);
+    return List.of(Page.of(StepOutput.compress(pieces)));
+  }
+
+  /** A change of a price costs a first sync only the page that holds it. */
+  private Result computeFullWalk(StepCache.Key key) {
+    StepCache.Key latestKey = createKeyForAnyWatermark(key.task());
+    StepCache.Entry latest = cache.find(latestKey, key.to());
+    Shared result;
+    if (latest != null && isUnchanged(latest, key)) {
+      cache.pages.countEvent(PageCache.Event.REVALIDATED);
+      result = new Shared(latest, false);
+      cache.put(key, latest);
+    } else {
+      StepOutput output = compute(key.task());
+      if (!isWorthSharing(key, output)) {
+        return new Private(output);
+      }
+      result = share(key, output, 0);
+    }
+    StepCache.Entry entry = result.entry;
+    cache.put(
+        latestKey,
+        new StepCache.Entry(entry.pages(), key.to(), entry.nextTasks(), entry.anchors()));
+    return result;
+  }
+
+  /** Returns whether all changes since a walk are of fields of nodes that it did not send. */
+  private boolean isUnchanged(StepCache.Entry walk, StepCache.Key key) {
+    if (walk.lowestWatermark() < state.getCounters().getHorizon()) {
+      return false;
+    }
+    Set<NodeId> changedNodes =
+        reader
+            .getChangeLog()
+            .findNodesWithFieldChanges(
+                key.task().node().placementKey(), walk.lowestWatermark(), key.to(), pageBytes);
+    return changedNodes != null
+        && walk.pages().stream()
+            .flatMap(page -> Chunks.decode(page.chunk()).getNodesList().stream())
+            .noneMatch(node -> changedNodes.contains(NodeId.of(node.getId())));
+  }
+
+  /** Devices with different watermarks get the same large page, and each a small patch. */
+  private Result computeFields(StepCache.Key key) {
+    ScanTask task = key.task();
+    ChangePosition position = task.getChangePosition();
+    long since = position.getSince();
+    StepOutput output = createOutput();
+    NetChanges summary = reader.loadNetChanges(task.node().placementKey(), since, request.getTo());
+    if (summary == null) {
+      createChangeScanner(task, output)
+          .addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(since + 1, 0));
+      return new Private(output);
+    }
+    FieldScanner scanner = new FieldScanner(reader, summary, task, request.getTo());
+    StepCache.Key cellRangeKey =
+        createKeyForAnyWatermark(
+            task.continueAs(task.kind(), position.toBuilder().clearSince().build().toByteString()));
+    FieldPage base = cache.findFieldPage(cellRangeKey, since, key.to());
+    if (base != null && scanner.readPatch(base, output)) {
+      cache.pages.countEvent(PageCache.Event.PATCHED);
+      List<Page> pages = new ArrayList<>(List.of(base.page()));
+      pages.addAll(encodePages(output));
+      StepCache.Entry entry = new StepCache.Entry(pages, 0, output.nextTasks, List.of());
+      cache.put(key, entry);
+      return new Shared(entry, false);
+    }
+    Cell lastCell = scanner.readPage(output);
+    if (!isWorthSharing(key, output)) {
+      return new Private(output);
+    }
+    Shared result = share(key, output, 0);
+    for (Page page : result.entry.pages()) {
+      cache.addFieldPage(
+          cellRangeKey,
+          new FieldPage(page, since, key.to(), lastCell, output.getEncodedByteCount()));
+    }
+    return result;
+  }
+
+  private StepOutput compute(ScanTask task) {
+    StepOutput output = createOutput();
+    long from = request.getFrom();
+    DeltaScanner delta =
+        new DeltaScanner(reader, state.getTree().getChangeFilter(), from, request.getTo(), output);
+    switch (task.kind()) {
+      case WALK -> SubtreeWalker.forDownload(reader, from, request.getTo(), output).run(task);
+      case DELTA -> delta.plan(task, cache);
+      case LOG, STRUCTURE, INSERTS -> createChangeScanner(task, output).readLog();
+      case FIELDS -> throw new IllegalArgumentException("a FIELDS task needs a cache key");
+      case LINKS -> delta.readLinks(task);
+      case ANCHOR -> delta.checkAnchor(task);
+      case ANCHOR_AND_CHILDREN -> delta.checkAnchorAndChildren(task);
+    }
+    return output;
+  }
+
+  private StepOutput createOutput() {
+    return new StepOutput(pageBytes, Integer.MAX_VALUE);
+  }
+
+  private ChangeScanner createChangeScanner(ScanTask task, StepOutput output) {
+    return new ChangeScanner(reader, task, request.getTo(), output);
+  }
+}
