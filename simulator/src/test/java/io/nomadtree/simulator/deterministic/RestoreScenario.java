@@ -241,11 +241,15 @@ final class RestoreScenario {
 
   /** Leaves out the end of each node, which can lie after a backup. */
   private List<Node> readTree(ReadRequest request) {
-    ReadResponse page = call(node -> node.read(SimulatedCluster.OPERATOR, request));
-    assertThat(page.getNextPageToken()).isEmpty();
-    return page.getNodesList().stream()
-        .map(node -> node.toBuilder().clearValidTo().build())
-        .toList();
+    List<Node> nodes = new ArrayList<>();
+    ReadRequest.Builder next = request.toBuilder();
+    // Under faults, a page ends at its deadline however few nodes it has.
+    do {
+      ReadResponse page = call(node -> node.read(SimulatedCluster.OPERATOR, next.build()));
+      page.getNodesList().forEach(node -> nodes.add(node.toBuilder().clearValidTo().build()));
+      next.setPageToken(page.getNextPageToken());
+    } while (!next.getPageToken().isEmpty());
+    return nodes;
   }
 
   private List<Verdict> listVerdicts(long lastTimestamp) {
