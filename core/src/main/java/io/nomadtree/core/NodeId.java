@@ -5,10 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.TransactionId;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +22,6 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
   public static final NodeId ROOT = new NodeId(0, 0, 0);
 
   private static final int ENSURED_ORDINAL = -1;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** Returns the ID of the node that {@code insert} creates. */
   public static NodeId ofInserted(TransactionId transaction, int operationIndex, Insert insert) {
@@ -54,9 +47,9 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
   /** Decodes the 20 bytes from {@code offset} on. */
   public static NodeId read(byte[] array, int offset) {
     return new NodeId(
-        (long) LONGS.get(array, offset),
-        (long) LONGS.get(array, offset + Long.BYTES),
-        (int) INTS.get(array, offset + 2 * Long.BYTES));
+        BigEndian.getLong(array, offset),
+        BigEndian.getLong(array, offset + Long.BYTES),
+        BigEndian.getInt(array, offset + 2 * Long.BYTES));
   }
 
   /** Throws {@code MALFORMED} unless {@code bytes} is the 20-byte form. */
@@ -94,9 +87,9 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
 
   /** Encodes the 20 bytes from {@code offset} on. */
   public void write(byte[] array, int offset) {
-    LONGS.set(array, offset, placementKey);
-    LONGS.set(array, offset + Long.BYTES, group);
-    INTS.set(array, offset + 2 * Long.BYTES, ordinal);
+    BigEndian.putLong(array, offset, placementKey);
+    BigEndian.putLong(array, offset + Long.BYTES, group);
+    BigEndian.putInt(array, offset + 2 * Long.BYTES, ordinal);
   }
 
   public ByteString toBytes() {

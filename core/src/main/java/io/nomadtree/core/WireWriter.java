@@ -2,7 +2,11 @@ package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /**
@@ -59,6 +63,30 @@ public final class WireWriter {
     return this;
   }
 
+  public WireWriter addField(int fieldNumber, NodeId node) {
+    return beginField(fieldNumber, NodeId.BYTE_COUNT).addContent(node);
+  }
+
+  public WireWriter addField(int fieldNumber, byte[] content) {
+    return beginField(fieldNumber, content.length).addContent(content, 0, content.length);
+  }
+
+  public WireWriter addField(int fieldNumber, MessageLite message) {
+    return beginField(fieldNumber, message.getSerializedSize()).addContent(message);
+  }
+
+  /** Adds the fields of {@code message}. */
+  public WireWriter addContent(MessageLite message) {
+    int size = message.getSerializedSize();
+    int offset = reserve(size);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(bytes, offset, size));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return this;
+  }
+
   public WireWriter addFixed64(int fieldNumber, long value) {
     addNumber((fieldNumber << 3) | WireFormat.WIRETYPE_FIXED64);
     int offset = reserve(Long.BYTES);
@@ -87,6 +115,11 @@ public final class WireWriter {
   public boolean hasContent(int offset, byte[] source, int start, int length) {
     return Arrays.equals(
         bytes, offset, Math.min(offset + length, position), source, start, start + length);
+  }
+
+  /** As {@link #build}, but it never copies. */
+  public ByteString buildByteString() {
+    return UnsafeByteOperations.unsafeWrap(bytes, 0, position);
   }
 
   public byte[] build() {

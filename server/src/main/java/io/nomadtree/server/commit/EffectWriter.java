@@ -1,9 +1,8 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.FieldWrite;
@@ -16,6 +15,7 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodePacker;
 import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.server.tree.Writer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +27,14 @@ final class EffectWriter {
   /** A download page ends between two parts, so this bounds its smallest size. */
   private static final int MAX_PART_BYTES = 16 << 10;
 
+  private static final int INITIAL_PART_BYTES = 768;
+  private static final int NODE_FIELD_BYTES = WireWriter.computeSize(NodeId.BYTE_COUNT);
+
   private final class Partition {
     final long placementKey;
-    PartitionWrite.Builder part = PartitionWrite.newBuilder();
+    WireWriter part = new WireWriter(INITIAL_PART_BYTES);
     int partIndex;
-    int partByteCount;
+    int unpackingBytes;
     @Nullable NodePacker blockNodes;
     final List<NodeId> outerParents = new ArrayList<>(1);
     int blockIndex;
@@ -42,34 +45,41 @@ final class EffectWriter {
 
     void closeBlock() {
       if (blockNodes != null) {
-        byte[] packed = blockNodes.build();
-        partByteCount += blockNodes.getUnpackedBytes();
-        part.setUnpackingBytes(
-            part.getUnpackingBytes() + Math.max(0, blockNodes.getUnpackedBytes() - packed.length));
-        blockNodes = null;
-        BlockWrite.Builder block =
-            BlockWrite.newBuilder()
-                .setBlockIndex(blockIndex)
-                .setPackedNodes(UnsafeByteOperations.unsafeWrap(packed));
+        ByteString packed = blockNodes.build();
+        unpackingBytes += Math.max(0, blockNodes.getUnpackedBytes() - packed.size());
+        int size =
+            WireWriter.computeVarintSize(blockIndex)
+                + NODE_FIELD_BYTES * outerParents.size()
+                + WireWriter.computeSize(packed.size());
+        part.beginField(PartitionWrite.BLOCKS_FIELD_NUMBER, size)
+            .addVarint(BlockWrite.BLOCK_INDEX_FIELD_NUMBER, blockIndex);
         for (NodeId parent : outerParents) {
-          block.addOuterParents(parent.toBytes());
+          part.addField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER, parent);
         }
-        part.addBlocks(block);
+        part.addField(BlockWrite.PACKED_NODES_FIELD_NUMBER, packed);
+        blockNodes = null;
         outerParents.clear();
       }
     }
 
     void closePart() {
       closeBlock();
-      ByteString serialized =
-          part.setPlacementKey(placementKey)
-              .setWriter(transaction)
-              .setPartIndex(partIndex++)
-              .build()
-              .toByteString();
-      parts.add(new Part(placementKey, serialized));
-      part = PartitionWrite.newBuilder();
-      partByteCount = 0;
+      part.addFixed64(PartitionWrite.PLACEMENT_KEY_FIELD_NUMBER, placementKey)
+          .addField(PartitionWrite.WRITER_FIELD_NUMBER, transaction);
+      if (partIndex > 0) {
+        part.addVarint(PartitionWrite.PART_INDEX_FIELD_NUMBER, partIndex);
+      }
+      if (unpackingBytes > 0) {
+        part.addVarint(PartitionWrite.UNPACKING_BYTES_FIELD_NUMBER, unpackingBytes);
+      }
+      parts.add(new Part(placementKey, part.buildByteString()));
+    }
+
+    void startNextPart() {
+      closePart();
+      part = new WireWriter(INITIAL_PART_BYTES);
+      partIndex++;
+      unpackingBytes = 0;
     }
   }
 
@@ -102,7 +112,7 @@ final class EffectWriter {
   void addHeader(NodeId node, @Nullable Header previous, Header header) {
     HeaderWrite write =
         HeaderWrite.newBuilder().setNode(node.toBytes()).setHeader(header.toStored()).build();
-    reserve(node, header.writer(), write).part.addHeaders(write);
+    getPartition(node, header.writer()).part.addField(PartitionWrite.HEADERS_FIELD_NUMBER, write);
     if (previous != null) {
       addEdge(node, previous, header.writer(), false);
     }
@@ -112,14 +122,23 @@ final class EffectWriter {
   }
 
   void addField(Cell cell, Writer writer, FieldWrite.Builder write) {
-    FieldWrite complete =
-        write
-            .setNode(cell.node().toBytes())
-            .setField(cell.name())
-            .setOperationIndex(writer.operationIndex())
-            .setKind(writer.kind())
-            .build();
-    reserve(cell.node(), writer, complete).part.addFields(complete);
+    FieldWrite values = write.build();
+    byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
+    int kind = writer.kind().getNumber();
+    int size =
+        NODE_FIELD_BYTES
+            + WireWriter.computeSize(name.length)
+            + WireWriter.computeVarintSize(writer.operationIndex())
+            + WireWriter.computeVarintSize(kind)
+            + values.getSerializedSize();
+    getPartition(cell.node(), writer)
+        .part
+        .beginField(PartitionWrite.FIELDS_FIELD_NUMBER, size)
+        .addField(FieldWrite.NODE_FIELD_NUMBER, cell.node())
+        .addField(FieldWrite.FIELD_FIELD_NUMBER, name)
+        .addVarint(FieldWrite.OPERATION_INDEX_FIELD_NUMBER, writer.operationIndex())
+        .addVarint(FieldWrite.KIND_FIELD_NUMBER, kind)
+        .addContent(values);
   }
 
   void addReference(NodeId target, NodeId source, Writer writer) {
@@ -129,7 +148,7 @@ final class EffectWriter {
             .setSource(source.toBytes())
             .setWriter(writer.toStored())
             .build();
-    reserve(target, writer, write).part.addReferences(write);
+    getPartition(target, writer).part.addField(PartitionWrite.REFERENCES_FIELD_NUMBER, write);
   }
 
   List<Part> finish() {
@@ -138,21 +157,20 @@ final class EffectWriter {
   }
 
   private void addEdge(NodeId child, Header position, Writer writer, boolean isPresent) {
-    EdgeWrite write =
-        EdgeWrite.newBuilder()
-            .setParent(position.parent().toBytes())
-            .setName(position.name())
-            .setChild(child.toBytes())
-            .setOperationIndex(writer.operationIndex())
-            .setPresent(isPresent)
-            .build();
-    reserve(position.parent(), writer, write).part.addEdges(write);
-  }
-
-  private Partition reserve(NodeId node, Writer writer, MessageLite item) {
-    Partition partition = getPartition(node, writer);
-    partition.partByteCount += item.getSerializedSize();
-    return partition;
+    byte[] name = position.name().getBytes(StandardCharsets.UTF_8);
+    int size =
+        2 * NODE_FIELD_BYTES
+            + WireWriter.computeSize(name.length)
+            + WireWriter.computeVarintSize(writer.operationIndex())
+            + WireWriter.computeVarintSize(1);
+    getPartition(position.parent(), writer)
+        .part
+        .beginField(PartitionWrite.EDGES_FIELD_NUMBER, size)
+        .addField(EdgeWrite.PARENT_FIELD_NUMBER, position.parent())
+        .addField(EdgeWrite.NAME_FIELD_NUMBER, name)
+        .addField(EdgeWrite.CHILD_FIELD_NUMBER, child)
+        .addVarint(EdgeWrite.OPERATION_INDEX_FIELD_NUMBER, writer.operationIndex())
+        .addVarint(EdgeWrite.PRESENT_FIELD_NUMBER, isPresent ? 1 : 0);
   }
 
   /** Returns the partition of {@code node}. A part ends only between two blocks. */
@@ -166,8 +184,8 @@ final class EffectWriter {
     if (blockIndex != partition.blockIndex) {
       partition.closeBlock();
       partition.blockIndex = blockIndex;
-      if (partition.partByteCount >= MAX_PART_BYTES) {
-        partition.closePart();
+      if (partition.part.getSize() + partition.unpackingBytes >= MAX_PART_BYTES) {
+        partition.startNextPart();
       }
     }
     return partition;

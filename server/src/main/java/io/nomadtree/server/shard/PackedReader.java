@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.tree.Writer;
@@ -77,7 +78,7 @@ public final class PackedReader {
 
   long readLong() {
     position += Long.BYTES;
-    return (long) PackedWriter.LONGS.get(buffer, position - Long.BYTES);
+    return BigEndian.getLong(buffer, position - Long.BYTES);
   }
 
   /** The result shares this reader's buffer. */

@@ -2,11 +2,9 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.tree.Writer;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +19,6 @@ public final class PackedWriter {
   static final int SAME_GROUP = 0;
   static final int SAME_PARTITION = 1;
   static final int OTHER_PARTITION = 2;
-  static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private static final int RECENT_TEXT_COUNT = 32;
 
@@ -106,7 +102,7 @@ public final class PackedWriter {
 
   void writeLong(long value) {
     reserve(Long.BYTES);
-    LONGS.set(buffer, position, value);
+    BigEndian.putLong(buffer, position, value);
     position += Long.BYTES;
   }
 

@@ -114,17 +114,21 @@ public final class ShardState {
     ShardEntry entry = Messages.parse(ShardEntry.parser(), serializedEntry);
     switch (entry.getKindCase()) {
       case PREPARE -> {
-        addPreparedRound(entry.getPrepare());
-        batch.put(ShardKeys.getPreparedKey(entry.getPrepare()), entry.getPrepare().toByteArray());
+        byte[] key = ShardKeys.getPreparedKey(entry.getPrepare());
+        if (addPreparedRound(entry.getPrepare())) {
+          batch.putNew(key, entry.getPrepare().toByteString());
+        } else {
+          batch.put(key, entry.getPrepare().toByteString());
+        }
       }
       case FINISH -> applyFinish(entry.getFinish(), batch);
       case DECISION -> {
         Decision decision = entry.getDecision();
         applyWrites(decision.getHomeWrites(), batch);
         if (decision.getRemoteFinishesCount() > 0) {
-          batch.put(
+          batch.putNew(
               ShardKeys.getDecisionKey(decision.getAttempt()),
-              decision.toBuilder().clearHomeWrites().build().toByteArray());
+              decision.toBuilder().clearHomeWrites().build().toByteString());
         }
       }
       case WRITES -> applyWrites(entry.getWrites(), batch);
@@ -151,11 +155,13 @@ public final class ShardState {
     batch.put(ShardKeys.getEpochKey(), epochState.toByteArray());
   }
 
-  private void addPreparedRound(PreparedRound round) {
+  /** Returns false if {@code round} replaces an earlier copy. */
+  private boolean addPreparedRound(PreparedRound round) {
     List<PreparedRound> rounds =
         preparedRounds.computeIfAbsent(round.getAttempt(), _ -> new ArrayList<>(1));
-    rounds.removeIf(earlier -> earlier.getRound() == round.getRound());
+    boolean isReplacement = rounds.removeIf(earlier -> earlier.getRound() == round.getRound());
     rounds.add(round);
+    return !isReplacement;
   }
 
   private void applyFinish(Finish finish, WriteBatch batch) {

@@ -26,6 +26,12 @@ final class HashFilter {
     words.accumulateAndGet(getIndex(hash), getBits(hash), (word, bits) -> word | bits);
   }
 
+  /** As {@link #add}, while no other thread adds. The cache misses of several calls overlap. */
+  void addExclusively(int hash) {
+    int index = getIndex(hash);
+    words.setRelease(index, words.getPlain(index) | getBits(hash));
+  }
+
   boolean mayContain(int hash) {
     long bits = getBits(hash);
     return (words.get(getIndex(hash)) & bits) == bits;

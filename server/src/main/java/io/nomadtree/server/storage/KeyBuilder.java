@@ -1,17 +1,11 @@
 package io.nomadtree.server.storage;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.nomadtree.core.BigEndian;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Builds a key whose byte order equals the order of its components. */
 public final class KeyBuilder {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private byte[] bytes = new byte[60];
   private int length;
@@ -32,13 +26,13 @@ public final class KeyBuilder {
 
   public KeyBuilder addInt(int value) {
     int index = reserve(Integer.BYTES);
-    INTS.set(bytes, index, value);
+    BigEndian.putInt(bytes, index, value);
     return this;
   }
 
   public KeyBuilder addLong(long value) {
     int index = reserve(Long.BYTES);
-    LONGS.set(bytes, index, value);
+    BigEndian.putLong(bytes, index, value);
     return this;
   }
 

@@ -165,7 +165,7 @@ final class KeyFilter {
     }
     HashFilter current = filter;
     if (current != null) {
-      current.add(hash);
+      current.addExclusively(hash);
       if (hashCount == current.getCapacity() && !isLoading) {
         needsLoad = true;
       }

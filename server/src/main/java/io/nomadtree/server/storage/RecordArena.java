@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * garbage collector neither traces nor copies. A later record has a higher address. One thread
  * appends; any thread reads a record whose address was safely published to it.
  *
- * <p>A record is two links to earlier records, the key length, the value length (-1 in a delete),
- * the key and the value.
+ * <p>A record is two links to earlier records, the key length with a flag, the value length (-1 in
+ * a delete), the key and the value.
  */
-final class RecordArena {
+public final class RecordArena {
   /** The address of no record. */
   static final int NONE = 0;
 
@@ -28,12 +28,13 @@ final class RecordArena {
   private static final int KEY_LENGTH = 8;
   private static final int VALUE_LENGTH = 12;
   private static final int HEADER_BYTES = 16;
+  private static final int NEW_KEY_FLAG = Integer.MIN_VALUE;
   private static final int OFFSET_BITS = 22;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final int FIRST_SLAB_BITS = 14;
 
-  /** So that a slab with its object header fills whole heap regions. */
-  private static final int ARRAY_HEADER_BYTES = 64;
+  /** An array that is this much smaller than a power of two fills whole heap regions. */
+  public static final int ARRAY_HEADER_BYTES = 64;
 
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
@@ -49,7 +50,8 @@ final class RecordArena {
   }
 
   /** Returns the address of the new record. {@code value} is null in a delete. */
-  int append(int prefixLink, int sectionLink, byte[] key, @Nullable ByteString value) {
+  int append(
+      int prefixLink, int sectionLink, byte[] key, @Nullable ByteString value, boolean isNew) {
     int size = HEADER_BYTES + key.length + (value == null ? 0 : value.size());
     if (size > slab.length - position) {
       int slabBytes = 1 << Math.min(FIRST_SLAB_BITS + 2 * slabIndex, OFFSET_BITS);
@@ -61,7 +63,7 @@ final class RecordArena {
     int start = position;
     INTS.set(slab, start + PREFIX_LINK, prefixLink);
     INTS.set(slab, start + SECTION_LINK, sectionLink);
-    INTS.set(slab, start + KEY_LENGTH, key.length);
+    INTS.set(slab, start + KEY_LENGTH, key.length | (isNew ? NEW_KEY_FLAG : 0));
     INTS.set(slab, start + VALUE_LENGTH, value == null ? -1 : value.size());
     System.arraycopy(key, 0, slab, start + HEADER_BYTES, key.length);
     if (value != null) {
@@ -81,7 +83,12 @@ final class RecordArena {
   }
 
   int getKeyLength(int address) {
-    return readInt(address, KEY_LENGTH);
+    return readInt(address, KEY_LENGTH) & ~NEW_KEY_FLAG;
+  }
+
+  /** Returns whether the record is from {@link WriteBatch#putNew}. */
+  boolean isNew(int address) {
+    return (readInt(address, KEY_LENGTH) & NEW_KEY_FLAG) != 0;
   }
 
   /** Returns an unsigned byte of the key. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.storage;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -64,6 +65,8 @@ final class RocksTuning implements AutoCloseable {
         .setLevel0FileNumCompactionTrigger(MERGE_WIDTH)
         // A run in a level of its own consists of small files, which a split can delete.
         .setNumLevels(MAX_SORTED_RUN_COUNT)
+        // Only a merge of all runs frees what has been pruned, and a quiet store seldom gets one.
+        .setPeriodicCompactionSeconds(Duration.ofDays(3).toSeconds())
         .setLevel0SlowdownWritesTrigger(2 * MAX_SORTED_RUN_COUNT)
         .setLevel0StopWritesTrigger(2 * MAX_SORTED_RUN_COUNT)
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
@@ -79,7 +82,7 @@ final class RocksTuning implements AutoCloseable {
   private BlockBasedTableConfig createTableFormat() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
-        .setBlockSize(8 * 1024)
+        .setBlockSize(16 * 1024)
         .setFilterPolicy(bloomFilter)
         .setWholeKeyFiltering(true)
         .setCacheIndexAndFilterBlocks(true)

@@ -55,9 +55,16 @@ final class SortedFileWriter {
         prefetch(arena, addresses, from, prefetchedCount);
       }
       SortedChain.sort(arena, addresses, start, end, 0);
-      for (int i = start; i < end; i++) {
-        if (i == start || !arena.haveSameKey(addresses[i - 1], addresses[i])) {
-          writeRecord(arena, addresses[i], output);
+      for (int newest = start, oldest; newest < end; newest = oldest + 1) {
+        oldest = newest;
+        while (oldest + 1 < end && arena.haveSameKey(addresses[newest], addresses[oldest + 1])) {
+          oldest++;
+        }
+        // A file cannot be empty, so the last key is always written.
+        if (!arena.isDelete(addresses[newest])
+            || !arena.isNew(addresses[oldest])
+            || oldest + 1 == items.length) {
+          writeRecord(arena, addresses[newest], output);
         }
       }
     }

@@ -3,6 +3,7 @@ package io.nomadtree.server.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBatch {
   private final List<byte[]> keys = new ArrayList<>();
   private final List<@Nullable ByteString> values = new ArrayList<>();
+
+  private final BitSet newKeys = new BitSet();
 
   /** The caller must not modify the arrays afterwards. */
   public void put(byte[] key, byte[] value) {
@@ -21,12 +24,22 @@ public final class WriteBatch {
     values.add(value);
   }
 
+  /**
+   * Puts a key that the store does not have. If the key is deleted before the next flush, no file
+   * needs a tombstone for it.
+   */
+  public void putNew(byte[] key, ByteString value) {
+    newKeys.set(keys.size());
+    put(key, value);
+  }
+
   public void delete(byte[] key) {
     keys.add(key);
     values.add(null);
   }
 
   public void addAll(WriteBatch other) {
+    other.newKeys.stream().forEach(index -> newKeys.set(keys.size() + index));
     keys.addAll(other.keys);
     values.addAll(other.values);
   }
@@ -37,6 +50,10 @@ public final class WriteBatch {
 
   public byte[] getKey(int index) {
     return keys.get(index);
+  }
+
+  boolean isNew(int index) {
+    return newKeys.get(index);
   }
 
   /** Returns null if the entry is a delete. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.storage;
 
+import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.Hashes;
 import java.util.Arrays;
 import java.util.Map;
@@ -70,22 +71,30 @@ final class WriteBuffer {
   }
 
   private static long createSortItem(byte[] key, int address) {
-    int head = 0;
-    for (int i = 0; i < Integer.BYTES; i++) {
-      head = (head << Byte.SIZE) | (i < key.length ? key[i] & 0xff : 0);
-    }
+    int head =
+        BigEndian.getInt(key.length < Integer.BYTES ? Arrays.copyOf(key, Integer.BYTES) : key, 0);
     return ((long) (head ^ Integer.MIN_VALUE) << Integer.SIZE) | address;
   }
 
   void write(WriteBatch batch) {
+    int[] prefixChains = new int[batch.size()];
+    Arrays.setAll(prefixChains, i -> getPrefixChain(batch.getKey(i)));
+    // These loads are independent, so their cache misses overlap.
+    for (int chain : prefixChains) {
+      int _ = heads.getAcquire(chain);
+    }
     int address = lastAddress;
     for (int i = 0; i < batch.size(); i++) {
       byte[] key = batch.getKey(i);
-      int prefixChain = getPrefixChain(key);
+      int prefixChain = prefixChains[i];
       int section = getSection(key);
       address =
           arena.append(
-              heads.getPlain(prefixChain), heads.getPlain(section), key, batch.getValue(i));
+              heads.getPlain(prefixChain),
+              heads.getPlain(section),
+              key,
+              batch.getValue(i),
+              batch.isNew(i));
       heads.setRelease(prefixChain, address);
       heads.setRelease(section, address);
       sortItems.add(createSortItem(key, address));
@@ -134,10 +143,11 @@ final class WriteBuffer {
   }
 
   static int getPrefixChain(byte[] key) {
-    long prefix = 0;
-    for (int i = Math.min(key.length, KeyValueStore.PREFIX_BYTES) - 1; i > 0; i--) {
-      prefix = (prefix << Byte.SIZE) | (key[i] & 0xff);
-    }
+    byte[] padded =
+        key.length < KeyValueStore.PREFIX_BYTES
+            ? Arrays.copyOf(key, KeyValueStore.PREFIX_BYTES)
+            : key;
+    long prefix = Long.reverseBytes(BigEndian.getLong(padded, 1));
     return SECTION_COUNT + Hashes.getSlot(31 * prefix + getSection(key), SLOT_BITS);
   }
 }

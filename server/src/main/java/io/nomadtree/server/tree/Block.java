@@ -194,10 +194,14 @@ final class Block {
 
   /** Replaces the versions of consecutive nodes. */
   synchronized void setNewestVersions(int firstOffset, List<byte[]> versionsByNode) {
+    int addedBytes = 0;
     for (int i = 0; i < versionsByNode.size(); i++) {
       byte[] versions = versionsByNode.get(i);
-      byte[] previous = newestVersions.getAndSet(firstOffset + i, versions);
-      versionBytes = versionBytes + getHeapBytes(versions) - getHeapBytes(previous);
+      addedBytes += getHeapBytes(versions) - getHeapBytes(newestVersions.get(firstOffset + i));
+      newestVersions.setRelease(firstOffset + i, versions);
+    }
+    if (addedBytes != 0) {
+      versionBytes = versionBytes + addedBytes;
     }
   }
 

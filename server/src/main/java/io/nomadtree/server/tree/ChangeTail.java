@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.server.storage.RecordArena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,9 +23,6 @@ final class ChangeTail {
   static final class Memory {
     private static final int SEGMENT_COUNT = 64;
 
-    /** So that a segment with its object header fills whole heap regions. */
-    private static final int ARRAY_HEADER_BYTES = 64;
-
     private record Segment(long number, ByteBuffer bytes) {}
 
     private final AtomicReferenceArray<@Nullable Segment> segments;
@@ -33,7 +31,7 @@ final class ChangeTail {
 
     Memory(long maxBytes) {
       int size = Integer.highestOneBit(Math.clamp(maxBytes / SEGMENT_COUNT, 512, 4 << 20));
-      segmentBytes = size - ARRAY_HEADER_BYTES;
+      segmentBytes = size - RecordArena.ARRAY_HEADER_BYTES;
       segments = new AtomicReferenceArray<>(Math.clamp(maxBytes / size, 2, 1 << 20));
     }
 

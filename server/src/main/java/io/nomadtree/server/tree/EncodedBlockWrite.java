@@ -1,7 +1,6 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireReader;
 import io.nomadtree.core.WireWriter;
@@ -51,7 +50,7 @@ public final class EncodedBlockWrite {
       output.beginField(Changes.NODES_FIELD_NUMBER, node.computeNodeSize());
       node.writeNode(output, transaction.getTimestamp());
     }
-    return UnsafeByteOperations.unsafeWrap(output.build());
+    return output.buildByteString();
   }
 
   byte[] createKey() {

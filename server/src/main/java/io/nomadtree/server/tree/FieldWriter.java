@@ -34,13 +34,17 @@ final class FieldWriter {
 
   void add(EncodedFieldWrite write) {
     writes.add(write);
-    if (write.isRelative()
-        && !hotState.cellWrites.isUnchangedSince(write.getCell(), write.getBatchNumber())) {
-      contendedWrites.putIfAbsent(write.getCell(), new ArrayList<>(1));
-    }
   }
 
   void writeTo(KeyValueStore store, WriteBatch batch) {
+    // Each loop touches one table, so that its cache misses overlap.
+    for (EncodedFieldWrite write : writes) {
+      if (write.isRelative()
+          && !hotState.cellWrites.isUnchangedSince(write.getCell(), write.getBatchNumber())) {
+        contendedWrites.putIfAbsent(write.getCell(), new ArrayList<>(1));
+      }
+    }
+    hotState.recordFieldWrites(writes, batchNumber);
     for (EncodedFieldWrite write : writes) {
       List<EncodedFieldWrite> contended =
           contendedWrites.isEmpty() ? null : contendedWrites.get(write.getCell());
@@ -49,7 +53,7 @@ final class FieldWriter {
       } else {
         byte[] version = write.encodeVersion();
         batch.put(write.createKey(), version);
-        hotState.recordFieldWrite(write.getCell(), version, batchNumber);
+        hotState.updateNewestVersion(write.getCell(), version);
       }
     }
     if (!contendedWrites.isEmpty()) {
@@ -72,7 +76,7 @@ final class FieldWriter {
       newest = version.toStored().toByteArray();
       batch.put(TreeKeys.appendVersion(new KeyBuilder(prefix), version.writer()), newest);
     }
-    hotState.recordFieldWrite(cell, newest, batchNumber);
+    hotState.updateNewestVersion(cell, newest);
   }
 
   /** Returns the last version before {@code writer} and all later ones, oldest first. */

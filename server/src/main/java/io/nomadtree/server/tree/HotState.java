@@ -2,6 +2,8 @@ package io.nomadtree.server.tree;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.nomadtree.core.NodeId;
+import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -108,18 +110,30 @@ final class HotState {
 
   private void invalidate(Cache<TreeCaches.Key, ?> cache, TreeCaches.Key key, long batchNumber) {
     positionWrites.recordWrite(key, batchNumber);
+    VarHandle.fullFence();
     if (hasReaders) {
       cache.invalidate(key);
     }
   }
 
+  /** Call it before {@link #updateNewestVersion} for these writes. */
+  void recordFieldWrites(List<EncodedFieldWrite> writes, long batchNumber) {
+    for (EncodedFieldWrite write : writes) {
+      cellWrites.recordWrite(write.getCell(), batchNumber);
+      fieldWrites.recordWrite(TreeKeys.getFirstIdOfBlock(write.getCell().node()), batchNumber);
+    }
+    VarHandle.fullFence();
+  }
+
   /** {@code newestVersion} is a serialized {@link StoredFieldVersion}. */
-  void recordFieldWrite(Cell cell, byte[] newestVersion, long batchNumber) {
-    NodeId firstId = TreeKeys.getFirstIdOfBlock(cell.node());
-    cellWrites.recordWrite(cell, batchNumber);
-    fieldWrites.recordWrite(firstId, batchNumber);
+  void updateNewestVersion(Cell cell, byte[] newestVersion) {
     Block block =
-        hasReaders ? caches.blocks.policy().getIfPresentQuietly(createKey(firstId, "")) : null;
+        hasReaders
+            ? caches
+                .blocks
+                .policy()
+                .getIfPresentQuietly(createKey(TreeKeys.getFirstIdOfBlock(cell.node()), ""))
+            : null;
     if (block != null) {
       block.putNewestVersion(cell, newestVersion);
       updateWeight(block);

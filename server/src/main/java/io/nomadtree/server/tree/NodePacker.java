@@ -54,7 +54,7 @@ public final class NodePacker {
           node.getName(),
           Node.newBuilder().addAllFields(node.getFieldsList()).build().toByteArray());
     }
-    return packer.build();
+    return packer.output.build();
   }
 
   /** {@code encodedFields} is a serialized {@link Node} that has only fields. */
@@ -86,8 +86,8 @@ public final class NodePacker {
     return unpackedBytes;
   }
 
-  public byte[] build() {
-    return output.build();
+  public ByteString build() {
+    return output.buildByteString();
   }
 
   private void addField(byte[] source, WireReader field) {

@@ -131,8 +131,7 @@ final class PackedNodeReader {
 
   /** Serializes the {@link Node}, as the generated code would. Call it before the first field. */
   WireWriter writeNode(WireWriter output, long validFrom) {
-    output.beginField(Node.ID_FIELD_NUMBER, NodeId.BYTE_COUNT).addContent(getId());
-    output.beginField(Node.PARENT_FIELD_NUMBER, NodeId.BYTE_COUNT).addContent(getParent());
+    output.addField(Node.ID_FIELD_NUMBER, getId()).addField(Node.PARENT_FIELD_NUMBER, getParent());
     if (nameLength > 0) {
       output
           .beginField(Node.NAME_FIELD_NUMBER, nameLength)

@@ -20,8 +20,9 @@ final class WriteTracker {
     batchNumbers = new AtomicLongArray(1 << slotBits);
   }
 
+  /** A full fence must follow, before the writer looks for what readers have cached. */
   void recordWrite(Object key, long batchNumber) {
-    batchNumbers.set(Hashes.getSlot(key.hashCode(), slotBits), batchNumber);
+    batchNumbers.setRelease(Hashes.getSlot(key.hashCode(), slotBits), batchNumber);
   }
 
   boolean isUnchangedSince(Object key, long batchNumber) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -141,6 +142,21 @@ class BufferedStoreTest {
   }
 
   @Test
+  void writesNoTombstoneForANewKeyThatIsDeletedBeforeTheFlush() {
+    try (var engine = new FileStorageEngine(directory, 64 << 20, _ -> false)) {
+      KeyValueStore store = engine.openStore("state");
+      WriteBatch batch = new WriteBatch();
+      for (long number : new Random(1).longs(20_000).toArray()) {
+        batch.putNew(new KeyBuilder(5).addLong(number).build(), ByteString.EMPTY);
+        batch.delete(new KeyBuilder(5).addLong(number).build());
+      }
+      store.write(batch);
+      store.flush();
+      assertThat(store.estimateBytes(new byte[] {5}, new byte[] {6})).isLessThan(4096);
+    }
+  }
+
+  @Test
   void deletesOnlyTheRangeFromCompactedFiles() {
     try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> false)) {
       KeyValueStore store = engine.openStore("state");
@@ -204,8 +220,11 @@ class BufferedStoreTest {
       } else {
         byte[] value = new byte[random.nextInt(2000) == 0 ? 100_000 : random.nextInt(200)];
         random.nextBytes(value);
-        batch.put(key, value);
-        expected.put(key, value);
+        if (expected.put(key, value) == null) {
+          batch.putNew(key, ByteString.copyFrom(value));
+        } else {
+          batch.put(key, value);
+        }
       }
     }
     return batch;
