@@ -1,5 +1,6 @@
 package io.nomadtree.cli;
 
+import io.nomadtree.server.node.NodeMain;
 import static io.nomadtree.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -199,6 +200,7 @@ class ClusterCommandsTest {
   private static Process startProcess(List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=0");
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(arguments);
     return new ProcessBuilder(command).redirectErrorStream(true).start();

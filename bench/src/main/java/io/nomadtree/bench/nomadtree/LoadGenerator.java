@@ -73,6 +73,7 @@ public final class LoadGenerator {
     try (LocalCluster cluster = LocalCluster.start(clusterDirectory, options)) {
       try {
         cluster.awaitHealthy();
+        cluster.awaitWarm();
         return runScenario(cluster) + " verification=passed";
       } finally {
         printWarnings(cluster);

@@ -57,7 +57,8 @@ final class StatusCommand implements Callable<Integer> {
   private static void printNodes(PrintWriter output, ClusterStatus status) {
     output.printf(NODE_ROW, "NODE", "URL", "ZONE", "STATE");
     for (ClusterStatus.Node node : status.nodes()) {
-      String state = node.error() == null ? "up" : "no status: " + node.error();
+      String activity = node.isWarmingUp() ? "warming up" : "up";
+      String state = node.error() == null ? activity : "no status: " + node.error();
       Optional<ClusterNode> member = status.findMember(node);
       ClusterNode.State role = member.map(ClusterNode::getState).orElse(ClusterNode.State.ACTIVE);
       output.printf(

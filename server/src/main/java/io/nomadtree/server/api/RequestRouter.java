@@ -1,5 +1,6 @@
 package io.nomadtree.server.api;
 
+import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.StatusResponse;
@@ -89,8 +90,15 @@ final class RequestRouter {
     }
   }
 
-  /** Returns whether each replica of this node votes, knows a leader and awaits no restore. */
+  /**
+   * Returns whether each replica of this node votes, knows a leader and awaits no restore. A node
+   * that warms up is ready only if it leads, so that a restarted cluster always has a ready node.
+   */
   private static boolean isReady(StatusResponse status) {
+    if (status.getIsWarmingUp()
+        && status.getReplicasList().stream().noneMatch(ReplicaStatus::getServing)) {
+      return false;
+    }
     return status.getReplicasList().stream()
         .filter(replica -> !replica.getIsTransitional())
         .allMatch(

@@ -189,11 +189,11 @@ public final class AdminClient {
           switch (reply.state()) {
             case SUCCESS -> {
               responses.add(reply.resultNow());
-              yield new ClusterStatus.Node(url, reply.resultNow().getNodeId(), null);
+              yield new ClusterStatus.Node(url, reply.resultNow().getNodeId(), null, reply.resultNow().getIsWarmingUp());
             }
             case FAILED ->
-                new ClusterStatus.Node(url, null, Failures.describe(reply.exceptionNow()));
-            case RUNNING, CANCELLED -> new ClusterStatus.Node(url, null, "no answer yet");
+                new ClusterStatus.Node(url, Failures.describe(reply.exceptionNow()));
+            case RUNNING, CANCELLED -> new ClusterStatus.Node(url, "no answer yet");
           });
     }
     return ClusterStatus.merge(nodes, responses);

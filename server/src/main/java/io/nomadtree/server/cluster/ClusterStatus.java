@@ -45,7 +45,11 @@ public record ClusterStatus(
    * @param id null if the node did not answer
    * @param error why it did not, or null
    */
-  public record Node(String url, @Nullable Integer id, @Nullable String error) {}
+  public record Node(String url, @Nullable Integer id, @Nullable String error, @JsonProperty("warmingUp") boolean isWarmingUp) {
+    Node(String url, String error) {
+ this(url, null, error, false);
+}
+}
 
   /**
    * One Raft group.
@@ -181,6 +185,12 @@ public record ClusterStatus(
   @JsonProperty("healthy")
   public boolean isHealthy() {
     return isServing() && listProblems().isEmpty();
+  }
+
+  /** Returns whether a node that answered is still warming up. */
+  @JsonProperty("warmingUp")
+  public boolean isWarmingUp() {
+    return nodes.stream().anyMatch(Node::isWarmingUp);
   }
 
   public boolean hasAnswer() {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.cluster;
 
+import java.util.concurrent.locks.LockSupport;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.TokenIssuer;
@@ -25,6 +26,7 @@ import java.util.function.Predicate;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration WARM_UP_POLL_INTERVAL = Duration.ofMillis(500);
 
   private final ClusterDirectory directory;
   private final ClusterLayout layout;
@@ -168,6 +170,13 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until, in addition, every node answers and every replica votes. */
   public void awaitHealthy() throws IOException {
     awaitStatus(ClusterStatus::isHealthy, List.of());
+  }
+
+  /** Waits until all nodes have ended their warm-up, which has its own time limit. */
+  public void awaitWarm() throws IOException {
+    while (getStatus().isWarmingUp()) {
+      LockSupport.parkNanos(WARM_UP_POLL_INTERVAL.toNanos());
+    }
   }
 
   /** Waits until nothing moves or splits, and every shard has its preferred leader. */

@@ -1,5 +1,8 @@
 package io.nomadtree.server.node;
 
+import java.util.Objects;
+import ch.qos.logback.core.spi.FilterReply;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -30,6 +33,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %msg%n";
   private static final FileSize MAX_FILE_SIZE = FileSize.valueOf("64MB");
   private static final int ROTATED_FILE_COUNT = 4;
+  private static final ThreadLocal<Boolean> IS_MUTED = new InheritableThreadLocal<>();
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
@@ -76,6 +80,11 @@ public final class Logging extends ContextAwareBase implements Configurator {
     }
   }
 
+  /** While muted, the current thread logs nothing, and the threads that it starts never do. */
+  static void setThreadMuted(boolean isMuted) {
+    IS_MUTED.set(isMuted);
+  }
+
   private static ConsoleAppender<ILoggingEvent> createConsoleAppender() {
     ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
     appender.setTarget("System.err");
@@ -96,6 +105,13 @@ public final class Logging extends ContextAwareBase implements Configurator {
     encoder.start();
     appender.setContext(context);
     appender.setEncoder(encoder);
+    appender.addFilter(
+        new Filter<>() {
+          @Override
+          public FilterReply decide(ILoggingEvent event) {
+            return Objects.equals(IS_MUTED.get(), true) ? FilterReply.DENY : FilterReply.NEUTRAL;
+          }
+        });
     appender.start();
 
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);

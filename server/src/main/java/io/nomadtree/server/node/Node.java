@@ -1,5 +1,8 @@
 package io.nomadtree.server.node;
 
+import io.nomadtree.server.storage.SyncMarker;
+import io.nomadtree.protocol.StatusResponse;
+import java.util.function.Supplier;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.api.ApiServer;
@@ -46,20 +49,30 @@ final class Node implements AutoCloseable {
   /** Run from the last added to the first. */
   private final Deque<AutoCloseable> shutdownSteps = new ArrayDeque<>();
 
+  private volatile Supplier<StatusResponse> statusSource = StatusResponse::getDefaultInstance;
+
   private Node(NodeConfiguration configuration) {
     this.configuration = configuration;
   }
 
-  /** Returns when the node accepts requests. Its replicas can still be recovering. */
-  static Node start(NodeConfiguration configuration) throws IOException {
+  /**
+   * Returns when the node accepts requests. Its replicas can still be recovering. The node closes
+   * {@code environment}.
+   */
+  static Node start(NodeConfiguration configuration, SystemEnvironment environment, Supplier<SyncMarker> openMarker) throws IOException {
     Node node = new Node(configuration);
     try {
-      node.startComponents();
+      node.startComponents(environment, openMarker);
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
+      environment.close();
       throw e;
     }
+  }
+
+  StatusResponse getStatus() {
+    return statusSource.get();
   }
 
   /** Finishes the requests in progress, hands over the leaderships, and closes the storage. */
@@ -74,7 +87,7 @@ final class Node implements AutoCloseable {
     }
   }
 
-  private void startComponents() throws IOException {
+  private void startComponents(SystemEnvironment environment, Supplier<SyncMarker> openMarker) throws IOException {
     int nodeId = configuration.nodeId();
     ClusterLayout layout = configuration.cluster();
     ClusterLayout.Member member = configuration.resolveMember();
@@ -90,7 +103,7 @@ final class Node implements AutoCloseable {
                 configuration.dataDirectory(),
                 tuning.computeStorageMemoryBytes(),
                 ShardKeys::isIdKey));
-    SystemEnvironment environment = closeAtShutdown(new SystemEnvironment());
+    shutdownSteps.add(environment);
     NettyTransport transport =
         closeAtShutdown(
             new NettyTransport(
@@ -106,7 +119,7 @@ final class Node implements AutoCloseable {
             environment,
             transport,
             storage,
-            SharedMemoryMarker.open(layout.formatMarkerName(nodeId)),
+            openMarker.get(),
             tuning.createReplicationOptions());
     NodeCore service =
         new NodeCore(
@@ -128,6 +141,7 @@ final class Node implements AutoCloseable {
                 .thenCompose(_ -> replication.stop())
                 .get(HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS));
 
+    statusSource = service::describeNode;
     WatchService watches = new WatchService(service.getReadServices().router(), environment);
     ClusterMonitor monitor = new ClusterMonitor(service, environment, transport);
     ApiServer api =

@@ -1,5 +1,9 @@
 package io.nomadtree.server.node;
 
+import io.nomadtree.server.storage.SharedMemoryMarker;
+import io.nomadtree.server.runtime.SystemEnvironment;
+import io.nomadtree.protocol.ReplicaStatus;
+import java.time.Duration;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +16,12 @@ public final class NodeMain {
   /** If true, the node also stops when its standard input ends, as it does with its parent. */
   public static final String EXIT_ON_END_OF_INPUT_PROPERTY = "nomadtree.exitOnEndOfInput";
 
+  /** The time limit of the warm-up in seconds. 0 turns it off. */
+  public static final String WARM_UP_SECONDS_PROPERTY = "nomadtree.warmUpSeconds";
+
+  private static final int DEFAULT_WARM_UP_SECONDS = 180;
+
+  private static final int BUSY_UPLOADS_PER_SECOND = 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
 
   private NodeMain() {}
@@ -36,9 +46,13 @@ public final class NodeMain {
     } else {
       Logging.logToFile(configuration.nodeId(), logFile);
     }
+    int warmUpSeconds = Integer.getInteger(WARM_UP_SECONDS_PROPERTY, DEFAULT_WARM_UP_SECONDS);
+    SystemEnvironment environment = new SystemEnvironment();
+    environment.setWarmingUp(warmUpSeconds > 0);
+    String markerName = configuration.cluster().formatMarkerName(configuration.nodeId());
     Node node;
     try {
-      node = Node.start(configuration);
+      node = Node.start(configuration, environment, () -> SharedMemoryMarker.open(markerName));
     } catch (IOException | RuntimeException e) {
       if (logFile != null) {
         LOGGER.error("Cannot start", e);
@@ -49,12 +63,49 @@ public final class NodeMain {
     String greeting = "Node " + configuration.nodeId() + " listens on " + configuration.formatUrl();
     LOGGER.info("{}, pid {}", greeting, ProcessHandle.current().pid());
     System.out.println(greeting);
+    if (warmUpSeconds > 0) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("warm-up")
+          .start(
+              () -> {
+                try {
+                  warmUp(node, configuration, Duration.ofSeconds(warmUpSeconds));
+                } finally {
+                  environment.setWarmingUp(false);
+                }
+              });
+    }
 
     if (Boolean.getBoolean(EXIT_ON_END_OF_INPUT_PROPERTY)) {
       System.in.transferTo(OutputStream.nullOutputStream());
     } else {
       Thread.currentThread().join();
     }
+  }
+
+  private static void warmUp(Node node, NodeConfiguration configuration, Duration timeout) {
+    LOGGER.info("Warming up for at most {} s", timeout.toSeconds());
+    long startNanos = System.nanoTime();
+    WarmUp warmUp =
+        new WarmUp(
+            configuration.dataDirectory().resolve(".warm-up"),
+            configuration.tls() != null,
+            () -> System.nanoTime() - startNanos > timeout.toNanos() || isBusy(node));
+    warmUp.run().ifPresent(cause -> LOGGER.warn("The warm-up is incomplete: {}", cause));
+    LOGGER.info(
+        "The warm-up ended after {} s, with {} sample syncs and {} commits",
+        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+        warmUp.getSyncCount(),
+        warmUp.getCommitCount());
+  }
+
+  /** Real uploads then warm the node up, and need its cores. */
+  private static boolean isBusy(Node node) {
+    return node.getStatus().getReplicasList().stream()
+            .mapToInt(ReplicaStatus::getUploadsPerSecond)
+            .sum()
+        >= BUSY_UPLOADS_PER_SECOND;
   }
 
   private static void stopNode(Node node) {

@@ -182,6 +182,7 @@ final class FollowerSupervisor {
     } else if (isCurrent
         && nowMillis >= earliestTransferMillis
         && preferredNodeId != context.nodeId()
+        && !driver.isWarmingUp(preferredNodeId)
         && membership.getCommitted().getVoterNodeIdsList().contains(preferredNodeId)) {
       transferAfterDelay(preferredNodeId, nowMillis);
     }

@@ -38,6 +38,7 @@ final class FollowerTracker {
   private boolean hasDeferredAppend;
   private boolean isDeferralTimerSet;
   private boolean needsSnapshot;
+  private boolean isWarmingUp;
 
   FollowerTracker(
       ReplicaContext context, ReplicaLog log, RaftNodeImpl node, int nodeId, long termStartIndex) {
@@ -68,6 +69,10 @@ final class FollowerTracker {
   /** Returns whether the follower lacks entries that the log no longer holds. */
   boolean needsSnapshot() {
     return needsSnapshot;
+  }
+
+  boolean isWarmingUp() {
+    return isWarmingUp;
   }
 
   void sendFromHeap(AppendEntriesRequest request) {
@@ -156,6 +161,7 @@ final class FollowerTracker {
   /** Called after MicroRaft has handled {@code ack}. */
   void onAck(AppendAck ack) {
     recordResponse(ack.getFlowSequence());
+    isWarmingUp = ack.getIsWarmingUp();
     needsSnapshot &= state.matchIndex() < log.getBase().getIndex();
     // After an ack without progress, MicroRaft would leave new entries to the next heartbeat.
     if (!needsSnapshot && state.nextIndex() <= log.getLast().getIndex()) {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.replication;
 
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import static io.nomadtree.server.replication.RaftTimers.TIME_SCALE;
 
 import io.microraft.QueryPolicy;
@@ -124,6 +125,12 @@ final class RaftDriver {
   /** Empty unless this replica leads. */
   Collection<FollowerTracker> getFollowers() {
     return followers.values();
+  }
+
+  /** Returns whether a follower's last ack asked for no leadership transfer yet. */
+  boolean isWarmingUp(int nodeId) {
+    FollowerTracker follower = followers.get(nodeId);
+    return follower != null && follower.isWarmingUp();
   }
 
   @Nullable Entry pollCommittedEntry() {
@@ -312,6 +319,11 @@ final class RaftDriver {
                     .setSuggestedNextIndex((isTooShort ? lastIndex : state.commitIndex()) + 1)
                     .setQuerySequence(response.getQuerySequenceNumber())
                     .setFlowSequence(response.getFlowControlSequenceNumber())));
+      }
+      case AppendEntriesSuccessResponse _ when context.environment().isWarmingUp() -> {
+        ReplicaMessage.Builder ack = MessageCodec.encode(message);
+        ack.getAppendAckBuilder().setIsWarmingUp(true);
+        sendWhenDurable(targetNodeId, ack);
       }
       case PreVoteRequest _ when !elections.canCampaign() -> {}
       default -> sendWhenDurable(targetNodeId, MessageCodec.encode(message));

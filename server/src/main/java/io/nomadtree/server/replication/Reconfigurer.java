@@ -64,7 +64,7 @@ final class Reconfigurer {
                       currentNodeIds));
     } else if (surplus.contains(context.nodeId())) {
       targets.stream()
-          .filter(currentNodeIds::contains)
+          .filter(nodeId -> currentNodeIds.contains(nodeId) && !driver.isWarmingUp(nodeId))
           .findFirst()
           .ifPresent(successor -> runningStep = driver.transferLeadership(successor));
     } else if (!surplus.isEmpty()) {

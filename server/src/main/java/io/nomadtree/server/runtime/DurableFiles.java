@@ -1,5 +1,7 @@
 package io.nomadtree.server.runtime;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -34,6 +36,17 @@ public final class DurableFiles {
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       syncDirectory(parent);
+    }
+  }
+
+  /** Deletes {@code directory} with its content, if it exists. */
+  public static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
     }
   }
 

@@ -20,6 +20,9 @@ public interface Environment {
 
   long nextRandomLong();
 
+  /** Returns whether the node's code is still being compiled, which makes it a slow leader. */
+  boolean isWarmingUp();
+
   /** Creates a scheduler for tasks that rarely block. They need not all run on one thread. */
   Scheduler createScheduler(String name);
 

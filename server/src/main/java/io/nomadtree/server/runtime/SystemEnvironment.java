@@ -41,6 +41,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final Executor commitPool;
   private final Executor bulkPool;
   private volatile boolean isClosed;
+  private volatile boolean isWarmingUp;
 
   public SystemEnvironment() {
     this(SystemEnvironment::haltProcess);
@@ -86,6 +87,15 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long nextRandomLong() {
     return RANDOM.get().nextLong();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return isWarmingUp;
+  }
+
+  public void setWarmingUp(boolean value) {
+    isWarmingUp = value;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.nomadtree.server.storage;
 
+import static io.nomadtree.server.runtime.DurableFiles.deleteRecursively;
 import static io.nomadtree.server.runtime.DurableFiles.syncDirectory;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -169,15 +170,5 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     closeActionsByName.remove(name);
     storesByName.remove(name);
     return target;
-  }
-
-  private static void deleteRecursively(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

@@ -32,7 +32,7 @@ public final class SharedMemoryMarker implements SyncMarker {
    */
   public static SharedMemoryMarker open(String identity) {
     if (!Files.isDirectory(DIRECTORY)) {
-      return new SharedMemoryMarker(ByteBuffer.allocate(Long.BYTES));
+      return createPrivate();
     }
     Path file = getFile(identity);
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
@@ -40,6 +40,11 @@ public final class SharedMemoryMarker implements SyncMarker {
     } catch (IOException e) {
       throw new StorageException("Cannot open the sync marker " + file + ": " + e, e);
     }
+  }
+
+  /** Returns a marker that lasts only as long as the process. */
+  public static SharedMemoryMarker createPrivate() {
+    return new SharedMemoryMarker(ByteBuffer.allocate(Long.BYTES));
   }
 
   /** Removes the marker of a stopped node, as a reboot does. */

@@ -147,6 +147,17 @@ class ApiServerTest {
   }
 
   @Test
+  void isReadyDuringItsWarmUpOnlyIfItLeads() throws Exception {
+    ReplicaStatus.Builder replica = ReplicaStatus.newBuilder().setLeaderNodeId(2);
+    StatusResponse.Builder status = StatusResponse.newBuilder().setIsWarmingUp(true);
+    api.service.status = status.addReplicas(replica).build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(503);
+
+    api.service.status = status.addReplicas(replica.setServing(true)).build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(200);
+  }
+
+  @Test
   void answersProbesWithoutToken() throws Exception {
     ReplicaStatus.Builder replica = ReplicaStatus.newBuilder().setLeaderNodeId(2);
     api.service.status = StatusResponse.newBuilder().addReplicas(replica).build();

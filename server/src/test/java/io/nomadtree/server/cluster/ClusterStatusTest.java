@@ -28,7 +28,7 @@ class ClusterStatusTest {
   void listsShardWhoseReplicasAreAllUnreachable() {
     ClusterStatus status =
         ClusterStatus.merge(
-            List.of(new ClusterStatus.Node("http://b", null, "Connection refused")),
+            List.of(new ClusterStatus.Node("http://b", "Connection refused")),
             List.of(createResponse(1, 2, createReplica(3, 40).setServing(true))));
 
     assertThat(status.isServing()).isFalse();

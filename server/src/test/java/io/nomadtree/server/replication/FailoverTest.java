@@ -100,6 +100,32 @@ class FailoverTest {
   }
 
   @Test
+  void returnsTheLeadershipOnlyAfterTheWarmUp() {
+    long term = cluster.awaitLeader().getLeaderTerm();
+    simulation.getNode(1).kill();
+    cluster.awaitLeaderAfter(term);
+    simulation.getNode(1).start();
+    simulation.getNode(1).getProcess().setWarmingUp(true);
+
+    simulation.runFor(60_000);
+    assertThat(cluster.awaitLeader().getNodeId()).isNotEqualTo(1);
+    simulation.getNode(1).getProcess().setWarmingUp(false);
+    simulation.runFor(2000);
+    assertThat(cluster.awaitLeader().getNodeId()).isEqualTo(1);
+  }
+
+  @Test
+  void electsANodeThatWarmsUpIfTheLeaderFails() {
+    long term = cluster.awaitLeader().getLeaderTerm();
+    cluster.commitEntries(10);
+    simulation.getNodes().forEach(node -> node.getProcess().setWarmingUp(true));
+    simulation.getNode(1).kill();
+
+    cluster.awaitLeaderAfter(term);
+    assertThat(cluster.awaitLeader().getNodeId()).isIn(2, 3);
+  }
+
+  @Test
   void keepsItsLeaderThroughShortStallsFalseHintsAndAnIsolatedFollower() {
     long term = cluster.awaitLeader().getLeaderTerm();
     for (int nodeId = 1; nodeId <= 3; nodeId++) {

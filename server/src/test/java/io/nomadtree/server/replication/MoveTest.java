@@ -28,6 +28,16 @@ class MoveTest {
   }
 
   @Test
+  void leavingLeaderPassesOverANodeThatWarmsUp() {
+    simulation.getNode(4).getProcess().setWarmingUp(true);
+
+    moveTo(4, 2, 3);
+    simulation.runFor(30_000);
+
+    assertThat(group.getReplica(4).getStatus().leaderNodeId()).isIn(2, 3);
+  }
+
+  @Test
   void leaderWithAnOldMapDoesNotResumeACancelledMove() {
     moveTo(1, 2, 3);
     simulation.getNetwork().isolate(4);

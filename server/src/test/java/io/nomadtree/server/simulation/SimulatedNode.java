@@ -107,7 +107,7 @@ public final class SimulatedNode {
     disk = replacement.copyAfterCrash(simulation.getRandom());
   }
 
-  SimulatedProcess getProcess() {
+  public SimulatedProcess getProcess() {
     return process;
   }
 

@@ -30,6 +30,7 @@ public final class SimulatedProcess implements Environment, Transport {
   private final SyncMarker marker;
   private final long monotonicOriginMillis;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
+  private boolean isWarmingUp;
   private final List<Runnable> heldTasks = new ArrayList<>();
   private boolean isPaused;
 
@@ -39,6 +40,15 @@ public final class SimulatedProcess implements Environment, Transport {
     storage = node.getDisk();
     marker = node.getMarker();
     monotonicOriginMillis = simulation.getRandom().nextInt();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return isWarmingUp;
+  }
+
+  public void setWarmingUp(boolean value) {
+    isWarmingUp = value;
   }
 
   public int getNodeId() {

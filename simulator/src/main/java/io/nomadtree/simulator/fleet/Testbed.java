@@ -27,6 +27,7 @@ public record Testbed(LocalCluster cluster, Workload workload) {
             .withJvmOptions(settings.jvmOptions());
     LocalCluster cluster = LocalCluster.start(workspace.resolve("cluster"), options);
     workspace.register(cluster::close);
+    cluster.awaitWarm();
     return new Testbed(cluster, workload);
   }
 

@@ -1,0 +1,157 @@
+package io.nomadtree.server.node;
+
+import java.util.Optional;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.runtime.DurableFiles;
+import io.nomadtree.server.runtime.Failures;
+import io.nomadtree.server.warmup.SampleConnection;
+import io.nomadtree.server.warmup.SampleFleet;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs sample syncs against a {@link ScratchCluster}, so that the JIT compiler has optimized the
+ * node's code before the first devices arrive. No failure in it affects the node. See
+ * journal/jvm-warm-up.md.
+ */
+final class WarmUp {
+  /** Exceeds the 5,000 calls after which the JVM optimizes a method that runs once for each sync. */
+  private static final int MIN_SYNC_COUNT = 6000;
+
+  private static final long MIN_HEAP_BYTES = 1L << 30;
+  private static final long MIN_FREE_DISK_BYTES = 2L << 30;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** The compiler counts as idle if it runs for less than a quarter of such an interval. */
+  private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  private final Path directory;
+  private final boolean usesTls;
+  private final BooleanSupplier isCancelled;
+  private final AtomicInteger syncCount = new AtomicInteger();
+  private final AtomicInteger commitCount = new AtomicInteger();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private volatile boolean isComplete;
+
+  /**
+   * @param directory is deleted before and after the run; its parent must exist
+   * @param isCancelled is polled, and must become true at some time
+   */
+  WarmUp(Path directory, boolean usesTls, BooleanSupplier isCancelled) {
+    this.directory = directory;
+    this.usesTls = usesTls;
+    this.isCancelled = isCancelled;
+  }
+
+  int getSyncCount() {
+    return syncCount.get();
+  }
+
+  int getCommitCount() {
+    return commitCount.get();
+  }
+
+  /** Blocks until the compiler is idle or the run is cancelled. Returns the cause of a failure. */
+  Optional<String> run() {
+    Logging.setThreadMuted(true);
+    try {
+      DurableFiles.deleteRecursively(directory);
+      checkResources();
+      try (ScratchCluster cluster = new ScratchCluster(directory, usesTls)) {
+        cluster.startNodes(this::recordFailure);
+        while (!cluster.isServing() && !shouldStop()) {
+          Thread.sleep(POLL_INTERVAL);
+        }
+        if (!shouldStop()) {
+          runFleet(cluster);
+        }
+      } finally {
+        DurableFiles.deleteRecursively(directory);
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      recordFailure(e);
+    } finally {
+      Logging.setThreadMuted(false);
+    }
+    return Optional.ofNullable(failure.get()).map(Failures::describe);
+  }
+
+  private void checkResources() throws IOException {
+    if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+      throw new IOException("it needs a heap of " + (MIN_HEAP_BYTES >> 20) + " MiB");
+    }
+    if (Files.getFileStore(directory.resolve("..").normalize()).getUsableSpace() < MIN_FREE_DISK_BYTES) {
+      throw new IOException("it needs " + (MIN_FREE_DISK_BYTES >> 20) + " MiB of free disk space");
+    }
+  }
+
+  private void runFleet(ScratchCluster cluster) throws IOException, InterruptedException {
+    try (SampleConnection connection = cluster.openConnection()) {
+      SampleFleet fleet = new SampleFleet(connection, cluster.createTokenIssuer());
+      List<Thread> clients = new ArrayList<>();
+      for (int i = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6); i > 0; i--) {
+        clients.add(Thread.ofPlatform().daemon().name("warm-up-", i).start(() -> runClient(fleet)));
+      }
+      try {
+        awaitIdleCompiler();
+      } finally {
+        isComplete = true;
+        for (Thread client : clients) {
+          client.join();
+        }
+      }
+    }
+  }
+
+  /** The syncs go on meanwhile, because the JVM drops queued methods that are no longer called. */
+  private void awaitIdleCompiler() throws InterruptedException {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    long busyMillis;
+    do {
+      long startMillis = compiler.getTotalCompilationTime();
+      for (long i = COMPILER_CHECK_INTERVAL.dividedBy(POLL_INTERVAL); i > 0 && !shouldStop(); i--) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+      busyMillis = compiler.getTotalCompilationTime() - startMillis;
+    } while (!shouldStop()
+        && (syncCount.get() < MIN_SYNC_COUNT || 4 * busyMillis > COMPILER_CHECK_INTERVAL.toMillis()));
+  }
+
+  private void runClient(SampleFleet fleet) {
+    while (!isComplete) {
+      try {
+        for (var verdict : fleet.syncNextDevice()) {
+          if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+            commitCount.incrementAndGet();
+          }
+        }
+        syncCount.incrementAndGet();
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        if (!(e instanceof NomadtreeException error && error.getCode() == ErrorCode.UNAVAILABLE)) {
+          recordFailure(e);
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean shouldStop() {
+    return failure.get() != null || isCancelled.getAsBoolean();
+  }
+
+  private void recordFailure(Throwable cause) {
+    failure.compareAndSet(null, cause);
+  }
+}

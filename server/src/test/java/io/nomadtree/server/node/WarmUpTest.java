@@ -1,0 +1,45 @@
+package io.nomadtree.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WarmUpTest {
+  /** Each device's first sync has no transactions. */
+  private static final int SYNC_COUNT = 330;
+
+  @TempDir Path dataDirectory;
+  private WarmUp warmUp;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsSampleTransactionsAndLeavesOnlyTheNodesFiles(boolean usesTls) throws IOException {
+    Path nodeFile = Files.writeString(dataDirectory.resolve("identity.json"), "{}");
+    Path scratchDirectory = dataDirectory.resolve("scratch");
+    Path leftover = Files.createDirectories(scratchDirectory.resolve("node-1"));
+    Files.writeString(leftover.resolve("identity.json"), "of a killed process");
+    warmUp = new WarmUp(scratchDirectory, usesTls, () -> warmUp.getSyncCount() >= SYNC_COUNT);
+
+    assertThat(warmUp.run()).isEmpty();
+
+    assertThat(warmUp.getCommitCount()).isGreaterThan(100);
+    try (var files = Files.list(dataDirectory)) {
+      assertThat(files).containsExactly(nodeFile);
+    }
+  }
+
+  @Test
+  void reportsAFailureInsteadOfThrowing() throws IOException {
+    Path regularFile = Files.writeString(dataDirectory.resolve("file"), "");
+    warmUp = new WarmUp(regularFile.resolve("scratch"), false, () -> false);
+
+    assertThat(warmUp.run()).isPresent();
+    assertThat(warmUp.getSyncCount()).isZero();
+  }
+}
