@@ -1,6 +1,5 @@
 package io.nomadtree.cli;
 
-import io.nomadtree.server.node.NodeMain;
 import static io.nomadtree.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.ClusterEndpoint;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.node.NodeMain;
 import io.nomadtree.server.storage.SharedMemoryMarker;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

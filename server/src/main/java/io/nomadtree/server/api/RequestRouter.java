@@ -1,8 +1,8 @@
 package io.nomadtree.server.api;
 
-import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.sync.NodeService;

@@ -189,10 +189,10 @@ public final class AdminClient {
           switch (reply.state()) {
             case SUCCESS -> {
               responses.add(reply.resultNow());
-              yield new ClusterStatus.Node(url, reply.resultNow().getNodeId(), null, reply.resultNow().getIsWarmingUp());
+              yield new ClusterStatus.Node(
+                  url, reply.resultNow().getNodeId(), null, reply.resultNow().getIsWarmingUp());
             }
-            case FAILED ->
-                new ClusterStatus.Node(url, Failures.describe(reply.exceptionNow()));
+            case FAILED -> new ClusterStatus.Node(url, Failures.describe(reply.exceptionNow()));
             case RUNNING, CANCELLED -> new ClusterStatus.Node(url, "no answer yet");
           });
     }

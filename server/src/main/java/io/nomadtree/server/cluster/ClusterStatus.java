@@ -45,11 +45,15 @@ public record ClusterStatus(
    * @param id null if the node did not answer
    * @param error why it did not, or null
    */
-  public record Node(String url, @Nullable Integer id, @Nullable String error, @JsonProperty("warmingUp") boolean isWarmingUp) {
+  public record Node(
+      String url,
+      @Nullable Integer id,
+      @Nullable String error,
+      @JsonProperty("warmingUp") boolean isWarmingUp) {
     Node(String url, String error) {
- this(url, null, error, false);
-}
-}
+      this(url, null, error, false);
+    }
+  }
 
   /**
    * One Raft group.

@@ -1,6 +1,5 @@
 package io.nomadtree.server.cluster;
 
-import java.util.concurrent.locks.LockSupport;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.TokenIssuer;
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /**

@@ -1,9 +1,7 @@
 package io.nomadtree.server.node;
 
-import io.nomadtree.server.storage.SyncMarker;
-import io.nomadtree.protocol.StatusResponse;
-import java.util.function.Supplier;
 import io.nomadtree.protocol.ClusterMap;
+import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.api.ApiServer;
 import io.nomadtree.server.api.CorsPolicy;
@@ -17,7 +15,7 @@ import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
-import io.nomadtree.server.storage.SharedMemoryMarker;
+import io.nomadtree.server.storage.SyncMarker;
 import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.server.topology.NodeResources;
 import java.io.IOException;
@@ -30,6 +28,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +58,11 @@ final class Node implements AutoCloseable {
    * Returns when the node accepts requests. Its replicas can still be recovering. The node closes
    * {@code environment}.
    */
-  static Node start(NodeConfiguration configuration, SystemEnvironment environment, Supplier<SyncMarker> openMarker) throws IOException {
+  static Node start(
+      NodeConfiguration configuration,
+      SystemEnvironment environment,
+      Supplier<SyncMarker> openMarker)
+      throws IOException {
     Node node = new Node(configuration);
     try {
       node.startComponents(environment, openMarker);
@@ -87,7 +90,8 @@ final class Node implements AutoCloseable {
     }
   }
 
-  private void startComponents(SystemEnvironment environment, Supplier<SyncMarker> openMarker) throws IOException {
+  private void startComponents(SystemEnvironment environment, Supplier<SyncMarker> openMarker)
+      throws IOException {
     int nodeId = configuration.nodeId();
     ClusterLayout layout = configuration.cluster();
     ClusterLayout.Member member = configuration.resolveMember();

@@ -1,13 +1,13 @@
 package io.nomadtree.server.node;
 
-import io.nomadtree.server.storage.SharedMemoryMarker;
-import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.protocol.ReplicaStatus;
-import java.time.Duration;
 import io.nomadtree.server.runtime.Failures;
+import io.nomadtree.server.runtime.SystemEnvironment;
+import io.nomadtree.server.storage.SharedMemoryMarker;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -38,7 +38,8 @@ final class ScratchCluster implements AutoCloseable {
   ScratchCluster(Path directory, boolean usesTls) throws IOException {
     this.directory = directory;
     caFile = usesTls ? directory.resolve("ca.pem") : null;
-    layout = new ClusterLayout(UUID.randomUUID().toString(), NODE_COUNT, NODE_COUNT, createMembers());
+    layout =
+        new ClusterLayout(UUID.randomUUID().toString(), NODE_COUNT, NODE_COUNT, createMembers());
   }
 
   /** {@code failureHandler} gets the failures that would halt the process of a real node. */
@@ -50,14 +51,32 @@ final class ScratchCluster implements AutoCloseable {
     for (int nodeId : layout.listNodeIds()) {
       TlsFiles tls = null;
       if (authority != null && caFile != null) {
-        tls = new TlsFiles(directory.resolve(nodeId + ".pem"), directory.resolve(nodeId + ".key"), caFile);
+        tls =
+            new TlsFiles(
+                directory.resolve(nodeId + ".pem"), directory.resolve(nodeId + ".key"), caFile);
         authority.writeNodeFiles(nodeId, HOST, tls);
       }
       Path dataDirectory = directory.resolve("node-" + nodeId);
       NodeConfiguration configuration =
           new NodeConfiguration(
-              nodeId, layout, null, null, dataDirectory, null, keyFile, tls, null, null, null, TUNING, false);
-      nodes.add(Node.start(configuration, new SystemEnvironment(failureHandler), SharedMemoryMarker::createPrivate));
+              nodeId,
+              layout,
+              null,
+              null,
+              dataDirectory,
+              null,
+              keyFile,
+              tls,
+              null,
+              null,
+              null,
+              TUNING,
+              false);
+      nodes.add(
+          Node.start(
+              configuration,
+              new SystemEnvironment(failureHandler),
+              SharedMemoryMarker::createPrivate));
     }
   }
 
@@ -89,7 +108,9 @@ final class ScratchCluster implements AutoCloseable {
     try {
       List<ClusterLayout.Member> members = new ArrayList<>();
       for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-        members.add(new ClusterLayout.Member(nodeId, HOST, reservePort(sockets), reservePort(sockets), null));
+        members.add(
+            new ClusterLayout.Member(
+                nodeId, HOST, reservePort(sockets), reservePort(sockets), null));
       }
       return members;
     } finally {

@@ -1,6 +1,5 @@
 package io.nomadtree.server.node;
 
-import java.util.Optional;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.VerdictStatus;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * journal/jvm-warm-up.md.
  */
 final class WarmUp {
-  /** Exceeds the 5,000 calls after which the JVM optimizes a method that runs once for each sync. */
+  /**
+   * Exceeds the 5,000 calls after which the JVM optimizes a method that runs once for each sync.
+   */
   private static final int MIN_SYNC_COUNT = 6000;
 
   private static final long MIN_HEAP_BYTES = 1L << 30;
@@ -92,7 +94,8 @@ final class WarmUp {
     if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
       throw new IOException("it needs a heap of " + (MIN_HEAP_BYTES >> 20) + " MiB");
     }
-    if (Files.getFileStore(directory.resolve("..").normalize()).getUsableSpace() < MIN_FREE_DISK_BYTES) {
+    if (Files.getFileStore(directory.resolve("..").normalize()).getUsableSpace()
+        < MIN_FREE_DISK_BYTES) {
       throw new IOException("it needs " + (MIN_FREE_DISK_BYTES >> 20) + " MiB of free disk space");
     }
   }
@@ -126,7 +129,8 @@ final class WarmUp {
       }
       busyMillis = compiler.getTotalCompilationTime() - startMillis;
     } while (!shouldStop()
-        && (syncCount.get() < MIN_SYNC_COUNT || 4 * busyMillis > COMPILER_CHECK_INTERVAL.toMillis()));
+        && (syncCount.get() < MIN_SYNC_COUNT
+            || 4 * busyMillis > COMPILER_CHECK_INTERVAL.toMillis()));
   }
 
   private void runClient(SampleFleet fleet) {

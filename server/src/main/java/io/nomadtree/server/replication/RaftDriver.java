@@ -1,6 +1,5 @@
 package io.nomadtree.server.replication;
 
-import io.microraft.model.message.AppendEntriesSuccessResponse;
 import static io.nomadtree.server.replication.RaftTimers.TIME_SCALE;
 
 import io.microraft.QueryPolicy;
@@ -13,6 +12,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;

@@ -197,7 +197,8 @@ public final class NodeCore implements NodeService {
   }
 
   public StatusResponse describeNode() {
-    StatusResponse.Builder status = StatusResponse.newBuilder().setNodeId(nodeId).setIsWarmingUp(environment.isWarmingUp());
+    StatusResponse.Builder status =
+        StatusResponse.newBuilder().setNodeId(nodeId).setIsWarmingUp(environment.isWarmingUp());
     for (ReplicaStatus replica : topology.describeReplicas()) {
       if (replica.getShardId() == ClusterMaps.METADATA_GROUP_ID) {
         status.setMetadataReplica(replica);

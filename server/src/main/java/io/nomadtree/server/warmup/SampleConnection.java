@@ -65,7 +65,8 @@ public final class SampleConnection implements AutoCloseable {
             .putHeader("Content-Type", "application/x-protobuf")
             .putHeader("Accept-Encoding", "gzip")
             .putHeader(
-                "Connection", random.nextInt(REQUESTS_PER_CONNECTION) == 0 ? "close" : "Keep-Alive");
+                "Connection",
+                random.nextInt(REQUESTS_PER_CONNECTION) == 0 ? "close" : "Keep-Alive");
     byte[] body = sync.toByteArray();
     if (random.nextBoolean()) {
       options.putHeader("Content-Encoding", "zstd");

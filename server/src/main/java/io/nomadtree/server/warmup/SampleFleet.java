@@ -46,7 +46,8 @@ public final class SampleFleet {
     for (int index = 0; index < tree.getTerritories().size(); index++) {
       idleMembers.add(createRep(index));
       if (index % REPS_PER_OFFICE_DEVICE == 0) {
-        idleMembers.add(new Member(createOfficeDevice("office-" + index), tree::queueOfficeWork, 2));
+        idleMembers.add(
+            new Member(createOfficeDevice("office-" + index), tree::queueOfficeWork, 2));
       }
     }
   }
@@ -92,7 +93,8 @@ public final class SampleFleet {
             Stream.concat(paths.stream(), Stream.of(KEY_ACCOUNT_PATH)).toList(),
             List.of(STOCK_PATH));
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    long homeKey = Placement.NEAR.createKey(all.get(index).node().placementKey(), random.nextLong());
+    long homeKey =
+        Placement.NEAR.createKey(all.get(index).node().placementKey(), random.nextLong());
     return new Member(
         new SampleDevice(
             connection, issuer.issueToken(principal, TOKEN_LIFETIME), homeKey | 1, subscriptions),

@@ -114,7 +114,8 @@ final class SampleTree {
 
   private void queueOrder(SampleDevice rep, Account account) {
     SampleTransaction transaction = rep.beginTransaction("order", "order-" + createKey());
-    NodeId parent = nextInt(4) == 0 ? account.node : transaction.ensureChild(account.node, "orders");
+    NodeId parent =
+        nextInt(4) == 0 ? account.node : transaction.ensureChild(account.node, "orders");
     NodeId order = transaction.insertNode(parent, "", INHERIT, createField("note", createText()));
     for (int count = 1 + nextInt(nextInt(30) == 0 ? 40 : 4); count > 0; count--) {
       int index = nextInt(2 * STOCKED_PRODUCT_COUNT);
