@@ -121,7 +121,7 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   private static int reservePort(List<ServerSocket> sockets) throws IOException {
-    sockets.add(new ServerSocket(0, 1, InetAddress.getByName(HOST)));
+    sockets.add(new ServerSocket(0, 1, InetAddress.ofLiteral(HOST)));
     return sockets.getLast().getLocalPort();
   }
 }
