@@ -30,7 +30,7 @@ public final class SampleConnection implements AutoCloseable {
   private static final int REQUESTS_PER_CONNECTION = 3;
   private static final long IDLE_TIMEOUT_MILLIS = 30_000;
 
-  private record Reply(int statusCode, byte[] body) {}
+  private record Reply(int statusCode, Buffer body) {}
 
   private final List<String> urls;
   private final Vertx vertx =
@@ -80,9 +80,9 @@ public final class SampleConnection implements AutoCloseable {
     try {
       Reply reply = pendingReply.toCompletionStage().toCompletableFuture().get();
       if (reply.statusCode != 200) {
-        throw new NomadtreeException(ErrorDetail.parseFrom(reply.body));
+        throw new NomadtreeException(ErrorDetail.parseFrom(reply.body.getBytes()));
       }
-      return reply.body;
+      return reply.body.getBytes();
     } catch (ExecutionException e) {
       throw new IOException(e);
     }
@@ -94,6 +94,6 @@ public final class SampleConnection implements AutoCloseable {
   }
 
   private static Future<Reply> readReply(HttpClientResponse response) {
-    return response.body().map(body -> new Reply(response.statusCode(), body.getBytes()));
+    return response.body().map(body -> new Reply(response.statusCode(), body));
   }
 }
