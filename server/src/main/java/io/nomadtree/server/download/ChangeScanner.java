@@ -81,8 +81,19 @@ final class ChangeScanner {
         && cache.recordDemand(task, firstChange, page.writes().getLast().getTimestamp())) {
       addLogTask(ScanTask.Kind.LOG, firstChange - 1, new ChangeLog.Position(firstChange, 0));
     } else {
-      addWrites(page, firstChange - 1, page.hasHeaders(), true);
+      addWrites(page, firstChange - 1, hasHeaderOfInsertedNode(page), true);
     }
+  }
+
+  private static boolean hasHeaderOfInsertedNode(ChangeLog.Page page) {
+    for (EncodedWrite write : page.writes()) {
+      for (HeaderWrite header : write.parseHeaders()) {
+        if (!NodeId.of(header.getNode()).isEnsured()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void addSummaryTasks(long firstChange) {
@@ -160,17 +171,17 @@ final class ChangeScanner {
   }
 
   private void addWrites(
-      ChangeLog.Page page, long since, boolean mayHaveHeaderChanges, boolean includesFields) {
+      ChangeLog.Page page, long since, boolean mayHaveMovedInserts, boolean includesFields) {
     KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
     Map<Cell, EncodedFieldWrite> lastFieldWrites = new LinkedHashMap<>();
     for (EncodedWrite write : page.writes()) {
       output.addWork(StepOutput.OVERHEAD_BYTES);
       for (WireReader item = write.openItems();
           item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
-        addBlock(write, item, kept, mayHaveHeaderChanges);
+        addBlock(write, item, kept, mayHaveMovedInserts);
       }
-      if (write.hasHeaders()) {
-        write.parse().getHeadersList().forEach(header -> addHeaderChange(header, kept, since));
+      for (HeaderWrite header : write.parseHeaders()) {
+        addHeaderChange(header, kept, since);
       }
       if (includesFields) {
         write.forEachField(field -> lastFieldWrites.put(field.getCell(), field));
@@ -185,7 +196,7 @@ final class ChangeScanner {
   }
 
   private void addBlock(
-      EncodedWrite write, WireReader item, KeptNodes kept, boolean mayHaveHeaderChanges) {
+      EncodedWrite write, WireReader item, KeptNodes kept, boolean mayHaveMovedInserts) {
     boolean isCarriedWhole = true;
     boolean isOutOfScope = true;
     for (WireReader block = item.openMessage();
@@ -195,7 +206,7 @@ final class ChangeScanner {
       isOutOfScope &=
           scope == null || (!scope.carriesAllChildren() && scope.namedChildren().isEmpty());
     }
-    if (isCarriedWhole && !mayHaveHeaderChanges) {
+    if (isCarriedWhole && !mayHaveMovedInserts) {
       output.addEncoded(new EncodedBlockWrite(write, item).unpackNodes());
     } else if (!isOutOfScope) {
       ByteString nodes = new EncodedBlockWrite(write, item).unpackNodes();
@@ -217,9 +228,11 @@ final class ChangeScanner {
     }
     Scope keptScope = kept.getScope(node);
     if (keptScope != null) {
-      // The move of the top node is sent by a task of its parent's partition.
-      if (!Objects.requireNonNull(before).parent().equals(after.parent())
-          && !node.equals(task.node())) {
+      if (before == null) {
+        // An ensured node. Its fields and children have records of their own.
+        output.addNode(TreeReader.createStub(node, after).build());
+      } else if (!before.parent().equals(after.parent()) && !node.equals(task.node())) {
+        // The move of the top node is sent by a task of its parent's partition.
         output.addTask(ScanTask.createNodeWalk(node, keptScope));
       } else if (!before.name().equals(after.name())) {
         output.addUpdate(NodeUpdate.newBuilder().setId(write.getNode()).setName(after.name()));

@@ -194,7 +194,8 @@ public final class Download {
       epochs.checkCursor(resumed.getTarget());
     }
     coveredShardIds.forEach(id -> probedTimestamps.put(id, minimumWatermark));
-    return probeLikelyShards().thenCompose(_ -> runRounds(minimumWatermark, sink));
+    return probeLikelyShards()
+        .thenComposeAsync(_ -> runRounds(minimumWatermark, sink), services.executor());
   }
 
   private CompletableFuture<Void> runRounds(
@@ -209,8 +210,9 @@ public final class Download {
       anchors.addAll(resumed.getTarget().getAnchorsList());
       shardIds.addAll(resumed.getTarget().getShardIdsList());
     }
+    // A round ends on the executor or after a page, and the next one only has to send its calls.
     return Futures.repeat(
-        services.executor(),
+        Runnable::run,
         () ->
             tasks.isEmpty()
                 ? sendEnd(sink).thenApply(_ -> false)

@@ -2,7 +2,6 @@ package io.nomadtree.server.download;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the nodes of one partition whose changes a device can take one by one: those that it holds
  * with the same scope at both watermarks, under the same parents or moved between kept ones, and
- * those that were inserted below such a node and have not moved since. Any other node in scope is
- * part of a subtree that is removed or sent whole.
+ * those that were first created below such a node and have not moved since. Any other node in scope
+ * is part of a subtree that is removed or sent whole.
  */
 final class KeptNodes {
   private final TreeReader reader;
@@ -38,6 +37,11 @@ final class KeptNodes {
 
   /** Returns the scope of a kept node, or null. */
   @Nullable Scope getScope(NodeId node) {
+    Optional<Scope> known = scopes.get(node);
+    return known != null ? known.orElse(null) : computeScope(node);
+  }
+
+  private @Nullable Scope computeScope(NodeId node) {
     Deque<Map.Entry<NodeId, NodeHistory>> path = new ArrayDeque<>(4);
     NodeId current = node;
     while (current != null && !scopes.containsKey(current)) {
@@ -89,7 +93,7 @@ final class KeptNodes {
     Scope scope = parentScope.getChild(after.name());
     boolean isKept =
         before == null
-            ? after.writer().kind() == OperationKind.INSERT
+            ? after.equals(history.headers().getFirst()) && after.isCreation()
             : before.creator().equals(after.creator())
                 && Objects.equals(
                     before.parent().equals(after.parent())

@@ -23,16 +23,7 @@ public final class ChangeLog {
    *
    * @param next the record that follows them in the requested range, or null
    */
-  public record Page(List<EncodedWrite> writes, long byteCount, @Nullable Position next) {
-    public boolean hasHeaders() {
-      for (EncodedWrite write : writes) {
-        if (write.hasHeaders()) {
-          return true;
-        }
-      }
-      return false;
-    }
-  }
+  public record Page(List<EncodedWrite> writes, long byteCount, @Nullable Position next) {}
 
   private final RangeCursor cursor;
   private final ChangeTail changeTail;

@@ -2,9 +2,12 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.WireReader;
+import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -67,7 +70,18 @@ public final class EncodedWrite {
     return Messages.parse(PartitionWrite.parser(), serialized);
   }
 
-  public boolean hasHeaders() {
+  public List<HeaderWrite> parseHeaders() {
+    if (!hasHeaders()) {
+      return List.of();
+    }
+    List<HeaderWrite> headers = new ArrayList<>(2);
+    for (WireReader item = openItems(); item.findField(PartitionWrite.HEADERS_FIELD_NUMBER); ) {
+      headers.add(Messages.parse(HeaderWrite.parser(), item.getBytes()));
+    }
+    return headers;
+  }
+
+  boolean hasHeaders() {
     return has(PartitionWrite.HEADERS_FIELD_NUMBER);
   }
 
