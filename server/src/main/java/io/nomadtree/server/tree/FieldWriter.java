@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 
 /**
  * Turns the field writes of one log entry into versions. Each version holds its absolute value, so
@@ -53,40 +54,50 @@ final class FieldWriter {
       } else {
         byte[] version = write.encodeVersion();
         batch.put(write.createKey(), version);
+        hotState.recentVersions.add(write.getCell(), version, batchNumber);
         hotState.updateNewestVersion(write.getCell(), version);
       }
     }
-    if (!contendedWrites.isEmpty()) {
-      try (RangeCursor cursor = RangeCursor.openWithinPrefix(store)) {
-        contendedWrites.forEach((cell, pending) -> writeContended(cell, pending, cursor, batch));
-      }
-    }
+    contendedWrites.forEach((cell, pending) -> writeContended(cell, pending, store, batch));
   }
 
   private void writeContended(
-      Cell cell, List<EncodedFieldWrite> pending, RangeCursor cursor, WriteBatch batch) {
+      Cell cell, List<EncodedFieldWrite> pending, KeyValueStore store, WriteBatch batch) {
     byte[] prefix = TreeKeys.createFieldPrefix(cell.node()).addText(cell.name()).build();
     // An absolute write holds the field exclusively, so no later version exists.
     Deque<FieldVersion> stored =
         pending.getFirst().isRelative()
-            ? readVersionsFrom(cursor, prefix, pending.getFirst().parseWriter())
+            ? findVersionsFrom(pending.getFirst(), store, prefix)
             : new ArrayDeque<>(0);
     byte[] newest = {};
     for (FieldVersion version : merge(pending, stored)) {
       newest = version.toStored().toByteArray();
       batch.put(TreeKeys.appendVersion(new KeyBuilder(prefix), version.writer()), newest);
+      hotState.recentVersions.add(cell, newest, batchNumber);
     }
     hotState.updateNewestVersion(cell, newest);
   }
 
-  /** Returns the last version before {@code writer} and all later ones, oldest first. */
-  private static Deque<FieldVersion> readVersionsFrom(
-      RangeCursor cursor, byte[] prefix, Writer writer) {
+  /**
+   * Returns the last version before {@code write} and all later ones, oldest first. It can return
+   * none if the field is as the coordinator read it.
+   */
+  private Deque<FieldVersion> findVersionsFrom(
+      EncodedFieldWrite write, KeyValueStore store, byte[] prefix) {
+    Writer writer = write.parseWriter();
+    NavigableMap<Writer, FieldVersion> recent =
+        hotState.recentVersions.list(write.getCell(), write.getBatchNumber());
+    Writer previous = recent == null ? null : recent.lowerKey(writer);
+    if (recent != null && (previous != null || recent.isEmpty())) {
+      return new ArrayDeque<>((previous == null ? recent : recent.tailMap(previous)).values());
+    }
     Deque<FieldVersion> versions = new ArrayDeque<>(2);
-    for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
-      versions.addFirst(FieldVersion.of(cursor.parseValue(StoredFieldVersion.parser())));
-      if (writer.isAfter(versions.getFirst().writer())) {
-        break;
+    try (RangeCursor cursor = RangeCursor.openWithinPrefix(store)) {
+      for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+        versions.addFirst(FieldVersion.of(cursor.parseValue(StoredFieldVersion.parser())));
+        if (writer.isAfter(versions.getFirst().writer())) {
+          break;
+        }
       }
     }
     return versions;

@@ -21,6 +21,8 @@ final class HotState {
   /** Tracks fields by cell. */
   final WriteTracker cellWrites;
 
+  final RecentVersions recentVersions;
+
   private final TreeCaches caches;
   private final int treeId;
   private final AtomicLong blockSequence = new AtomicLong();
@@ -39,6 +41,7 @@ final class HotState {
     treeId = caches.createTreeId();
     changeTail = new ChangeTail(caches.changeTail, filter);
     cellWrites = new WriteTracker(CELL_SLOT_BITS - caches.tableSizeShift, batchNumber);
+    recentVersions = new RecentVersions(batchNumber, caches.tableSizeShift);
     positionWrites = new WriteTracker(SLOT_BITS - caches.tableSizeShift, batchNumber);
     fieldWrites = new WriteTracker(SLOT_BITS - caches.tableSizeShift, batchNumber);
   }

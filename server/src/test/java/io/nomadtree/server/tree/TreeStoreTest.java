@@ -14,7 +14,9 @@ import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.WriteBatch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,11 @@ class TreeStoreTest {
   private final TreeStore tree = new TreeStore(store, 0, new TreeCaches(1 << 20));
 
   private void applyAddition(long timestamp, int delta) {
+    applyAddition(timestamp, delta, 0);
+  }
+
+  /** The coordinator has read the field after {@code readCount} additions of 1. */
+  private void applyAddition(long timestamp, int delta, long readCount) {
     PartitionWrite write =
         PartitionWrite.newBuilder()
             .setWriter(StoredWriter.newBuilder().setTimestamp(timestamp))
@@ -33,6 +40,8 @@ class TreeStoreTest {
                     .setNode(BALANCE.node().toBytes())
                     .setField(BALANCE.name())
                     .setKind(OperationKind.ADD)
+                    .setBatchNumber(readCount)
+                    .setPreviousValue(Values.ofDecimal(BigDecimal.valueOf(readCount)))
                     .setOperand(Values.ofDecimal(BigDecimal.valueOf(delta))))
             .build();
     applyWrite(write);
@@ -58,6 +67,25 @@ class TreeStoreTest {
     applyAddition(10, 1);
     applyAddition(20, 10);
     assertThat(readBalances(9, 10, 20, 30)).containsExactly("", "1", "11", "111");
+  }
+
+  @Test
+  void sumsAdditionsInAnyOrderWithinAndBeyondTheRecentVersions() {
+    Random random = new Random(1);
+    List<Long> timestamps = new ArrayList<>();
+    for (int round = 0; round < 50; round++) {
+      // Each addition of a round has read the sum of the earlier rounds.
+      long sum = timestamps.size();
+      List<Long> concurrent =
+          new ArrayList<>(
+              LongStream.rangeClosed(sum + 1, sum + random.nextInt(1, 20)).boxed().toList());
+      Collections.shuffle(concurrent, random);
+      concurrent.forEach(timestamp -> applyAddition(timestamp, 1, sum));
+      timestamps.addAll(concurrent);
+    }
+
+    assertThat(readBalances(timestamps.stream().mapToLong(Long::longValue).toArray()))
+        .isEqualTo(timestamps.stream().map(String::valueOf).toList());
   }
 
   @Test
