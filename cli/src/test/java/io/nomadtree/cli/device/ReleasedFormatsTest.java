@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Message;
 import com.sun.net.httpserver.HttpServer;
 import io.nomadtree.cli.CommandResult;
+import io.nomadtree.cli.office.JsonClient;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.ClientOptions;
@@ -74,6 +75,30 @@ class ReleasedFormatsTest {
             clusterDirectory, RestoreTestBase.createLayout(1, 4), new ClusterOrigin(true, null))) {
       CommandResult.runCommand("restore", backup, "--cluster", clusterDirectory).assertSuccess();
       assertClusterContent(cluster);
+    }
+  }
+
+  /** Commit 9282ed7 wrote this backup and device store, and decided the JSON request. */
+  @Test
+  void secondReleaseKeepsPendingWorkAndIdempotencyKeys() throws Exception {
+    Path files = FormatFixtures.extract("release-2", directory.resolve("files"));
+    Path clusterDirectory = directory.resolve("cluster");
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            clusterDirectory, RestoreTestBase.createLayout(1, 3), new ClusterOrigin(true, null))) {
+      CommandResult.runCommand("restore", files.resolve("backup"), "--cluster", clusterDirectory)
+          .assertSuccess();
+
+      JsonNode request = JsonDevice.parse(Files.readString(files.resolve("request.json")));
+      assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
+          .isEqualTo(JsonDevice.parse(Files.readString(files.resolve("verdict.json"))));
+
+      try (JsonDevice rep = openDevice("files/store", cluster, cluster.getAdministratorToken())) {
+        assertThat(rep.getField("/acme/synced", "note")).isEqualTo("é");
+        rep.syncCommit();
+        assertThat(rep.getChildNames("/acme")).containsExactly("pending", "synced");
+        assertThat(rep.getField("/acme", "total")).isEqualTo("11.50");
+      }
     }
   }
 

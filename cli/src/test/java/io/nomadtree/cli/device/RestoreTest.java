@@ -192,6 +192,22 @@ class RestoreTest extends RestoreTestBase {
     }
   }
 
+  @Test
+  void idempotencyKeysSurviveRestoreUnderNewClusterKey() throws Exception {
+    JsonNode request =
+        JsonDevice.parse(
+            "{'idempotencyKey':'k','operations':[%s]}".formatted(formatAdd(1)).replace('\'', '"'));
+    JsonNode verdict = new JsonClient(cluster.getEndpoint()).post("/v1/transact", request);
+    Path backup = createBackup("backup");
+
+    cluster.close();
+    startCluster(createLayout(1, 2), new ClusterOrigin(true, null));
+    runRestore(backup).assertSuccess();
+
+    assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
+        .isEqualTo(verdict);
+  }
+
   private Verdict uploadTransaction(Transaction.Builder transaction) throws IOException {
     ClientOptions options = ClientOptions.of(cluster.getUrls(), "");
     List<Verdict> verdicts = new ArrayList<>();

@@ -1,10 +1,22 @@
 package io.nomadtree.cli.office;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.connection.Call;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.connection.Connection;
+import io.nomadtree.core.Hashes;
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.rpc.Futures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +79,32 @@ class OnlineTransactionTest extends OfficeTestBase {
     assertFails(() -> west.transact("k", ADD_ONE, ADD_ONE), "ID_REUSED");
     assertThat(admin.transact("k", ADD_ONE).get("transaction"))
         .isNotEqualTo(first.get("transaction"));
+  }
+
+  @Test
+  void ignoresUploadOfAnotherSubjectUnderHashOfKey() throws IOException {
+    byte[] hash =
+        Hashes.createSha256().digest((testName + "west\n" + topPath + "k").getBytes(UTF_8));
+    ByteBuffer bits = ByteBuffer.wrap(hash);
+    TransactionId id = TransactionIds.create(bits.getLong() | 1, bits.getLong() | 1);
+    SyncRequest request =
+        SyncRequest.newBuilder()
+            .setProtocolVersion(Limits.PROTOCOL_VERSION)
+            .setHomeKey(id.getHomeKey())
+            .addTransactions(Transaction.newBuilder().setId(id))
+            .setSkipDownload(true)
+            .build();
+    try (Connection connection = ClientOptions.of(cluster.getUrls(), "").connection()) {
+      String token = issueToken("east", Duration.ofHours(1));
+      connection.sync(new Call(cluster.getUrl(1), token, 60_000, 60_000), request, _ -> {});
+    }
+    assertThat(admin.get("/v1/transactions?id=%s", TransactionIds.format(id)).get("transactions"))
+        .hasSize(1);
+
+    JsonNode verdict = west.transact("k", ADD_ONE);
+
+    assertThat(verdict.get("status").textValue()).isEqualTo("committed");
+    assertThat(west.transact("k", ADD_ONE)).isEqualTo(verdict);
   }
 
   @Test

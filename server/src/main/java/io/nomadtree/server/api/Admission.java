@@ -110,6 +110,20 @@ final class Admission {
       }
     }
 
+    /**
+     * Raises the heap that is reserved for the reply to {@code byteCount}. It counts as a
+     * download's, and is capped so that the largest reply is admitted when it is alone.
+     */
+    void reserveReplyMemory(long byteCount) {
+      long addedBytes = Math.min(byteCount, getCapacityBytes() / 8 * 3) - downloadBytes;
+      if (addedBytes > 0) {
+        reserveMemory(addedBytes);
+        if (!addDownloadBytes(addedBytes)) {
+          throw createDownloadMemoryError();
+        }
+      }
+    }
+
     CompletableFuture<Void> acquireUploadPermit() {
       return acquirePermit(uploadPermits);
     }
@@ -117,15 +131,22 @@ final class Admission {
     /** Releases the upload permit first. The request's memory then counts as a download's. */
     CompletableFuture<Void> acquireDownloadPermit() {
       releasePermit();
-      downloadBytes = reservedBytes;
-      if (totalDownloadBytes.addAndGet(downloadBytes) > getCapacityBytes() / 2) {
-        return CompletableFuture.failedFuture(
-            new NomadtreeException(
-                ErrorCode.OVERLOADED,
-                "downloads hold half of the node's %d MB for requests in progress"
-                    .formatted(limits.maxRequestMemoryMegabytes())));
-      }
-      return acquirePermit(downloadPermits);
+      return addDownloadBytes(reservedBytes)
+          ? acquirePermit(downloadPermits)
+          : CompletableFuture.failedFuture(createDownloadMemoryError());
+    }
+
+    /** Returns whether all downloads are still within their share of the memory. */
+    private boolean addDownloadBytes(long byteCount) {
+      downloadBytes += byteCount;
+      return totalDownloadBytes.addAndGet(byteCount) <= getCapacityBytes() / 2;
+    }
+
+    private NomadtreeException createDownloadMemoryError() {
+      return new NomadtreeException(
+          ErrorCode.OVERLOADED,
+          "downloads hold half of the node's %d MB for requests in progress"
+              .formatted(limits.maxRequestMemoryMegabytes()));
     }
 
     /** Frees the memory of a request that stays open. A quarter of the connections is for syncs. */

@@ -1,6 +1,6 @@
 package io.nomadtree.server.api;
 
-import com.google.protobuf.ByteString;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Message;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -8,7 +8,7 @@ import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.WatchRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.auth.TokenVerifier;
-import io.nomadtree.server.json.Json;
+import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.metrics.ApiMetrics;
 import io.nomadtree.server.metrics.NodeMetrics;
 import io.nomadtree.server.sync.NodeService;
@@ -148,11 +148,29 @@ final class Exchange {
                         query != null
                             ? parameters.decodeQuery(query)
                             : parameters.decodeBody(body, reserver))
-                .thenCompose(arguments -> endpoint.handler().apply(upload.principal, arguments))
-                .thenApplyAsync(
-                    reply -> ByteString.copyFromUtf8(Json.format(reply) + "\n"),
-                    resources.codecPool)
-                .thenCompose(writer::writeLastPart));
+                .thenComposeAsync(
+                    arguments -> writeJsonReply(endpoint, upload, arguments),
+                    Thread::startVirtualThread));
+  }
+
+  private CompletableFuture<Void> writeJsonReply(
+      JsonEndpoint endpoint, Upload upload, Arguments arguments) {
+    JsonNode reply =
+        endpoint.handler().handle(upload.principal, arguments, upload.ticket::reserveReplyMemory);
+    JsonReplyStream stream = new JsonReplyStream(writer);
+    try {
+      return stream.writeReply(reply);
+    } catch (RuntimeException e) {
+      if (!stream.isStarted()) {
+        throw e;
+      }
+      if (!writer.isClosed()) {
+        var _ = recordError(e);
+        // Without the last chunk, the client cannot take the reply for a complete one.
+        ConnectionTable.abortConnection(request.connection());
+      }
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   void rejectRequest(NomadtreeException error) {

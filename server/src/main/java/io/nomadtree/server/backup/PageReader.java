@@ -98,11 +98,8 @@ final class PageReader {
               Span.ofPrefix(
                   ShardKeys.getRevocationPrefix(),
                   (key, value) -> page.addRecords(createRecord(key, value))),
-              Span.ofPrefix(
-                  ShardKeys.getConsumerPrefix(),
-                  (key, value) ->
-                      page.addRecords(
-                          createRecord(key, value).setPlacementKey(NodeId.ROOT.placementKey()))));
+              Span.ofPrefix(ShardKeys.getConsumerPrefix(), this::copyRootRecord),
+              Span.ofPrefix(ShardKeys.getIdempotencySecretKey(), this::copyRootRecord));
       case BACKUP_SECTION_UNSPECIFIED, UNRECOGNIZED ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "section " + section + " is unknown");
     };
@@ -124,6 +121,10 @@ final class PageReader {
       }
     }
     return ByteString.EMPTY;
+  }
+
+  private void copyRootRecord(byte[] key, byte[] value) {
+    page.addRecords(createRecord(key, value).setPlacementKey(NodeId.ROOT.placementKey()));
   }
 
   private void copyDevice(byte[] key, byte[] value) {

@@ -69,9 +69,14 @@ public final class TransactionFinder {
             .filter(record -> getTimestamp.applyAsLong(record) <= lastTimestamp)
             .sorted(Comparator.comparingLong(getTimestamp))
             .toList();
+    int count = 0;
+    long byteCount = 0;
+    while (count < Math.min(records.size(), maxRecordCount) && byteCount <= MAX_PAGE_BYTES) {
+      byteCount += records.get(count++).getSerializedSize();
+    }
     return FindTransactionsResponse.newBuilder()
-        .addAllRecords(records.subList(0, Math.min(records.size(), maxRecordCount)))
-        .setHasMore(lastTimestamp != Long.MAX_VALUE || records.size() > maxRecordCount)
+        .addAllRecords(records.subList(0, count))
+        .setHasMore(lastTimestamp != Long.MAX_VALUE || records.size() > count)
         .build();
   }
 

@@ -22,7 +22,25 @@ public final class DeviceLister {
           Comparator.comparingInt(ByteString::size)
               .thenComparing(ByteString.unsignedLexicographicalComparator()));
 
+  /** A token can create any number of stores. */
+  private static final int MAX_STORES_PER_SUBJECT = 1000;
+
   private DeviceLister() {}
+
+  public static long getLastSync(DeviceRecord record) {
+    return Math.max(record.getUpdatedAt(), record.getUploadedAt());
+  }
+
+  /** Keeps the stores of {@code entry} that synced last. */
+  public static DeviceEntry.Builder removeOldStores(DeviceEntry.Builder entry) {
+    entry.getStoresMap().entrySet().stream()
+        .sorted(Comparator.comparingLong(store -> -getLastSync(store.getValue())))
+        .skip(MAX_STORES_PER_SUBJECT)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(entry::removeStores);
+    return entry;
+  }
 
   /** Returns at least the first subjects of the query that are revoked or have a store here. */
   static DeviceList listDevices(KeyValueStore store, KeyRange range, DeviceQuery query) {
@@ -34,16 +52,18 @@ public final class DeviceLister {
         byte[] key = cursor.getKey();
         long homeKey = ShardKeys.getHomeKeyOfDevice(key);
         if (range.contains(homeKey)) {
-          entries
-              .computeIfAbsent(ShardKeys.getSubject(key), DeviceLister::createEntry)
-              .putStores(
-                  homeKey,
-                  cursor.parseValue(DeviceRecord.parser()).toBuilder().clearGrants().build());
+          DeviceEntry.Builder entry =
+              entries.computeIfAbsent(ShardKeys.getSubject(key), DeviceLister::createEntry);
+          entry.putStores(
+              homeKey, cursor.parseValue(DeviceRecord.parser()).toBuilder().clearGrants().build());
+          if (entry.getStoresCount() == 2 * MAX_STORES_PER_SUBJECT) {
+            removeOldStores(entry);
+          }
         }
       }
     }
     DeviceList.Builder list = listRevocations(store, query).toBuilder();
-    entries.values().forEach(list::addDevices);
+    entries.values().forEach(entry -> list.addDevices(removeOldStores(entry)));
     return list.build();
   }
 

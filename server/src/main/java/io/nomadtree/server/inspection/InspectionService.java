@@ -38,6 +38,7 @@ public final class InspectionService {
   private final FeedReader feed;
   private final ConsumerRegistry consumers;
   private final ChangePublisher changes;
+  private final IdempotencySecret idempotencySecret;
 
   public InspectionService(
       Leadership leadership, ReadGate gate, Coordinator coordinator, ShardRouter router) {
@@ -45,6 +46,7 @@ public final class InspectionService {
     this.gate = gate;
     feed = new FeedReader(leadership, gate, coordinator);
     consumers = new ConsumerRegistry(leadership);
+    idempotencySecret = new IdempotencySecret(leadership);
     changes = new ChangePublisher(leadership, router);
   }
 
@@ -62,6 +64,10 @@ public final class InspectionService {
       case FEED -> feed.readPage(request.getFeed()).thenApply(response::setFeed);
       case CONSUMERS -> consumers.update(request.getConsumers()).thenApply(response::setConsumers);
       case CHANGES -> changes.listChanges(request.getChanges()).thenApply(response::setChanges);
+      case IDEMPOTENCY_SECRET ->
+          idempotencySecret
+              .loadOrStore(request.getIdempotencySecret())
+              .thenApply(response::setIdempotencySecret);
       case HISTORY -> {
         HistoryQuery query = request.getHistory();
         yield readVersions(

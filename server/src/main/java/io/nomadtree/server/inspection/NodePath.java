@@ -4,6 +4,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TreePaths;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,9 @@ public record NodePath(@Nullable NodePath parent, NodeId node, String name) {
 
   /** Returns the names from the root down, in a new list. */
   public List<String> getNames() {
-    List<String> names = parent == null ? new ArrayList<>() : parent.getNames();
-    if (parent != null) {
-      names.add(name);
-    }
-    return names;
+    return listNodes().stream()
+        .map(NodePath::name)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** Returns whether the node is at or below the path with the given names. */
@@ -31,10 +30,17 @@ public record NodePath(@Nullable NodePath parent, NodeId node, String name) {
 
   /** Returns the path with "(ID)" in place of each missing name. */
   public String format() {
-    if (parent == null) {
-      return "/";
+    return listNodes().stream()
+        .map(step -> step.name.isEmpty() ? "(" + step.node + ")" : step.name)
+        .collect(Collectors.joining("/", "/", ""));
+  }
+
+  /** Does not recurse, because a path through several partitions has no depth limit. */
+  private List<NodePath> listNodes() {
+    List<NodePath> steps = new ArrayList<>();
+    for (NodePath step = this; step.parent != null; step = step.parent) {
+      steps.add(step);
     }
-    String prefix = parent.node.isRoot() ? "" : parent.format();
-    return prefix + "/" + (name.isEmpty() ? "(" + node + ")" : name);
+    return steps.reversed();
   }
 }

@@ -10,8 +10,10 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.PackedHistories;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,12 +66,20 @@ public final class NodePositions {
 
   /** Returns null if {@code node} was created after {@code at}, or has never existed. */
   public @Nullable NodePath findPath(NodeId node, long at) {
-    if (node.isRoot()) {
-      return NodePath.ROOT;
+    Deque<NodePath> steps = new ArrayDeque<>();
+    for (NodeId current = node; !current.isRoot(); ) {
+      Header header = findHeader(current, at);
+      if (header == null || steps.size() == histories.size()) {
+        return null;
+      }
+      steps.push(new NodePath(null, current, header.name()));
+      current = header.parent();
     }
-    Header header = findHeader(node, at);
-    NodePath parent = header == null ? null : findPath(header.parent(), at);
-    return header == null || parent == null ? null : new NodePath(parent, node, header.name());
+    NodePath path = NodePath.ROOT;
+    for (NodePath step : steps) {
+      path = new NodePath(path, step.node(), step.name());
+    }
+    return path;
   }
 
   private CompletableFuture<List<ShardResponse>> requestHeaders(ShardMap shardMap) {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
@@ -10,8 +11,11 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.util.Iterator;
 
 /** Strict JSON in which every number is an exact decimal that keeps its scale. */
 public final class Json {
@@ -33,6 +37,16 @@ public final class Json {
   /** Returns {@code value} on one line. */
   public static String format(JsonNode value) {
     return format(MAPPER.writer(), value);
+  }
+
+  /** Writes {@code value} on one line, and leaves {@code output} open. */
+  public static void write(JsonNode value, Writer output) throws IOException {
+    MAPPER.writer().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(output, value);
+  }
+
+  /** Returns an array whose items are produced while it is written, which can happen only once. */
+  public static JsonNode createLazyArray(Iterator<? extends JsonNode> items) {
+    return new POJONode(items);
   }
 
   /** As {@link #format(JsonNode)}, but the result is the same in every locale's encoding. */

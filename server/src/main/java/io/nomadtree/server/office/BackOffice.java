@@ -6,8 +6,8 @@ import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.sync.NodeService;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 
 /**
  * The plain JSON endpoints of docs/back-office.md. Each request blocks on its own virtual thread,
@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
  */
 public final class BackOffice {
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+  private static final int MAX_TRANSACTION_LOADS = 16;
 
   private interface Handler {
     ObjectNode handle(ClusterAccess cluster, Arguments request);
@@ -22,6 +23,8 @@ public final class BackOffice {
 
   private final NodeService service;
   private final ReadServices reads;
+  private final IdempotencyKeys idempotencyKeys = new IdempotencyKeys();
+  private final Semaphore transactionLoadPermits = new Semaphore(MAX_TRANSACTION_LOADS, true);
 
   public BackOffice(NodeService service, ReadServices reads) {
     this.service = service;
@@ -30,7 +33,9 @@ public final class BackOffice {
 
   public List<JsonEndpoint> listEndpoints() {
     return List.of(
-        createEndpoint("POST /v1/transact", OnlineTransaction::transact),
+        createEndpoint(
+            "POST /v1/transact",
+            (cluster, request) -> OnlineTransaction.transact(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/tree", TreeRequests::readTree),
         createEndpoint("GET /v1/nodes", TreeRequests::readNodes),
         createEndpoint("GET /v1/history", TreeRequests::readHistory),
@@ -50,11 +55,15 @@ public final class BackOffice {
   private JsonEndpoint createEndpoint(String route, Handler handler) {
     return new JsonEndpoint(
         route,
-        (principal, request) ->
-            CompletableFuture.supplyAsync(
-                () ->
-                    handler.handle(
-                        new ClusterAccess(service, reads, VIRTUAL_THREADS, principal), request),
-                VIRTUAL_THREADS));
+        (principal, request, memoryReserver) ->
+            handler.handle(
+                new ClusterAccess(
+                    service,
+                    reads,
+                    VIRTUAL_THREADS,
+                    principal,
+                    memoryReserver,
+                    transactionLoadPermits),
+                request));
   }
 }

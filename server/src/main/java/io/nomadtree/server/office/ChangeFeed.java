@@ -81,7 +81,10 @@ final class ChangeFeed {
     FeedQuery.Builder query =
         FeedQuery.newBuilder().setAfter(position).setThrough(latest).setMaxCount(maxCount);
     List<FeedPage> pages =
-        cluster.callAll(InspectionRequest.newBuilder().setFeed(query)).stream()
+        cluster
+            .loadTransactionPages(
+                () -> cluster.callAll(InspectionRequest.newBuilder().setFeed(query)))
+            .stream()
             .map(InspectionResponse::getFeed)
             .toList();
     long after = pages.stream().mapToLong(FeedPage::getAfter).max().orElseThrow();
@@ -100,17 +103,22 @@ final class ChangeFeed {
         position = getTimestamp(stored) - 1;
         break;
       }
+      cluster.reserveReplyMemory(byteCount + stored.getSerializedSize(), 0);
       TransactionRecord record = TransactionFinder.createRecord(stored).build();
       if (label == null || label.equals(record.getTransaction().getMetadata().getLabel())) {
         records.add(record);
         byteCount += stored.getSerializedSize();
       }
     }
+    int coveredCount =
+        formatter.formatEvents(
+            records,
+            (record, event) ->
+                events.add(event.put("cursor", formatCursor(record.getVerdict().getTimestamp()))));
+    if (coveredCount < records.size()) {
+      position = records.get(coveredCount).getVerdict().getTimestamp() - 1;
+    }
     hasMore = position < latest;
-    formatter.formatEvents(
-        records,
-        (record, event) ->
-            events.add(event.put("cursor", formatCursor(record.getVerdict().getTimestamp()))));
   }
 
   private String formatCursor(long timestamp) {

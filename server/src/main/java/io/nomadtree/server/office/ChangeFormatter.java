@@ -56,6 +56,11 @@ record ChangeFormatter(NodePositions positions, Predicate<NodePath> isVisible) {
     return path != null && isVisible.test(path) ? path : null;
   }
 
+  /** Returns the length of the paths in a result of {@link #formatChange}. */
+  static int countPathChars(ObjectNode change) {
+    return change.get("path").asText("").length() + change.get("previousPath").asText("").length();
+  }
+
   private static ObjectNode formatFields(Map<String, Value> before, Map<String, Value> after) {
     Set<String> names = new TreeSet<>(before.keySet());
     names.addAll(after.keySet());

@@ -36,9 +36,12 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +50,42 @@ import org.jspecify.annotations.Nullable;
  * Failures are {@link NomadtreeException}s. Thread-safe.
  *
  * @param executor runs the continuations of long reads, off the pools of the sync path
+ * @param memoryReserver see {@link io.nomadtree.server.api.JsonEndpoint.Handler}
+ * @param transactionLoadPermits shared by the node's requests
  */
 record ClusterAccess(
-    NodeService service, ReadServices reads, Executor executor, Principal principal) {
+    NodeService service,
+    ReadServices reads,
+    Executor executor,
+    Principal principal,
+    LongConsumer memoryReserver,
+    Semaphore transactionLoadPermits) {
+  /** An estimate for small operations and nodes, as parsed messages and as JSON objects. */
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 16;
+
   static <T> T await(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {
       throw Futures.toError(e);
+    }
+  }
+
+  /** Reserves heap for a reply that holds so many bytes of messages, and characters, in all. */
+  void reserveReplyMemory(long encodedBytes, long charCount) {
+    memoryReserver.accept(HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes + Character.BYTES * charCount);
+  }
+
+  /**
+   * Runs a query for pages of transactions. Their size is known only once they have arrived, so few
+   * such queries run at a time.
+   */
+  <T> T loadTransactionPages(Supplier<T> query) {
+    transactionLoadPermits.acquireUninterruptibly();
+    try {
+      return query.get();
+    } finally {
+      transactionLoadPermits.release();
     }
   }
 

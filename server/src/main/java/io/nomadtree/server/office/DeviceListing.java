@@ -45,15 +45,18 @@ final class DeviceListing {
                     .mergeFrom(entry));
     entries.remove(after);
     List<DeviceEntry.Builder> page = entries.values().stream().limit(maxCount).toList();
+    cluster.reserveReplyMemory(
+        page.stream().mapToLong(entry -> entry.build().getSerializedSize()).sum(), 0);
     ObjectNode reply = Json.createObject();
     reply.putArray("devices").addAll(page.stream().map(DeviceListing::formatDevice).toList());
     return reply.put("nextAfter", entries.size() > maxCount ? page.getLast().getSubject() : null);
   }
 
   private static ObjectNode formatDevice(DeviceEntry.Builder entry) {
-    Map<Long, DeviceRecord> recordsByHomeKey = new TreeMap<>(entry.getStoresMap());
+    Map<Long, DeviceRecord> recordsByHomeKey =
+        new TreeMap<>(DeviceLister.removeOldStores(entry).getStoresMap());
     long lastSync =
-        recordsByHomeKey.values().stream().mapToLong(DeviceListing::getLastSync).max().orElse(0);
+        recordsByHomeKey.values().stream().mapToLong(DeviceLister::getLastSync).max().orElse(0);
     ObjectNode device =
         Json.createObject()
             .put("subject", entry.getSubject())
@@ -67,11 +70,7 @@ final class DeviceListing {
                 .put("homeKey", HexFormat.of().toHexDigits(homeKey))
                 .put("pin", Timestamps.format(record.getPin()))
                 .put("pinTime", ValueJson.formatTime(record.getPin()))
-                .put("lastSyncTime", ValueJson.formatTime(getLastSync(record))));
+                .put("lastSyncTime", ValueJson.formatTime(DeviceLister.getLastSync(record))));
     return device;
-  }
-
-  private static long getLastSync(DeviceRecord record) {
-    return Math.max(record.getUpdatedAt(), record.getUploadedAt());
   }
 }

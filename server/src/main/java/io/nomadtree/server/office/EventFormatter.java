@@ -1,7 +1,10 @@
 package io.nomadtree.server.office;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
@@ -22,11 +25,17 @@ import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats decided transactions as the events of docs/back-office.md. Unless {@code subtree} is the
@@ -36,16 +45,42 @@ import java.util.function.BiConsumer;
  */
 record EventFormatter(ClusterAccess cluster, List<String> subtree) {
 
-  /** Passes each record that concerns the subtree, with its event, to {@code consumer}. */
-  void formatEvents(
+  /** A page ends after the event with which its operations pass this length. */
+  private static final int MAX_PAGE_CHARS = 32 << 20;
+
+  /**
+   * The operations of one event.
+   *
+   * @param array their text, or else a lazy array if {@code charCount} is past the page's limit
+   */
+  private record OperationList(JsonNode array, long charCount, BitSet visibleIndexes) {}
+
+  private record Effect(
+      int index, Operation operation, @Nullable NodeId createdNode, boolean isFallback) {}
+
+  /**
+   * Passes each record that concerns the subtree, with its event, to {@code consumer}, until the
+   * page is full. Returns how many records it has covered.
+   */
+  int formatEvents(
       List<TransactionRecord> records, BiConsumer<TransactionRecord, ObjectNode> consumer) {
+    long encodedBytes = records.stream().mapToLong(TransactionRecord::getSerializedSize).sum();
+    cluster.reserveReplyMemory(encodedBytes, 0);
     NodePositions positions = loadPositions(records);
-    for (TransactionRecord record : records) {
-      ArrayNode operations = formatOperations(record, positions);
-      if (subtree.isEmpty() || !operations.isEmpty() || resolvesVisibleTransaction(record)) {
+    long charCount = 0;
+    int index = 0;
+    for (; index < records.size() && charCount < MAX_PAGE_CHARS; index++) {
+      TransactionRecord record = records.get(index);
+      OperationList operations = formatOperations(record, positions, MAX_PAGE_CHARS - charCount);
+      charCount += operations.charCount;
+      cluster.reserveReplyMemory(encodedBytes, Math.min(charCount, MAX_PAGE_CHARS));
+      if (subtree.isEmpty()
+          || !operations.visibleIndexes.isEmpty()
+          || resolvesVisibleTransaction(record)) {
         consumer.accept(record, formatEvent(record, operations, positions));
       }
     }
+    return index;
   }
 
   private NodePositions loadPositions(List<TransactionRecord> records) {
@@ -68,58 +103,89 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
     return cluster.loadPositions(nodes, timestamp);
   }
 
+  /** Paths can make the text of one transaction a thousand times as large as the transaction. */
+  private OperationList formatOperations(
+      TransactionRecord record, NodePositions positions, long maxCharCount) {
+    StringJoiner text = new StringJoiner(",", "[", "]");
+    BitSet visibleIndexes = new BitSet();
+    Iterator<ObjectNode> operations = iterateOperations(record, positions);
+    while (operations.hasNext() && (text.length() <= maxCharCount || !subtree.isEmpty())) {
+      ObjectNode operation = operations.next();
+      visibleIndexes.set(operation.get("operationIndex").intValue());
+      if (text.length() <= maxCharCount) {
+        text.add(Json.format(operation));
+      }
+    }
+    return new OperationList(
+        text.length() <= maxCharCount
+            ? new POJONode(new RawValue(text.toString()))
+            : Json.createLazyArray(iterateOperations(record, positions)),
+        text.length(),
+        visibleIndexes);
+  }
+
   /** Returns the effects of a commit, or else the operations as they were uploaded. */
-  private ArrayNode formatOperations(TransactionRecord record, NodePositions positions) {
+  private Iterator<ObjectNode> iterateOperations(
+      TransactionRecord record, NodePositions positions) {
     Transaction transaction = record.getTransaction();
     OperationFormatter formatter =
         new OperationFormatter(positions, record.getVerdict().getTimestamp() - 1, subtree);
-    ArrayNode result = Json.createObject().arrayNode();
-    if (isCommitted(record)) {
-      List<AppliedOperation> applied =
-          AppliedOperation.listOperations(transaction, record.getVerdict());
-      for (int index = 0; index < applied.size(); index++) {
-        addEffects(index, applied.get(index), formatter, result);
-      }
-      return result;
+    if (!isCommitted(record)) {
+      return IntStream.range(0, transaction.getOperationsCount())
+          .mapToObj(index -> formatFailedOperation(record, index, formatter))
+          .filter(Objects::nonNull)
+          .iterator();
     }
-    for (int index = 0; index < transaction.getOperationsCount(); index++) {
-      Operation operation = transaction.getOperations(index);
-      ObjectNode json = null;
-      if (isWellFormed(record, index)) {
-        NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
-        json = formatter.formatFailedOperation(index, operation, createdNode);
-      } else if (subtree.isEmpty()) {
-        json = TransactionJson.formatOperation(transaction, index);
-        json.put("operationIndex", index).putNull("path");
-      }
-      if (json != null) {
-        result.add(json);
-      }
-    }
-    return result;
+    return listEffects(record).stream()
+        .map(effect -> formatEffect(effect, formatter))
+        .filter(Objects::nonNull)
+        .iterator();
   }
 
-  private static void addEffects(
-      int index, AppliedOperation applied, OperationFormatter formatter, ArrayNode effects) {
-    Operation operation = applied.operation();
-    if (applied.isFallback()) {
-      for (SetField set :
-          Objects.requireNonNull(FieldRules.getFieldOperation(operation)).otherwise()) {
-        ObjectNode json =
-            formatter.formatOperation(index, Operation.newBuilder().setSet(set).build(), null);
-        if (json != null) {
-          effects.add(json.put("fallback", true));
+  private @Nullable ObjectNode formatFailedOperation(
+      TransactionRecord record, int index, OperationFormatter formatter) {
+    Transaction transaction = record.getTransaction();
+    Operation operation = transaction.getOperations(index);
+    if (isWellFormed(record, index)) {
+      NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
+      return formatter.formatFailedOperation(index, operation, createdNode);
+    }
+    return subtree.isEmpty()
+        ? TransactionJson.formatOperation(transaction, index)
+            .put("operationIndex", index)
+            .putNull("path")
+        : null;
+  }
+
+  private static List<Effect> listEffects(TransactionRecord record) {
+    List<AppliedOperation> operations =
+        AppliedOperation.listOperations(record.getTransaction(), record.getVerdict());
+    List<Effect> effects = new ArrayList<>();
+    for (int index = 0; index < operations.size(); index++) {
+      AppliedOperation applied = operations.get(index);
+      Operation operation = applied.operation();
+      if (applied.isFallback()) {
+        for (SetField set :
+            Objects.requireNonNull(FieldRules.getFieldOperation(operation)).otherwise()) {
+          effects.add(new Effect(index, Operation.newBuilder().setSet(set).build(), null, true));
         }
-      }
-    } else if (!operation.hasExpect()
-        && !operation.hasExpectChildren()
-        && !operation.hasResolve()) {
-      ObjectNode json = formatter.formatOperation(index, operation, applied.createdNode());
-      if (json != null) {
-        json.remove(List.of("min", "max", "otherwise"));
-        effects.add(json);
+      } else if (!operation.hasExpect()
+          && !operation.hasExpectChildren()
+          && !operation.hasResolve()) {
+        effects.add(new Effect(index, operation, applied.createdNode(), false));
       }
     }
+    return effects;
+  }
+
+  private static @Nullable ObjectNode formatEffect(Effect effect, OperationFormatter formatter) {
+    ObjectNode json = formatter.formatOperation(effect.index, effect.operation, effect.createdNode);
+    if (json == null) {
+      return null;
+    }
+    return effect.isFallback
+        ? json.put("fallback", true)
+        : json.remove(List.of("min", "max", "otherwise"));
   }
 
   /** A dismissal touches no node, so it belongs to the subtrees of what it dismisses. */
@@ -130,15 +196,17 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
             .filter(Objects::nonNull)
             .map(stored -> TransactionFinder.createRecord(stored).build())
             .anyMatch(
-                failed -> !formatOperations(failed, loadPositions(List.of(failed))).isEmpty());
+                failed -> iterateOperations(failed, loadPositions(List.of(failed))).hasNext());
   }
 
   private ObjectNode formatEvent(
-      TransactionRecord record, ArrayNode operations, NodePositions positions) {
+      TransactionRecord record, OperationList operations, NodePositions positions) {
     Verdict verdict = record.getVerdict();
     ObjectNode verdictJson =
         TransactionJson.formatVerdict(
-            subtree.isEmpty() ? verdict : redactVerdict(verdict, operations, positions));
+            subtree.isEmpty()
+                ? verdict
+                : redactVerdict(verdict, operations.visibleIndexes, positions));
     ObjectNode event =
         Json.createObject()
             .put("transaction", TransactionIds.format(verdict.getTransaction()))
@@ -148,8 +216,8 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
             .put("author", record.getAuthor());
     event.set("metadata", TransactionJson.formatMetadata(record.getTransaction().getMetadata()));
     event.set("verdict", verdictJson);
-    event.set("effects", isCommitted(record) ? operations : event.arrayNode());
-    event.set("operations", isCommitted(record) ? event.arrayNode() : operations);
+    event.set("effects", isCommitted(record) ? operations.array : event.arrayNode());
+    event.set("operations", isCommitted(record) ? event.arrayNode() : operations.array);
     ArrayNode resolves = event.putArray("resolves");
     for (Resolve resolve : isCommitted(record) ? listResolves(record) : List.<Resolve>of()) {
       resolves
@@ -161,12 +229,10 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
   }
 
   /** Removes what can name nodes outside the subtree. */
-  private Verdict redactVerdict(Verdict verdict, ArrayNode operations, NodePositions positions) {
-    Set<Integer> visibleIndexes = new HashSet<>();
-    operations.forEach(operation -> visibleIndexes.add(operation.get("operationIndex").intValue()));
+  private Verdict redactVerdict(Verdict verdict, BitSet visibleIndexes, NodePositions positions) {
     Verdict.Builder redacted = verdict.toBuilder().clearRedirects();
     verdict.getRedirectsList().stream()
-        .filter(redirect -> visibleIndexes.contains(redirect.getOperationIndex()))
+        .filter(redirect -> visibleIndexes.get(redirect.getOperationIndex()))
         .forEach(redacted::addRedirects);
     if (verdict.hasError()) {
       redacted.getErrorBuilder().clearMessage();

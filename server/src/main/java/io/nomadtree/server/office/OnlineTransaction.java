@@ -9,7 +9,6 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionFormat;
-import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Metadata;
@@ -23,7 +22,6 @@ import io.nomadtree.server.json.OperationParser;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.TransactionStore;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -45,30 +43,33 @@ final class OnlineTransaction {
   private final ClusterAccess cluster;
   private final Arguments request;
   private final List<JsonNode> operations;
+  private final String key;
   private final TransactionId id;
   private final ByteString requestHash;
 
-  private OnlineTransaction(ClusterAccess cluster, Arguments request) {
+  private OnlineTransaction(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
     this.cluster = cluster;
     this.request = request;
     operations = request.getList("operations");
-    String key = request.getText("idempotencyKey");
+    key = request.getText("idempotencyKey");
     if (key.isEmpty() || key.length() > Limits.MAX_METADATA_BYTES) {
       throw Arguments.createMalformed(
           "\"idempotencyKey\" must have 1 to " + Limits.MAX_METADATA_BYTES + " characters");
     }
-    ByteBuffer idBits = ByteBuffer.wrap(computeHash(cluster.principal().subject() + "\n" + key));
-    id = TransactionIds.create(idBits.getLong() | 1, idBits.getLong() | 1);
+    id = keys.deriveId(cluster, key);
     requestHash =
         ByteString.copyFrom(computeHash(request.formatCanonical()), 0, REQUEST_HASH_BYTES);
   }
 
-  static ObjectNode transact(ClusterAccess cluster, Arguments request) {
-    return new OnlineTransaction(cluster, request).run();
+  static ObjectNode transact(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
+    return new OnlineTransaction(cluster, request, keys).run();
   }
 
   private ObjectNode run() {
     StoredTransaction stored = cluster.findTransaction(id);
+    if (stored == null) {
+      stored = IdempotencyKeys.findLegacyTransaction(cluster, key);
+    }
     if (stored != null) {
       return formatStored(stored);
     }
@@ -129,8 +130,7 @@ final class OnlineTransaction {
         || !stored.getAuthor().equals(cluster.principal().subject())) {
       throw new NomadtreeException(
           ErrorCode.ID_REUSED,
-          "idempotencyKey \"%s\" was used before with another request"
-              .formatted(request.getText("idempotencyKey")));
+          "idempotencyKey \"%s\" was used before with another request".formatted(key));
     }
     return formatResult(
         transaction,

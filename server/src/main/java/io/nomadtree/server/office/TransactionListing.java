@@ -8,6 +8,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.inspection.NodePositions;
@@ -17,8 +18,10 @@ import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.TransactionStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +33,7 @@ final class TransactionListing {
   private static final int DEFAULT_RECORD_COUNT = 100;
   private static final int MAX_RECORD_COUNT = 1000;
   private static final int MAX_CONCURRENT_CALLS = 8;
+  private static final int MAX_CONFLICT_BYTES = 4 << 20;
 
   private record Conflict(CommittedOperation committed, AppliedOperation applied) {}
 
@@ -49,8 +53,10 @@ final class TransactionListing {
 
   static FindTransactionsResponse findTransactions(
       ClusterAccess cluster, FindTransactionsRequest.Builder find) {
-    return ClusterAccess.await(
-        cluster.service().findTransactions(cluster.principal(), find.build()));
+    return cluster.loadTransactionPages(
+        () ->
+            ClusterAccess.await(
+                cluster.service().findTransactions(cluster.principal(), find.build())));
   }
 
   private static ObjectNode readPage(
@@ -62,37 +68,72 @@ final class TransactionListing {
                 .setBusinessKey(request.getText("businessKey", ""))
                 .setAfterTimestamp(request.findTimestamp("after").orElse(0))
                 .setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
-    List<TransactionRecord> records = page.getRecordsList();
-    Map<CommittedOperation, ObjectNode> conflicts = formatConflicts(cluster, records);
+    cluster.reserveReplyMemory(page.getSerializedSize(), 0);
+    List<Conflict> loaded = new ArrayList<>();
+    List<TransactionRecord> records = loadConflicts(cluster, page.getRecordsList(), loaded);
+    Map<CommittedOperation, ObjectNode> conflicts = formatConflicts(cluster, loaded);
     ObjectNode reply = Json.createObject();
     ArrayNode transactions = reply.putArray("transactions");
-    new EventFormatter(cluster, List.of())
-        .formatEvents(
-            records,
-            (record, event) -> {
-              event.set("conflictOperation", conflicts.get(record.getVerdict().getConflict()));
-              transactions.add(event.set("resolution", TransactionJson.formatResolution(record)));
-            });
-    long lastTimestamp = page.getHasMore() ? records.getLast().getVerdict().getTimestamp() : 0;
+    int coveredCount =
+        new EventFormatter(cluster, List.of())
+            .formatEvents(
+                records,
+                (record, event) -> {
+                  event.set("conflictOperation", conflicts.get(record.getVerdict().getConflict()));
+                  transactions.add(
+                      event.set("resolution", TransactionJson.formatResolution(record)));
+                });
+    long lastTimestamp =
+        page.getHasMore() || coveredCount < page.getRecordsCount()
+            ? records.get(coveredCount - 1).getVerdict().getTimestamp()
+            : 0;
     return reply.put("nextAfter", ValueJson.formatTimestamp(lastTimestamp));
   }
 
-  /** The result lacks the conflicts whose operations have been pruned. */
-  private static Map<CommittedOperation, ObjectNode> formatConflicts(
-      ClusterAccess cluster, List<TransactionRecord> records) {
-    List<Conflict> conflicts =
+  /**
+   * Adds the conflicts of the first records to {@code conflicts}, except those that have been
+   * pruned, until the page is full. Returns the records that it has covered.
+   */
+  private static List<TransactionRecord> loadConflicts(
+      ClusterAccess cluster, List<TransactionRecord> records, List<Conflict> conflicts) {
+    List<List<CommittedOperation>> groups =
         records.stream()
             .map(TransactionRecord::getVerdict)
             .filter(Verdict::hasConflict)
             .map(Verdict::getConflict)
-            .collect(Collectors.groupingBy(CommittedOperation::getTransaction))
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    CommittedOperation::getTransaction, LinkedHashMap::new, Collectors.toList()))
             .values()
             .stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_CALLS, group -> loadConflicts(cluster, group)))
-            .flatMap(List::stream)
             .toList();
+    Set<TransactionId> omitted = new HashSet<>();
+    long byteCount = 0;
+    for (int first = 0; first < groups.size(); first += MAX_CONCURRENT_CALLS) {
+      List<List<CommittedOperation>> batch =
+          groups.subList(first, Math.min(groups.size(), first + MAX_CONCURRENT_CALLS));
+      if (byteCount >= MAX_CONFLICT_BYTES) {
+        batch.forEach(group -> omitted.add(group.getFirst().getTransaction()));
+        continue;
+      }
+      List<Conflict> loaded =
+          batch.stream()
+              .gather(Gatherers.mapConcurrent(batch.size(), group -> loadGroup(cluster, group)))
+              .flatMap(List::stream)
+              .toList();
+      conflicts.addAll(loaded);
+      byteCount +=
+          loaded.stream().mapToLong(one -> one.applied.operation().getSerializedSize()).sum();
+      cluster.reserveReplyMemory(byteCount, 0);
+    }
+    return records.stream()
+        .takeWhile(record -> !omitted.contains(record.getVerdict().getConflict().getTransaction()))
+        .toList();
+  }
+
+  private static Map<CommittedOperation, ObjectNode> formatConflicts(
+      ClusterAccess cluster, List<Conflict> conflicts) {
     Set<NodeId> nodes = new HashSet<>();
     long timestamp = 0;
     for (Conflict conflict : conflicts) {
@@ -116,9 +157,10 @@ final class TransactionListing {
   }
 
   /** Loads operations of one transaction, which can be far larger than they are. */
-  private static List<Conflict> loadConflicts(
-      ClusterAccess cluster, List<CommittedOperation> group) {
-    StoredTransaction stored = cluster.findTransaction(group.getFirst().getTransaction());
+  private static List<Conflict> loadGroup(ClusterAccess cluster, List<CommittedOperation> group) {
+    StoredTransaction stored =
+        cluster.loadTransactionPages(
+            () -> cluster.findTransaction(group.getFirst().getTransaction()));
     List<AppliedOperation> applied =
         stored == null
             ? List.of()

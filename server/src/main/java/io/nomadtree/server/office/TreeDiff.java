@@ -80,7 +80,9 @@ final class TreeDiff {
     ArrayNode changes = reply.putArray("changes");
     List<NodeId> page = candidates.stream().limit(maxCount).toList();
     int index = 0;
-    for (long byteCount = 0; index < page.size() && byteCount < MAX_PAGE_BYTES; ) {
+    long byteCount = 0;
+    long pathCharCount = 0;
+    while (index < page.size() && byteCount + pathCharCount < MAX_PAGE_BYTES) {
       List<NodeId> nodes = page.subList(index, Math.min(page.size(), index + NODES_PER_STEP));
       ChangeFormatter formatter =
           new ChangeFormatter(cluster.loadPositions(nodes, to), path -> path.isWithin(subtree));
@@ -91,10 +93,15 @@ final class TreeDiff {
         ObjectNode json = formatter.formatChange(node, change, from, to);
         if (json != null && isChanged(change, json)) {
           changes.add(json);
+          pathCharCount += ChangeFormatter.countPathChars(json);
         }
         byteCount += change.getSerializedSize();
         index++;
+        if (byteCount + pathCharCount >= MAX_PAGE_BYTES) {
+          break;
+        }
       }
+      cluster.reserveReplyMemory(byteCount, pathCharCount);
     }
     return reply.put(
         "nextAfter", index < candidates.size() ? page.get(index - 1).toString() : null);

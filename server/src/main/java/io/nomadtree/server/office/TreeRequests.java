@@ -31,6 +31,7 @@ final class TreeRequests {
   private static final int DEFAULT_PAGE_NODE_COUNT = 1000;
   private static final int DEFAULT_VERSION_COUNT = 100;
   private static final int MAX_VERSION_COUNT = 10_000;
+  private static final int MAX_HISTORY_PATH_CHARS = 4 << 20;
 
   private TreeRequests() {}
 
@@ -44,6 +45,7 @@ final class TreeRequests {
       read.setPageToken(page.getNextPageToken());
       nodes.addAll(page.getNodesList());
       byteCount += page.getSerializedSize();
+      cluster.reserveReplyMemory(byteCount, 0);
       if (nodes.size() > MAX_TREE_NODE_COUNT || byteCount > MAX_TREE_BYTES) {
         throw new NomadtreeException(
             ErrorCode.LIMIT_EXCEEDED,
@@ -58,8 +60,10 @@ final class TreeRequests {
 
   static ObjectNode readNodes(ClusterAccess cluster, Arguments request) {
     int maxCount = request.getLimit(DEFAULT_PAGE_NODE_COUNT, MAX_TREE_NODE_COUNT);
-    return NodeJson.formatPage(
-        readPage(cluster, NodeJson.parseReadRequest(request).setMaxNodeCount(maxCount)), true);
+    ReadResponse page =
+        readPage(cluster, NodeJson.parseReadRequest(request).setMaxNodeCount(maxCount));
+    cluster.reserveReplyMemory(page.getSerializedSize(), 0);
+    return NodeJson.formatPage(page, true);
   }
 
   /** Lists versions newest first, back to the horizon or to the node's entry into the grants. */
@@ -89,11 +93,17 @@ final class TreeRequests {
             .putNull("nextTo");
     ArrayNode versions = reply.putArray("versions");
     long earlier = 0;
+    long pathCharCount = 0;
     for (NodeChange change : history.getChangesList()) {
+      if (pathCharCount >= MAX_HISTORY_PATH_CHARS) {
+        return reply.put("nextTo", Timestamps.format(earlier));
+      }
+      cluster.reserveReplyMemory(history.getSerializedSize(), pathCharCount);
       earlier = change.getWriter().getTimestamp() - 1;
       ObjectNode version = formatter.formatChange(node, change, earlier, earlier + 1);
       if (version != null) {
         versions.add(formatWriter(change.getWriter()).setAll(version));
+        pathCharCount += ChangeFormatter.countPathChars(version);
       }
       if (formatter.findVisiblePath(node, earlier) == null) {
         return reply;

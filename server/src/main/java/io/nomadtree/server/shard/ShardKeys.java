@@ -27,6 +27,7 @@ import java.util.List;
  * 32                            SplitRecord
  * 33                            the last SplitRecord whose foreign records are deleted
  * 40 name                       StoredConsumer, on the root's shard
+ * 41                            the secret for idempotency keys, on the root's shard
  * </pre>
  */
 public final class ShardKeys {
@@ -127,6 +128,10 @@ public final class ShardKeys {
 
   public static byte[] getConsumerKey(String name) {
     return new KeyBuilder(getConsumerPrefix()).addText(name).build();
+  }
+
+  public static byte[] getIdempotencySecretKey() {
+    return new byte[] {41};
   }
 
   public static byte[] getRetentionKey() {

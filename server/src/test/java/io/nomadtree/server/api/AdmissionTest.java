@@ -20,6 +20,22 @@ class AdmissionTest {
       new Admission(new ApiLimits(1, 2, 3_600_000, 16, 10, 3, 0, 0), () -> nowMillis);
 
   @Test
+  void repliesHoldAtMostHalfOfTheMemory() {
+    Admission admission = new Admission(ApiLimits.createDefault(), () -> 0);
+    Principal administrator = Principal.createAdministrator("admin");
+    Admission.Ticket largest = admission.admitRequest(administrator);
+    largest.reserveReplyMemory(Long.MAX_VALUE);
+    Admission.Ticket rejected = admission.admitRequest(administrator);
+
+    assertThatThrownBy(() -> rejected.reserveReplyMemory(100 << 20))
+        .hasMessageContaining("half of the node's 512 MB");
+
+    rejected.release();
+    largest.release();
+    admission.admitRequest(administrator).reserveReplyMemory(100 << 20);
+  }
+
+  @Test
   void limitsRateOfEachSubject() {
     for (int i = 0; i < 10; i++) {
       admission.admitRequest(REP).release();

@@ -1,0 +1,69 @@
+package io.nomadtree.server.office;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Hashes;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.auth.Hmac;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.StoredTransaction;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the transaction ID of a subject's idempotency key with the cluster's secret, so no other
+ * subject can compute it before it is used. Thread-safe.
+ */
+final class IdempotencyKeys {
+  private static final int SECRET_BYTES = 32;
+
+  private volatile @Nullable Hmac hmac;
+
+  TransactionId deriveId(ClusterAccess cluster, String key) {
+    Hmac known = hmac;
+    if (known == null) {
+      known = new Hmac(loadSecret(cluster).toByteArray());
+      hmac = known;
+    }
+    // A subject can contain the separator, so its length comes first.
+    Mac mac = known.createMac();
+    mac.update(
+        ByteBuffer.allocate(Integer.BYTES).putInt(cluster.principal().subject().length()).flip());
+    return createId(mac.doFinal(encodeKey(cluster, key)));
+  }
+
+  /**
+   * Returns the caller's transaction for {@code key} from a release that derived IDs without a
+   * secret, or null. Any subject can have uploaded that ID.
+   */
+  static @Nullable StoredTransaction findLegacyTransaction(ClusterAccess cluster, String key) {
+    StoredTransaction stored =
+        cluster.findTransaction(createId(Hashes.createSha256().digest(encodeKey(cluster, key))));
+    return stored != null && stored.getAuthor().equals(cluster.principal().subject())
+        ? stored
+        : null;
+  }
+
+  private static ByteString loadSecret(ClusterAccess cluster) {
+    byte[] proposed = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(proposed);
+    return cluster
+        .callOwner(
+            NodeId.ROOT.placementKey(),
+            InspectionRequest.newBuilder().setIdempotencySecret(ByteString.copyFrom(proposed)))
+        .getIdempotencySecret();
+  }
+
+  private static byte[] encodeKey(ClusterAccess cluster, String key) {
+    return (cluster.principal().subject() + "\n" + key).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static TransactionId createId(byte[] hash) {
+    ByteBuffer bits = ByteBuffer.wrap(hash);
+    return TransactionIds.create(bits.getLong() | 1, bits.getLong() | 1);
+  }
+}
