@@ -94,7 +94,7 @@ class ReleasedFormatsTest {
           .isEqualTo(JsonDevice.parse(Files.readString(files.resolve("verdict.json"))));
 
       try (JsonDevice rep = openDevice("files/store", cluster, cluster.getAdministratorToken())) {
-        assertThat(rep.getField("/acme/synced", "note")).isEqualTo("é");
+        assertThat(rep.getField("/acme/synced", "note")).isEqualTo("\"é\"");
         rep.syncCommit();
         assertThat(rep.getChildNames("/acme")).containsExactly("pending", "synced");
         assertThat(rep.getField("/acme", "total")).isEqualTo("11.50");
