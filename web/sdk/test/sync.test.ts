@@ -1,8 +1,10 @@
 /** Syncs with the real cluster over a link that fails. */
+import type { MessageInitShape } from "@bufbuild/protobuf";
 import { expect, inject, test } from "vitest";
 import { issueToken } from "../../test-support/cluster.js";
 import { ErrorCode } from "../src/generated/nomadtree/v1/error_pb.js";
-import { MemoryStorage } from "../src/index.js";
+import { VerdictStatus, type VerdictSchema } from "../src/generated/nomadtree/v1/transaction_pb.js";
+import { MemoryStorage, type Device } from "../src/index.js";
 import { cutReply, failRequest, FaultyLink, replyWithFrames } from "./faulty-link.js";
 import {
   commitTransaction,
@@ -127,6 +129,71 @@ test("downloads the whole scope if its history is pruned, and resurrects nothing
 
   expect(link.requests.at(-1)?.cursor).toHaveLength(0);
   expect(listNodes(rep, top)).toEqual(listNodes(office, top));
+});
+
+test("repeats a download without a cursor whose watermark was pruned meanwhile", async () => {
+  const { rep, office, link, top } = await createSetup();
+  const pruned = replyWithFrames({
+    kind: { case: "error", value: { code: ErrorCode.HISTORY_PRUNED } },
+  });
+  link.nextFaults.push(pruned, pruned);
+
+  await syncDevice(rep);
+
+  expect(link.requests.slice(-2).map(({ cursor }) => cursor.length)).toEqual([0, 0]);
+  expect(listNodes(rep, top)).toEqual(listNodes(office, top));
+});
+
+/** Gives the first transactions verdicts in place of the node, and then stops the sync. */
+async function decideFirst(
+  { rep, link }: { rep: Device; link: FaultyLink },
+  createVerdicts: (watermark: bigint) => MessageInitShape<typeof VerdictSchema>[],
+) {
+  link.nextFaults.push((send, request) => {
+    const verdicts = createVerdicts(request.minimumWatermark).map((verdict, index) => ({
+      ...verdict,
+      $typeName: undefined,
+      transaction: request.transactions[index]?.id,
+      epoch: request.epoch,
+    }));
+    return replyWithFrames({ kind: { case: "verdicts", value: { verdicts } } }, {})(send, request);
+  });
+  await expect(rep.sync()).rejects.toMatchObject({ code: "UNSUPPORTED_VERSION" });
+}
+
+test("does not show a commit on top of a replica that covers it", async () => {
+  const setup = await createSetup();
+  await setup.rep.transact((tx) => tx.add(setup.acme, "total", 5));
+
+  await decideFirst(setup, (timestamp) => [{ status: VerdictStatus.COMMITTED, timestamp }]);
+
+  expect(readField(setup.rep, setup.acme, "total")).toBe("0");
+});
+
+test("finds a child by name after a pending namesake has ended", async () => {
+  const setup = await createSetup();
+  const { rep, top, path } = setup;
+  const { result: first } = await rep.transact((tx) => tx.insert(top, "core", { phone: "2" }));
+  await rep.transact((tx) => tx.delete(first));
+  await rep.transact((tx) => tx.delete(tx.insert(top, "core", {})));
+
+  await decideFirst(setup, (watermark) => [
+    { status: VerdictStatus.COMMITTED, timestamp: watermark + 1n },
+    { status: VerdictStatus.INVALID, timestamp: watermark + 2n, error: { code: ErrorCode.NOT_AUTHORIZED } },
+  ]);
+
+  expect(readField(rep, `${path}/core`, "phone")).toBe("2");
+});
+
+test("keeps a commit that was forwarded below an unknown node when it ensures that node", async () => {
+  const { rep, office, acme, bolt, path } = await createSetup();
+  await commitTransaction(office, (tx) => tx.merge(acme, tx.ensure(bolt, "orders")));
+  await rep.transact((tx) => tx.insert(acme, "4711", { phone: "2" }));
+  await rep.upload();
+
+  await rep.transact((tx) => tx.ensure(bolt, "orders"));
+
+  expect(readField(rep, `${path}/bolt/orders/4711`, "phone")).toBe("2");
 });
 
 test("pauses with a clear error at a frame of a newer server, and loses nothing", async () => {

@@ -144,10 +144,12 @@ export class LocalState {
   }
 
   #buildView(): LocalView {
-    const { scope, watermark } = this.store.state;
+    const { scope, watermark, epoch } = this.store.state;
     const view = new LocalView(this.replica, Scope.from(scope), toTimestamp(watermark));
-    for (const { transaction, verdict } of this.outbox.uncovered) {
-      if (verdict.status === "committed") {
+    for (const { transaction, verdict, verdictMessage } of this.outbox.uncovered) {
+      // A copy of the store can have uploaded it, so that a download covered it before its verdict.
+      const isInReplica = verdictMessage.epoch === epoch && verdictMessage.timestamp <= watermark;
+      if (verdict.status === "committed" && !isInReplica) {
         view.applyCommitted(transaction, verdict);
       }
     }

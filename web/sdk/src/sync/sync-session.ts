@@ -40,6 +40,11 @@ export class SyncSession {
       if (error instanceof NomadtreeError && (await this.#tryRecover(error, request))) {
         return false;
       }
+      if (error instanceof NomadtreeError && error.code === "HISTORY_PRUNED") {
+        // A download without a cursor meets pruned history only if the horizon passed its watermark
+        // while it ran. The same request then gets a later watermark.
+        throw new NomadtreeError("UNAVAILABLE", error.message, { cause: error });
+      }
       throw error;
     }
     this.limits.recordUpload();

@@ -5,6 +5,15 @@ import type { ReplicaNodes } from "./replica-nodes.js";
 import { BASE_INCARNATION, type Position, type ViewNode } from "./view-node.js";
 
 /**
+ * A node that took a name, and those that had it then. Effects are applied without their guards, so
+ * a pending transaction can take a name that a download or a verdict has given away.
+ */
+interface Holder {
+  readonly id: NodeId;
+  readonly hidden: Holder | undefined;
+}
+
+/**
  * The nodes that local transactions changed, on top of the replica, with an undo log. A change
  * costs constant time: ending a node marks that node alone, and a read checks the ancestors.
  *
@@ -15,7 +24,7 @@ export class Overlay {
   readonly #changedNodes = new Map<NodeId, ViewNode>();
   readonly #undoLog: (() => void)[] = [];
   // Both indexes keep former positions too, so each hit is compared with the node's position.
-  readonly #nodesByPosition = new Map<string, NodeId>();
+  readonly #holdersByPosition = new Map<string, Holder>();
   readonly #childrenByParent = new Map<NodeId, Set<NodeId>>();
   /** Each changed node and its parent, since the last call of `keepChanges`. */
   #touchedIds: NodeId[] = [];
@@ -61,12 +70,10 @@ export class Overlay {
   findChild(parent: NodeId, name: string): ViewNode | undefined {
     const position = this.#createPosition(parent, name);
     const candidateIds = [
-      this.#nodesByPosition.get(getPositionKey(position)),
+      this.#findHolder(position)?.id,
       this.replicaNodes.replica.findChild(parent, name)?.id,
     ];
-    return candidateIds
-      .map((id) => id && this.findNode(id))
-      .find((child) => isChild(child, position) && child?.position?.name === name);
+    return candidateIds.map((id) => id && this.findNode(id)).find((child) => isAt(child, position));
   }
 
   /** Returns the children of a parent that has not ended, in any order. */
@@ -82,9 +89,14 @@ export class Overlay {
     return candidates.filter((child) => isChild(child, position));
   }
 
-  /** Opens a new validity interval for `id`, without fields or children. */
+  /**
+   * Opens a new validity interval for `id`, without fields or children. A node that was unknown
+   * keeps the children that local transactions gave it.
+   */
   createNode(id: NodeId, parent: NodeId, name: string, validFrom: Timestamp, scope: Scope) {
-    const incarnation = (this.#changedNodes.get(id)?.incarnation ?? BASE_INCARNATION) + 1;
+    const lastIncarnation = this.#changedNodes.get(id)?.incarnation ?? BASE_INCARNATION;
+    const keepsChildren = this.#childrenByParent.has(id) && !this.findNode(id);
+    const incarnation = keepsChildren ? lastIncarnation : lastIncarnation + 1;
     const fields = new Map<string, Value>();
     const node: ViewNode = { id, incarnation, validFrom, scope, fields, position: undefined };
     this.#putEntry(this.#changedNodes, id, node);
@@ -95,12 +107,14 @@ export class Overlay {
   setPosition(target: ViewNode, parent: NodeId, name: string): void {
     const node = this.#markChanged(target);
     const previous = node.position;
-    node.position = this.#createPosition(parent, name);
+    const position = this.#createPosition(parent, name);
+    if (name !== "") {
+      const holder = { id: node.id, hidden: this.#findHolder(position) };
+      this.#putEntry(this.#holdersByPosition, getPositionKey(position), holder);
+    }
+    node.position = position;
     this.#undoLog.push(() => (node.position = previous));
     this.#touchedIds.push(parent);
-    if (name !== "") {
-      this.#putEntry(this.#nodesByPosition, getPositionKey(node.position), node.id);
-    }
     const siblings = this.#childrenByParent.get(parent) ?? new Set();
     if (!siblings.has(node.id)) {
       this.#childrenByParent.set(parent, siblings.add(node.id));
@@ -141,6 +155,15 @@ export class Overlay {
     return { parent, parentIncarnation, name };
   }
 
+  /** Returns the last holder that is still at `position`. */
+  #findHolder(position: Position): Holder | undefined {
+    let holder = this.#holdersByPosition.get(getPositionKey(position));
+    while (holder && !isAt(this.#changedNodes.get(holder.id), position)) {
+      holder = holder.hidden;
+    }
+    return holder;
+  }
+
   #markChanged(node: ViewNode): ViewNode {
     const changed = this.#changedNodes.get(node.id) ?? node;
     if (!this.#changedNodes.has(node.id)) {
@@ -159,6 +182,10 @@ export class Overlay {
 
 function getPositionKey({ parent, parentIncarnation, name }: Position): string {
   return `${parent}${parentIncarnation}/${name}`;
+}
+
+function isAt(node: ViewNode | undefined, position: Position): boolean {
+  return isChild(node, position) && node?.position?.name === position.name;
 }
 
 function isChild(node: ViewNode | undefined, { parent, parentIncarnation }: Position): boolean {

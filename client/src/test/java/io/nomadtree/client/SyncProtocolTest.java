@@ -149,6 +149,21 @@ class SyncProtocolTest extends DeviceTestBase {
   }
 
   @Test
+  void repeatsAFirstDownloadWhoseWatermarkWasPrunedMeanwhile() {
+    device.resetCache();
+    server.addReply(createError(ErrorCode.HISTORY_PRUNED));
+
+    SyncResult result =
+        syncWith(createChunk(createNode(EAST, NodeId.ROOT, "east", Map.of())), createEnd(120));
+
+    assertThat(result.isComplete()).isTrue();
+    assertThat(server.requests)
+        .extracting(request -> request.getCursor().isEmpty())
+        .containsExactly(true, true);
+    assertThat(getChildNames(NodeId.ROOT)).containsExactly("east");
+  }
+
+  @Test
   void shrinksPagesWhileTheLinkDrops() {
     for (int i = 0; i < 4; i++) {
       server.addReply(createChunk());

@@ -4,6 +4,7 @@ import static io.nomadtree.client.TestFrames.createChunk;
 import static io.nomadtree.client.TestFrames.createCommit;
 import static io.nomadtree.client.TestFrames.createEnd;
 import static io.nomadtree.client.TestFrames.createNode;
+import static io.nomadtree.client.TestFrames.createRefusal;
 import static io.nomadtree.client.TestFrames.createRemoval;
 import static io.nomadtree.client.TestFrames.createVerdicts;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -164,5 +165,41 @@ class SyncViewTest extends DeviceTestBase {
         .setOperationIndex(index)
         .setFrom(from.toBytes())
         .setTo(to.toBytes());
+  }
+
+  @Test
+  void findsAChildByNameAfterAPendingNamesakeHasEnded() {
+    NodeId[] first = new NodeId[1];
+    TransactionId insert = device.transact(tx -> first[0] = tx.insert(EAST, "core", Map.of())).id();
+    TransactionId delete = device.transact(tx -> tx.delete(first[0])).id();
+    device.transact(tx -> tx.delete(tx.insert(EAST, "core", Map.of())));
+
+    syncWith(createVerdicts(createCommit(insert, 110), createRefusal(delete, 111)));
+
+    assertThat(findNode("/east/core").id()).isEqualTo(first[0]);
+  }
+
+  @Test
+  void keepsACommitThatWasForwardedBelowAnUnknownNodeWhenThatNodeIsEnsured() {
+    NodeId orders = NodeId.ofEnsured(EAST, "orders");
+    TransactionId id = device.transact(tx -> tx.insert(ACME, "4711", Map.of())).id();
+    syncWith(createVerdicts(createCommit(id, 110).addRedirects(createRedirect(0, ACME, orders))));
+
+    device.transact(tx -> tx.ensure(EAST, "orders"));
+
+    assertThat(getChildNames(orders)).containsExactly("4711");
+  }
+
+  @Test
+  void showsACommitOnceIfADownloadCoveredItBeforeItsVerdict() {
+    TransactionId[] id = new TransactionId[1];
+    runDuringDownload(
+        () -> id[0] = addToTotal(5),
+        createChunk(createNode(ACME, WEST, "acme", Map.of("total", 5))),
+        createEnd(120));
+
+    syncWith(createVerdicts(createCommit(id[0], 110).setEpoch(1)));
+
+    assertThat(getNumber(ACME, "total")).isEqualTo(5);
   }
 }

@@ -179,7 +179,10 @@ public final class LocalState implements AutoCloseable {
     LocalView newView = new LocalView(store, Scope.of(state.getScopeList()), state.getWatermark());
     for (OutboxEntry entry : outbox.getUncovered()) {
       Verdict verdict = Outbox.getVerdict(entry);
-      if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+      // A copy of the store can have uploaded it, so that a download covered it before its verdict.
+      boolean isInReplica =
+          verdict.getEpoch() == state.getEpoch() && verdict.getTimestamp() <= state.getWatermark();
+      if (verdict.getStatus() == VerdictStatus.COMMITTED && !isInReplica) {
         newView.applyCommitted(entry.transaction(), verdict);
       }
     }

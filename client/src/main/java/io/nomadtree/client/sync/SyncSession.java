@@ -152,7 +152,18 @@ public final class SyncSession {
         limits.recordUploadDrop(current.request.getSerializedSize());
       }
     }
-    return failover.recordFailure(failure);
+    return failover.recordFailure(toRetryable(failure));
+  }
+
+  /**
+   * A download without a cursor meets pruned history only if the horizon passed its watermark while
+   * it ran. The same request then gets a later watermark.
+   */
+  private static Exception toRetryable(Exception failure) {
+    return failure instanceof NomadtreeException error
+            && error.getCode() == ErrorCode.HISTORY_PRUNED
+        ? new NomadtreeException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error)
+        : failure;
   }
 
   public SyncResult getResult() {

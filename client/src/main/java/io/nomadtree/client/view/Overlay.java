@@ -20,12 +20,26 @@ import org.jspecify.annotations.Nullable;
  * can be the parent of a local node.
  */
 final class Overlay {
+  /**
+   * A node that took a name, and those that had it then. Effects are applied without their guards,
+   * so a pending transaction can take a name that a download or a verdict has given away.
+   */
+  private static final class Holder {
+    final NodeId id;
+    final @Nullable Holder hidden;
+
+    Holder(NodeId id, @Nullable Holder hidden) {
+      this.id = id;
+      this.hidden = hidden;
+    }
+  }
+
   private final ReplicaNodes replica;
   private final Map<NodeId, ViewNode> changedNodes = new HashMap<>();
   private final List<Runnable> undoLog = new ArrayList<>();
 
   // Both indexes keep former positions too, so each hit is compared with the node's position.
-  private final Map<Position, NodeId> nodesByPosition = new HashMap<>();
+  private final Map<Position, Holder> holdersByPosition = new HashMap<>();
   private final Map<NodeId, Set<NodeId>> childrenByParent = new HashMap<>();
 
   Overlay(ReplicaNodes replica) {
@@ -75,8 +89,9 @@ final class Overlay {
   /** Returns the child of a parent that has not ended. A local child hides a downloaded one. */
   @Nullable ViewNode findChild(NodeId parent, String name) {
     Position position = createPosition(parent, name);
-    ViewNode child = changedNodes.get(nodesByPosition.get(position));
-    if (!isAt(child, position) && position.parentIncarnation() == ViewNode.BASE_INCARNATION) {
+    Holder holder = findHolder(position);
+    ViewNode child = holder == null ? null : changedNodes.get(holder.id);
+    if (child == null && position.parentIncarnation() == ViewNode.BASE_INCARNATION) {
       ViewNode stored = replica.findChild(parent, name);
       child = stored == null ? null : changedNodes.getOrDefault(stored.id, stored);
     }
@@ -100,10 +115,15 @@ final class Overlay {
     return children;
   }
 
-  /** Opens a new validity interval for {@code id}, without fields or children. */
+  /**
+   * Opens a new validity interval for {@code id}, without fields or children. A node that was
+   * unknown keeps the children that local transactions gave it.
+   */
   ViewNode createNode(NodeId id, NodeId parent, String name, long validFrom, Scope scope) {
     ViewNode previous = changedNodes.get(id);
-    int incarnation = (previous == null ? ViewNode.BASE_INCARNATION : previous.incarnation) + 1;
+    int lastIncarnation = previous == null ? ViewNode.BASE_INCARNATION : previous.incarnation;
+    boolean keepsChildren = childrenByParent.containsKey(id) && findNode(id) == null;
+    int incarnation = keepsChildren ? lastIncarnation : lastIncarnation + 1;
     ViewNode node = new ViewNode(id, incarnation, validFrom, scope);
     putEntry(changedNodes, id, node);
     setPosition(node, parent, name);
@@ -114,11 +134,11 @@ final class Overlay {
     ViewNode node = markChanged(target);
     Position previous = node.position;
     Position position = createPosition(parent, name);
+    if (!name.isEmpty()) {
+      putEntry(holdersByPosition, position, new Holder(node.id, findHolder(position)));
+    }
     node.position = position;
     undoLog.add(() -> node.position = previous);
-    if (!name.isEmpty()) {
-      putEntry(nodesByPosition, position, node.id);
-    }
     Set<NodeId> siblings = childrenByParent.computeIfAbsent(parent, key -> new HashSet<>());
     if (siblings.add(node.id)) {
       undoLog.add(() -> siblings.remove(node.id));
@@ -158,6 +178,15 @@ final class Overlay {
     ViewNode changed = changedNodes.get(parent);
     return new Position(
         parent, changed == null ? ViewNode.BASE_INCARNATION : changed.incarnation, name);
+  }
+
+  /** Returns the last holder that is still at {@code position}, or null. */
+  private @Nullable Holder findHolder(Position position) {
+    Holder holder = holdersByPosition.get(position);
+    while (holder != null && !isAt(changedNodes.get(holder.id), position)) {
+      holder = holder.hidden;
+    }
+    return holder;
   }
 
   private static boolean isAt(@Nullable ViewNode node, Position position) {

@@ -277,7 +277,7 @@ final class Chain {
    * Returns whether the author had the effects of {@code link} without its verdict. That includes a
    * commit that a restore lost, and that was decided anew.
    */
-  private boolean wasPending(Link link) {
+  boolean wasPending(Link link) {
     return link.position >= getOldestPendingPosition()
         || (link.timestamp > getSharedThrough()
             && (link.failure == null

@@ -14,6 +14,9 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +39,9 @@ final class FieldConflicts {
   /** The effect of an own operation in the author's view. */
   private record Step(OwnOperation operation, Value before, Value after) {}
 
+  /** The {@code actual} value of a field after the own operations that are {@code isEarlier}. */
+  private record Reading(Cell cell, Value actual, Predicate<OwnOperation> isEarlier) {}
+
   private final WorkingTree tree;
   private final Chain chain;
   private final KnownState known;
@@ -53,8 +59,8 @@ final class FieldConflicts {
     Value current = tree.getValue(cell);
     Value knownValue = known.getValue(cell);
     if (!Values.areEqual(current, knownValue)) {
-      Failure refusal = findCulprit(cell, guard, knownValue);
-      throw refusal != null ? refusal : explainWithoutCulprit(cell, guard, List.of(cell));
+      Failure refusal = findCulprit(readCurrent(cell), guard, knownValue);
+      throw refusal != null ? refusal : explainWithoutCulprit(cell, guard, true);
     }
   }
 
@@ -66,7 +72,7 @@ final class FieldConflicts {
           GuardFailure failure = FieldRules.checkGuard(operation, value);
           return failure == null || (hasOtherwise && FieldRules.allowsFallback(failure));
         };
-    Failure explanation = explainDifference(cell, guard, holds);
+    Failure explanation = explainDifference(readCurrent(cell), known.getValue(cell), guard, holds);
     if (explanation == null) {
       explanation = explainByOwnOtherwise(cell, guard);
     }
@@ -78,13 +84,32 @@ final class FieldConflicts {
           guard == GuardFailure.PREDICATE_FALSE
               ? resolver.findMergeOfInsertedReference(cell)
               : null;
-      merge = merge != null ? merge : resolver.findMergeOfDivertedAdd(cell);
+      merge =
+          merge != null
+              ? merge
+              : resolver.findMergeOfDivertedAdd(
+                  cell, getBrokenSide(operation, tree.getValue(cell)));
       explanation = merge == null ? null : Failure.createRefusal(guard, NodeId.ROOT, merge);
     }
     return explanation != null
         ? explanation
-        : explainWithoutCulprit(
-            cell, guard, failsWithoutForwardedAdds(cell, holds) ? List.of() : List.of(cell));
+        : explainWithoutCulprit(cell, guard, !failsWithoutForwardedAdds(cell, holds));
+  }
+
+  /** Returns -1 if {@code value} breaks a lower bound, 1 if an upper one, and otherwise 0. */
+  private static int getBrokenSide(Operation operation, Value value) {
+    Operation.Builder lowerOnly = operation.toBuilder();
+    Operation.Builder upperOnly = operation.toBuilder();
+    if (operation.hasAdd()) {
+      lowerOnly.getAddBuilder().clearMax();
+      upperOnly.getAddBuilder().clearMin();
+    } else if (operation.hasExpect() && value.hasDecimal()) {
+      lowerOnly.getExpectBuilder().clearMax();
+      upperOnly.getExpectBuilder().clearMin();
+    }
+    return Boolean.compare(
+        FieldRules.checkGuard(lowerOnly.build(), value) == null,
+        FieldRules.checkGuard(upperOnly.build(), value) == null);
   }
 
   /**
@@ -105,19 +130,27 @@ final class FieldConflicts {
           return Stream.of(holds, holdsWithLater)
               .anyMatch(test -> test.test(before) && !test.test(version.value()));
         },
+        _ -> false,
         MAX_AGE_WITHOUT_KNOWN_CAUSE);
   }
 
-  /** Explains the field's value, if the known one or the one in the author's view {@code holds}. */
+  private Reading readCurrent(Cell cell) {
+    return new Reading(cell, tree.getValue(cell), _ -> true);
+  }
+
+  /** Explains the actual value, if the known one or the one in the author's view {@code holds}. */
   private @Nullable Failure explainDifference(
-      Cell cell, GuardFailure guard, Predicate<Value> holds) {
-    Value current = tree.getValue(cell);
-    Value knownValue = known.getValue(cell);
+      Reading reading, Value knownValue, GuardFailure guard, Predicate<Value> holds) {
     if (holds.test(knownValue)) {
-      return findCulprit(cell, guard, knownValue);
+      return findCulprit(reading, guard, knownValue);
     }
-    KnownState.OwnWrites writes = known.getOwnWrites(cell, chain::isInView);
-    Deque<Step> steps = replay(writes, OwnOperation::predict);
+    // A forwarded add that ran its otherwise has changed this field neither in the view nor now.
+    KnownState.OwnWrites writes =
+        known.getOwnWrites(
+            reading.cell,
+            reading.isEarlier.and(
+                own -> chain.isInView(own) && !(own.isFallback() && isUnexpectedAdd(own))));
+    Deque<Step> steps = replay(writes, this::applyInView);
     if (!steps.isEmpty() && !holds.test(steps.getFirst().after)) {
       // On data that it does not carry, a device predicts nothing.
       steps =
@@ -129,7 +162,7 @@ final class FieldConflicts {
     if (!holds.test(viewValue)) {
       return null;
     }
-    BiPredicate<Value, Value> helps = movesToward(guard, viewValue, current);
+    BiPredicate<Value, Value> helps = movesToward(guard, viewValue, reading.actual);
     for (Step step : steps) {
       if (chain.isFailed(step.operation)
           && (!FieldRules.isRelative(step.operation.kind())
@@ -140,7 +173,18 @@ final class FieldConflicts {
     if (writes.end() != null && chain.isFailed(writes.end())) {
       return KnownState.toDependency(guard, writes.end());
     }
-    return explainDifferenceFromView(cell, guard, viewValue, steps);
+    // Even an addition toward a bound helps, if it makes a later one run its otherwise.
+    Step failed =
+        steps.stream().filter(step -> chain.isFailed(step.operation)).findFirst().orElse(null);
+    if (failed != null
+        && steps.stream()
+            .anyMatch(step -> isMispredicted(step) && step.operation.link() == chain.getCurrent())
+        && !holds.test(
+            writes.getResult(
+                (own, value) -> chain.isFailed(own) ? value : applyInView(own, value)))) {
+      return KnownState.toDependency(guard, failed.operation);
+    }
+    return explainDifferenceFromView(reading, guard, viewValue, steps);
   }
 
   /**
@@ -148,21 +192,33 @@ final class FieldConflicts {
    * write that changed the type has no direction, and is named only if nothing else explains it.
    */
   private @Nullable Failure explainDifferenceFromView(
-      Cell cell, GuardFailure guard, Value viewValue, Deque<Step> steps) {
+      Reading reading, GuardFailure guard, Value viewValue, Deque<Step> steps) {
+    Cell cell = reading.cell;
     UnaryOperator<Value> normalize =
         guard == GuardFailure.BOUND_BROKEN ? FieldConflicts::toCounter : UnaryOperator.identity();
     BiPredicate<Value, Value> keepsType =
         (before, after) -> Values.areComparable(normalize.apply(before), normalize.apply(after));
-    Value current = tree.getValue(cell);
-    BiPredicate<Value, Value> isCause = movesToward(guard, current, viewValue);
+    BiPredicate<Value, Value> isCause = movesToward(guard, reading.actual, viewValue);
+    // The known value fails too, so an unseen write can have done no more than restore it.
     Failure explanation =
-        findWrite(
-            cell, guard, keepsType.test(viewValue, current) ? isCause.and(keepsType) : isCause);
+        explainByMisprediction(
+            cell,
+            steps.stream()
+                .filter(step -> isCause.test(step.after, step.operation.apply(step.before)))
+                .toList(),
+            guard);
+    if (explanation == null) {
+      explanation =
+          findWrite(
+              cell,
+              guard,
+              keepsType.test(viewValue, reading.actual) ? isCause.and(keepsType) : isCause);
+    }
     if (explanation == null) {
       explanation = explainByMisprediction(cell, steps, guard);
     }
     if (explanation == null) {
-      explanation = findCulprit(cell, guard, viewValue);
+      explanation = findCulprit(reading, guard, viewValue);
     }
     return explanation != null
         ? explanation
@@ -172,6 +228,11 @@ final class FieldConflicts {
             .findFirst()
             .map(failed -> KnownState.toDependency(guard, failed))
             .orElse(null);
+  }
+
+  /** A device predicts the outcome of an {@code otherwise} until it has the verdict. */
+  private Value applyInView(OwnOperation own, Value value) {
+    return chain.wasPending(own.link()) ? own.predict(value) : own.apply(value);
   }
 
   /** Returns the steps of {@code writes}, newest first. */
@@ -191,12 +252,10 @@ final class FieldConflicts {
    * the current transaction is not committed, so the write that decided it is named.
    */
   private @Nullable Failure explainByMisprediction(
-      Cell cell, Deque<Step> steps, GuardFailure guard) {
+      Cell cell, Collection<Step> steps, GuardFailure guard) {
     for (Step step : steps) {
       OwnOperation add = step.operation;
-      if (add.kind() == OperationKind.ADD
-          && chain.isKnown(add)
-          && add.isFallback() != add.predictsFallback(step.before)) {
+      if (isMispredicted(step)) {
         Writer writer = add.link().getWriter(add.index());
         Failure refusal =
             add.link() != chain.getCurrent()
@@ -212,6 +271,14 @@ final class FieldConflicts {
       }
     }
     return null;
+  }
+
+  private boolean isMispredicted(Step step) {
+    OwnOperation add = step.operation;
+    return add.kind() == OperationKind.ADD
+        && chain.isKnown(add)
+        && chain.wasPending(add.link())
+        && add.isFallback() != add.predictsFallback(step.before);
   }
 
   /** Returns the value that an earlier operation of the current transaction found. */
@@ -232,18 +299,40 @@ final class FieldConflicts {
   private @Nullable Failure explainByOwnOtherwise(Cell cell, GuardFailure guard) {
     Writer creator = tree.getHeader(cell.node()).creator();
     Chain.Link link = creator.timestamp() > chain.getBase() ? chain.findLink(creator) : null;
-    int index = link == null ? -1 : findGuardedOperation(link, cell);
-    if (link == null || index < 0) {
+    if (link == null) {
       return null;
     }
-    FieldRules.FieldOperation guarded = getFieldOperation(link.transaction.getOperations(index));
-    Cell guardedCell = new Cell(link.getEffectiveNode(index, guarded.node()), guarded.field());
-    if (link != chain.getCurrent()) {
-      return Failure.createRefusal(guard, link.getWriter(index), guardedCell.node());
+    for (int index : listGuardedOperations(link, cell)) {
+      FieldRules.FieldOperation guarded = getFieldOperation(link.transaction.getOperations(index));
+      Cell guardedCell = new Cell(link.getEffectiveNode(index, guarded.node()), guarded.field());
+      Failure explanation =
+          link == chain.getCurrent()
+              ? explainOutcome(index, guardedCell, guard)
+              : Failure.createRefusal(guard, link.getWriter(index), guardedCell.node());
+      if (explanation != null) {
+        return explanation;
+      }
     }
-    Value current = tree.getValue(guardedCell);
+    return null;
+  }
+
+  /** Explains why the otherwise of the earlier operation {@code index} ran, or did not. */
+  private @Nullable Failure explainOutcome(int index, Cell guardedCell, GuardFailure guard) {
+    Chain.Link link = chain.getCurrent();
+    Operation operation = link.transaction.getOperations(index);
+    Reading reading =
+        new Reading(
+            guardedCell,
+            getValueBefore(guardedCell, link.getWriter(index)),
+            own -> own.isBefore(link, index));
     Failure explanation =
-        explainDifference(guardedCell, guard, value -> !Values.areEqual(value, current));
+        explainDifference(
+            reading,
+            known.getOwnWrites(guardedCell, reading.isEarlier.and(chain::isKnown)).getResult(),
+            guard,
+            value ->
+                (FieldRules.checkGuard(operation, value) == null)
+                    == link.fallbackIndexes.contains(index));
     // A merge can have sent the guarded operation to another field than the one in the view.
     Header merge =
         explanation == null
@@ -253,26 +342,26 @@ final class FieldConflicts {
   }
 
   /**
-   * Returns the last operation whose otherwise sets {@code cell}, preferably one that ran, or -1.
+   * Returns the operations whose otherwise sets {@code cell}: those that ran first, newest first.
    */
-  private int findGuardedOperation(Chain.Link link, Cell cell) {
+  private List<Integer> listGuardedOperations(Chain.Link link, Cell cell) {
     ByteString node = cell.node().toBytes();
     int operationCount =
         link == chain.getCurrent()
             ? chain.getOperationIndex()
             : link.transaction.getOperationsCount();
-    int result = -1;
-    for (int index = 0; index < operationCount; index++) {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = operationCount - 1; index >= 0; index--) {
       FieldRules.FieldOperation field =
           FieldRules.getFieldOperation(link.transaction.getOperations(index));
       if (field != null
           && field.otherwise().stream()
-              .anyMatch(set -> set.getNode().equals(node) && set.getField().equals(cell.name()))
-          && (link.fallbackIndexes.contains(index) || !link.fallbackIndexes.contains(result))) {
-        result = index;
+              .anyMatch(set -> set.getNode().equals(node) && set.getField().equals(cell.name()))) {
+        indexes.add(index);
       }
     }
-    return result;
+    indexes.sort(Comparator.comparing(index -> !link.fallbackIndexes.contains(index)));
+    return indexes;
   }
 
   private static FieldRules.FieldOperation getFieldOperation(Operation operation) {
@@ -310,8 +399,9 @@ final class FieldConflicts {
   }
 
   /** Names the unseen operation because of which the field does not hold {@code knownValue}. */
-  private @Nullable Failure findCulprit(Cell cell, GuardFailure guard, Value knownValue) {
-    BiPredicate<Value, Value> isCause = movesToward(guard, tree.getValue(cell), knownValue);
+  private @Nullable Failure findCulprit(Reading reading, GuardFailure guard, Value knownValue) {
+    Cell cell = reading.cell;
+    BiPredicate<Value, Value> isCause = movesToward(guard, reading.actual, knownValue);
     Failure refusal = findWrite(cell, guard, isCause);
     // A write also matters if it decides what an own max or min finds: a value, or none.
     return refusal != null
@@ -319,19 +409,37 @@ final class FieldConflicts {
         : findWrite(cell, guard, (before, after) -> before.getKindCase() != after.getKindCase());
   }
 
-  /** Names the last unseen write whose values before and after meet {@code isCause}. */
+  /**
+   * Names the last unseen write whose values before and after meet {@code isCause}, unless it left
+   * the field with the value that the author knows for that moment.
+   */
   private @Nullable Failure findWrite(
       Cell cell, GuardFailure guard, BiPredicate<Value, Value> isCause) {
     return findVersion(
-        cell, guard, (before, version) -> isCause.test(before, version.value()), Integer.MAX_VALUE);
+        cell,
+        guard,
+        (before, version) -> isCause.test(before, version.value()),
+        version -> restoresKnownValue(cell, version),
+        Integer.MAX_VALUE);
+  }
+
+  private boolean restoresKnownValue(Cell cell, FieldVersion version) {
+    long timestamp = version.writer().timestamp();
+    KnownState.OwnWrites earlier =
+        known.getOwnWrites(cell, own -> chain.isKnown(own) && own.link().timestamp < timestamp);
+    return Values.areEqual(version.value(), earlier.getResult());
   }
 
   /**
    * Names the last unseen version, among {@code maxAge}, that meets {@code isCause} with the value
-   * before it.
+   * before it, unless it {@code isHarmless}.
    */
   private @Nullable Failure findVersion(
-      Cell cell, GuardFailure guard, BiPredicate<Value, FieldVersion> isCause, int maxAge) {
+      Cell cell,
+      GuardFailure guard,
+      BiPredicate<Value, FieldVersion> isCause,
+      Predicate<FieldVersion> isHarmless,
+      int maxAge) {
     Writer creator = tree.getHeader(cell.node()).creator();
     for (int age = 0; age < maxAge; age++) {
       FieldVersion version = tree.getVersion(cell, age);
@@ -352,7 +460,9 @@ final class FieldConflicts {
       if (!chain.isSeen(version.writer())
           && isCause.test(
               isCreation ? Values.ABSENT : tree.getVersion(cell, age + 1).value(), version)) {
-        return Failure.createRefusal(guard, version.writer(), cell.node());
+        return isHarmless.test(version)
+            ? null
+            : Failure.createRefusal(guard, version.writer(), cell.node());
       }
       if (isCreation) {
         return null;
@@ -371,26 +481,36 @@ final class FieldConflicts {
   }
 
   /**
-   * Returns whether merges forwarded own additions to the field, and are not why the guard fails.
+   * Returns whether merges forwarded pending additions to the field, and are not why the guard
+   * fails.
    */
   private boolean failsWithoutForwardedAdds(Cell cell, Predicate<Value> holds) {
-    Predicate<OwnOperation> isForwardedAdd =
-        own -> own.kind() == OperationKind.ADD && own.link().redirects.containsKey(own.index());
-    return chain.findLast(cell, isForwardedAdd) != null
-        && !holds.test(
-            known.getOwnWrites(cell, isForwardedAdd.negate().and(chain::isKnown)).getResult())
-        && !holds.test(
-            known.getOwnWrites(cell, isForwardedAdd.negate().and(chain::isInView)).getResult());
+    Predicate<OwnOperation> isExpected = own -> !isUnexpectedAdd(own);
+    KnownState.OwnWrites inView = known.getOwnWrites(cell, isExpected.and(chain::isInView));
+    return chain.findLast(cell, FieldConflicts::isForwardedAdd) != null
+        && !holds.test(known.getOwnWrites(cell, isExpected.and(chain::isKnown)).getResult())
+        && !holds.test(inView.getResult())
+        && !holds.test(inView.getResult(this::applyInView));
   }
 
-  private Failure explainWithoutCulprit(Cell cell, GuardFailure guard, List<Cell> forwardedCells) {
+  private static boolean isForwardedAdd(OwnOperation own) {
+    return own.kind() == OperationKind.ADD && own.link().redirects.containsKey(own.index());
+  }
+
+  /** Returns whether the author's view had this add on another field. */
+  private boolean isUnexpectedAdd(OwnOperation own) {
+    return isForwardedAdd(own) && chain.wasPending(own.link());
+  }
+
+  private Failure explainWithoutCulprit(Cell cell, GuardFailure guard, boolean includesAdds) {
     if (tree.isBelowHorizon(chain.getBase())
         && tree.getVersion(cell, 0).writer().timestamp() > chain.getBase()) {
       return Failure.createHistoryPruned();
     }
     return resolver.explainWithoutCulprit(
         guard,
-        forwardedCells,
+        List.of(cell),
+        own -> includesAdds || own.kind() != OperationKind.ADD,
         "the guard on field \"" + cell.name() + "\" of node " + cell.node() + " is false");
   }
 }

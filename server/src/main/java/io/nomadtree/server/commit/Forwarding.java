@@ -11,7 +11,9 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Follows merges from one ended node to the live node at the same relative path. Use it once. */
+/**
+ * Follows merges from an ended node to the live node at the same relative path, for one operation.
+ */
 final class Forwarding {
   /** One merge can apply several times on a path, and merges of reopened nodes can form a cycle. */
   private static final int MAX_MERGE_COUNT = 1000;

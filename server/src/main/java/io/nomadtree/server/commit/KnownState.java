@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +39,13 @@ final class KnownState {
    */
   record OwnWrites(@Nullable OwnOperation end, Value start, Deque<OwnOperation> operations) {
     Value getResult() {
+      return getResult(OwnOperation::apply);
+    }
+
+    Value getResult(BiFunction<OwnOperation, Value, Value> effect) {
       Value value = start;
       for (OwnOperation operation : operations) {
-        value = operation.apply(value);
+        value = effect.apply(operation, value);
       }
       return value;
     }

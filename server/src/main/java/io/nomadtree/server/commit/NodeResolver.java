@@ -13,6 +13,7 @@ import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,10 @@ final class NodeResolver {
     OwnOperation alias = findAlias(node);
     Forwarding forwarding = new Forwarding(tree, chain, end);
     NodeId target = forwarding.follow(alias == null ? node : alias.node());
+    if (target == null && alias != null && !tree.getHistory(node).isEmpty()) {
+      // The ID also names an ended node, whose own merge can still lead somewhere.
+      target = forwarding.follow(node);
+    }
     Forwarding.Change cause = forwarding.getUnseenChange();
     if (target == null) {
       throw cause != null
@@ -127,32 +132,30 @@ final class NodeResolver {
    * can a failed predecessor that was to create one of its nodes.
    */
   Failure explainWithoutCulprit(GuardFailure guard, List<Cell> cells, String problem) {
+    return explainWithoutCulprit(guard, cells, _ -> true, problem);
+  }
+
+  /** Considers only those earlier operations that are {@code included}. */
+  Failure explainWithoutCulprit(
+      GuardFailure guard, List<Cell> cells, Predicate<OwnOperation> included, String problem) {
     Header merge = unseenMerge;
     for (Cell cell : cells) {
       // Only the last insert, move or creating ensure decides a position.
       OwnOperation attachment =
           chain.findLast(cell, own -> chain.isKnown(own) && own.parent() != null && hadEffect(own));
-      if (guard == GuardFailure.CYCLE
-          && attachment != null
-          && attachment.link() == chain.getCurrent()) {
-        attachment
-            .link()
-            .redirects
-            .getOrDefault(attachment.index(), Map.of())
-            .keySet()
-            .forEach(requested -> absentNodes.add(NodeId.of(requested)));
-      }
       for (OwnOperation own : List.copyOf(chain.getOperations(cell)).reversed()) {
         if (merge == null
             && chain.isKnown(own)
+            && included.test(own)
             && (attachment == null || own.equals(attachment))
             && hadEffect(own)) {
           // A reference in the fields of an insert does not affect its position.
-          merge =
-              findUnseenMerge(
-                  own.link(),
-                  own.index(),
-                  target -> own.parent() == null || target.equals(own.parent()));
+          Predicate<NodeId> isTarget =
+              target -> own.parent() == null || target.equals(own.parent());
+          merge = findUnseenMerge(own.link(), own.index(), isTarget);
+          if (own.link() == chain.getCurrent()) {
+            addForwardedNodes(own, isTarget);
+          }
         }
       }
     }
@@ -160,10 +163,22 @@ final class NodeResolver {
       return Failure.createRefusal(guard, NodeId.ROOT, merge);
     }
     return absentNodes.stream()
-        .map(node -> known.findDependency(guard, node, own -> own.kind() == OperationKind.ENSURE))
+        .map(node -> findFailedEnsure(guard, node))
         .filter(Objects::nonNull)
         .findFirst()
         .orElseGet(() -> Failure.createFalseAtBase(guard, problem));
+  }
+
+  private void addForwardedNodes(OwnOperation own, Predicate<NodeId> isTarget) {
+    own.link()
+        .redirects
+        .getOrDefault(own.index(), Map.of())
+        .forEach(
+            (from, to) -> {
+              if (isTarget.test(NodeId.of(to))) {
+                absentNodes.add(NodeId.of(from));
+              }
+            });
   }
 
   /**
@@ -191,8 +206,11 @@ final class NodeResolver {
         : findUnseenMerge(link, index, NodeId.of(version.value().getReference().getNode())::equals);
   }
 
-  /** Returns an unseen merge that forwarded an own addition away from the field, or null. */
-  @Nullable Header findMergeOfDivertedAdd(Cell cell) {
+  /**
+   * Returns an unseen merge that forwarded an own addition away from the field, or null. Unless
+   * {@code brokenSide} is 0, the addition must have the opposite sign.
+   */
+  @Nullable Header findMergeOfDivertedAdd(Cell cell, int brokenSide) {
     for (Chain.Link link : chain.getUnexpectedlyForwardedLinks()) {
       for (int index : link.redirects.keySet()) {
         Add add = link.transaction.getOperations(index).getAdd();
@@ -200,6 +218,7 @@ final class NodeResolver {
             add.getNode().equals(cell.node().toBytes())
                     && add.getField().equals(cell.name())
                     && !link.fallbackIndexes.contains(index)
+                    && (brokenSide == 0 || new BigDecimal(add.getDelta()).signum() == -brokenSide)
                 ? findUnseenMerge(link, index, _ -> true)
                 : null;
         if (merge != null) {
@@ -289,13 +308,10 @@ final class NodeResolver {
     if (!chain.isSeen(end.writer())) {
       return Failure.createRefusal(GuardFailure.NODE_ENDED, node, end);
     }
-    Failure dependency = findFailedCreator(node);
-    // An ensure is forwarded by a seen merge if a failed predecessor was to reopen its parent.
-    for (OwnOperation alias = findAlias(node);
-        dependency == null && alias != null;
-        alias = findAlias(alias.getRequestedParent())) {
-      dependency = findFailedCreator(alias.getRequestedParent());
-    }
+    Failure dependency =
+        node.isEnsured()
+            ? findFailedEnsure(GuardFailure.NODE_MISSING, node)
+            : findFailedCreator(node);
     return dependency != null
         ? dependency
         : Failure.createFalseAtBase(GuardFailure.NODE_ENDED, "node " + node + " has ended");
@@ -308,5 +324,26 @@ final class NodeResolver {
     }
     Verdict inserter = chain.findFailedInserter(node);
     return inserter == null ? null : Failure.createDependent(GuardFailure.NODE_MISSING, inserter);
+  }
+
+  /**
+   * Returns a dependent verdict if a failed predecessor was to open {@code node}, or the parent
+   * without which a seen merge forwarded the ensure of {@code node}.
+   */
+  private @Nullable Failure findFailedEnsure(GuardFailure guard, NodeId node) {
+    OwnOperation alias = findAlias(node);
+    for (NodeId requested = node; ; alias = findAliasOfParent(alias)) {
+      Failure dependency =
+          known.findDependency(guard, requested, own -> own.kind() == OperationKind.ENSURE);
+      if (dependency != null || alias == null) {
+        return dependency;
+      }
+      requested = alias.getRequestedParent();
+    }
+  }
+
+  /** Returns the forwarded ensure that {@code alias} named as its parent, or null. */
+  private @Nullable OwnOperation findAliasOfParent(OwnOperation alias) {
+    return findAlias(alias.getRequestedParent(), own -> alias.isAfter(own) && chain.isKnown(own));
   }
 }

@@ -10,9 +10,11 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.simulator.checker.StateItem.Aspect;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +23,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mode two accesses to one item commute if their modes are equal
  * @param effect the effect on a field, or null
+ * @param runsFallback whether, on a value, an {@code otherwise} list replaces the effect
  */
-record Access(StateItem item, Object mode, @Nullable FieldEffect effect) {
+record Access(
+    StateItem item, Object mode, @Nullable FieldEffect effect, Predicate<Value> runsFallback) {
   enum Mode {
     READ,
     CREATE,
     END
+  }
+
+  Access(StateItem item, Object mode, @Nullable FieldEffect effect) {
+    this(item, mode, effect, _ -> false);
   }
 
   boolean isCreation() {
@@ -71,7 +79,14 @@ record Access(StateItem item, Object mode, @Nullable FieldEffect effect) {
         Add add = operation.getAdd();
         FieldEffect effect =
             new FieldEffect(FieldEffect.Kind.ADD, ModelValues.createDecimal(add.getDelta()));
-        yield listFieldAccess(add.getNode(), add.getField(), effect.kind(), effect);
+        FieldGuards.Bounds bounds = FieldGuards.Bounds.of(add);
+        yield List.of(
+            createUse(add.getNode()),
+            new Access(
+                StateItem.ofField(add.getNode(), add.getField()),
+                effect.kind(),
+                effect,
+                value -> add.getOtherwiseCount() > 0 && !bounds.contain(effect.applyTo(value))));
       }
       case EXPECT -> {
         Expect expect = operation.getExpect();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,32 +67,62 @@ final class Dependencies {
                 failure ->
                     couldPrevent(writes, failure)
                         || holdsOnlyWith(predecessor, failure)
-                        || followsForwardedPosition(failure, earlier, selectCreations(writes)))
+                        || followsForwardedWork(earlier, selectCreations(writes)))
         || writes.stream().anyMatch(write -> readItems.contains(write.item()));
   }
 
-  /** Even an addition toward a bound helps, if it decides what a later max or min finds. */
+  /**
+   * Even an addition toward a bound helps, if it decides what a later max or min finds, or whether
+   * an earlier add of this transaction runs its otherwise.
+   */
   private boolean holdsOnlyWith(TransactionEntry predecessor, Failure failure) {
     Failure.ValueGuard guard = failure.valueGuard();
     List<TransactionEntry> others =
         pending.stream().filter(entry -> !entry.equals(predecessor)).toList();
-    return guard != null
-        && guard.predicate().test(getValueInView(guard, failure.items(), pending))
-        && !guard.predicate().test(getValueInView(guard, failure.items(), others));
+    if (guard == null) {
+      return false;
+    }
+    Predicate<List<TransactionEntry>> holds =
+        failed ->
+            guard.predicate().test(getValueInView(guard, failure.items(), failed, Long.MAX_VALUE));
+    Predicate<List<TransactionEntry>> holdsAsPredicted =
+        failed -> guard.predicate().test(predictValue(guard, failure.items(), failed));
+    return Stream.of(holds, holdsAsPredicted)
+        .anyMatch(test -> test.test(pending) && !test.test(others));
+  }
+
+  /** As {@link #getValueInView}, with the outcomes that the device showed for this transaction. */
+  private Value predictValue(
+      Failure.ValueGuard guard, List<StateItem> items, List<TransactionEntry> failed) {
+    Value value = getValueInView(guard, items, failed, known.transaction().getTimestamp() - 1);
+    for (int index = 0; index < evaluation.getIndex(); index++) {
+      value = applyWrites(Access.list(evaluation.getTransaction(), index), items, value);
+    }
+    return value;
+  }
+
+  private static Value applyWrites(
+      List<Access> accesses, List<StateItem> items, Value initialValue) {
+    Value value = initialValue;
+    for (Access write : accesses) {
+      if (write.effect() != null && items.contains(write.item())) {
+        value = write.runsFallback().test(value) ? value : write.effect().applyTo(value);
+      } else if (write.mode().equals(Access.Mode.END) && items.contains(write.item())) {
+        value = ModelValues.ABSENT;
+      }
+    }
+    return value;
   }
 
   /**
-   * Returns whether an earlier operation was forwarded into a cycle for lack of {@code creations}.
+   * Returns whether, for lack of {@code creations}, an earlier operation was forwarded to where it
+   * makes this one fail.
    */
-  private static boolean followsForwardedPosition(
-      Failure failure, List<Evaluation> earlier, List<Access> creations) {
-    return failure.kind() == GuardFailure.CYCLE
-        && earlier.stream()
-            .flatMap(operation -> operation.getRedirects().stream())
-            .anyMatch(
-                redirect ->
-                    creations.stream()
-                        .anyMatch(creation -> creation.item().nodeId().equals(redirect.getFrom())));
+  private boolean followsForwardedWork(List<Evaluation> earlier, List<Access> creations) {
+    return earlier.stream()
+        .flatMap(operation -> operation.getRedirects().stream())
+        .filter(redirect -> evaluation.getInvolvedNodes().contains(tree.findNode(redirect.getTo())))
+        .anyMatch(redirect -> isAbsentWithout(creations, redirect.getFrom()));
   }
 
   /** Returns whether the effects of the failed predecessors hid {@code failure} from the author. */
@@ -115,15 +146,19 @@ final class Dependencies {
                 .getField(guard.field())
                 .getVersionsAt(known.transaction().getTimestamp())
                 .isEmpty();
-    return !hasOwnType && guard.predicate().test(getValueInView(guard, failure.items(), pending));
+    return !hasOwnType
+        && guard.predicate().test(getValueInView(guard, failure.items(), pending, Long.MAX_VALUE));
   }
 
   /**
-   * Applies the author's committed writes and those of {@code failed} in queue order. {@code items}
-   * name the field.
+   * Applies the author's committed writes up to {@code lastTimestamp} and those of {@code failed}
+   * in queue order. {@code items} name the field.
    */
   private Value getValueInView(
-      Failure.ValueGuard guard, List<StateItem> items, List<TransactionEntry> failed) {
+      Failure.ValueGuard guard,
+      List<StateItem> items,
+      List<TransactionEntry> failed,
+      long lastTimestamp) {
     ModelNode node = guard.node();
     FieldHistory history = node.getField(guard.field());
     long timestamp = known.base();
@@ -133,15 +168,9 @@ final class Dependencies {
           known.applySeenVersions(
               node, value, history.getVersions(timestamp, entry.getTimestamp()));
       timestamp = Math.max(timestamp, entry.getTimestamp());
-      for (Access write : listWrites(entry)) {
-        if (write.effect() != null && items.contains(write.item())) {
-          value = write.effect().applyTo(value);
-        } else if (write.mode().equals(Access.Mode.END) && items.contains(write.item())) {
-          value = ModelValues.ABSENT;
-        }
-      }
+      value = applyWrites(listWrites(entry), items, value);
     }
-    return known.applySeenVersions(node, value, history.getVersions(timestamp, Long.MAX_VALUE));
+    return known.applySeenVersions(node, value, history.getVersions(timestamp, lastTimestamp));
   }
 
   /**
@@ -184,8 +213,19 @@ final class Dependencies {
   private boolean usesAbsentNode(List<Access> creations) {
     return Access.list(evaluation.getTransaction(), evaluation.getIndex()).stream()
         .map(Access::item)
-        .filter(item -> evaluation.findLive(item.nodeId()) == null)
-        .anyMatch(item -> creations.stream().anyMatch(creation -> creation.item().equals(item)));
+        .filter(item -> item.aspect() == Aspect.EXISTENCE)
+        .anyMatch(item -> isAbsentWithout(creations, item.nodeId()));
+  }
+
+  /** The ID of a forwarded ensure also needs the parent that the ensure named. */
+  private boolean isAbsentWithout(List<Access> creations, ByteString id) {
+    return evaluation.findLive(id) == null
+        && new Forwarding(tree, TreeView.CURRENT, known, id)
+            .streamRequestedIds()
+            .anyMatch(
+                requested ->
+                    creations.stream()
+                        .anyMatch(creation -> creation.item().nodeId().equals(requested)));
   }
 
   /** Returns the live node of a delete, merge or expectChildren, and otherwise null. */
@@ -288,7 +328,9 @@ final class Dependencies {
     while (!id.isEmpty() && lineage.add(id)) {
       Placement placement = placements.get(id);
       ModelNode node = tree.findNode(id);
-      ModelNode parent = node == null ? null : known.getParent(node);
+      // An ensured node has one possible parent, also if it was created above an inherited base.
+      TreeView view = node != null && Identifiers.isEnsured(id) ? TreeView.CURRENT : known;
+      ModelNode parent = node == null ? null : view.getParent(node);
       ByteString knownParentId = parent == null ? ByteString.EMPTY : parent.getId();
       id = placement == null ? knownParentId : placement.parentId();
     }

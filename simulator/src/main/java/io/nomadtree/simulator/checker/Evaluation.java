@@ -29,6 +29,7 @@ final class Evaluation {
   private final List<Failure> failures = new ArrayList<>();
   private final List<Redirect> redirects = new ArrayList<>();
   private final List<Write> merges = new ArrayList<>();
+  private final List<ModelNode> involvedNodes = new ArrayList<>();
   private Runnable effect = () -> {};
   private boolean usesFallback;
 
@@ -95,6 +96,14 @@ final class Evaluation {
   /** Returns the merges that forwarded the operation. */
   List<Write> getMerges() {
     return merges;
+  }
+
+  /**
+   * Returns the nodes at which other work can have made a guard fail: those of a cycle, the parent
+   * of a taken name, or the node of a field and its referent. The guards add to it.
+   */
+  List<ModelNode> getInvolvedNodes() {
+    return involvedNodes;
   }
 
   boolean usesFallback() {

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -45,7 +46,7 @@ record FieldGuards(Evaluation evaluation) {
     ModelNode node = evaluation.requireLiveOrForward(add.getNode());
     FieldEffect effect =
         new FieldEffect(FieldEffect.Kind.ADD, ModelValues.createDecimal(add.getDelta()));
-    Bounds bounds = new Bounds(parseBound(add.getMin()), parseBound(add.getMax()));
+    Bounds bounds = Bounds.of(add);
     Predicate<Value> isWithinBounds = value -> bounds.contain(effect.applyTo(value));
     Predicate<Value> restOfGuard = isWithinBounds.or(_ -> add.getOtherwiseCount() > 0);
     if (node == null || !requireType(add.getNode(), node, add.getField(), effect, restOfGuard)) {
@@ -58,7 +59,9 @@ record FieldGuards(Evaluation evaluation) {
           if (!node.getId().equals(add.getNode())) {
             evaluation
                 .getTree()
-                .addDivertedAdd(StateItem.ofField(add.getNode(), add.getField()), write);
+                .addDivertedAdd(
+                    StateItem.ofField(add.getNode(), add.getField()),
+                    new ModelTree.DivertedAdd(write, new BigDecimal(add.getDelta()).signum()));
           }
         });
     checkFallbackTargets(add.getOtherwiseList());
@@ -113,7 +116,11 @@ record FieldGuards(Evaluation evaluation) {
   }
 
   /** Inclusive bounds, of which an absent one does not apply. */
-  private record Bounds(Value min, Value max) {
+  record Bounds(Value min, Value max) {
+    static Bounds of(Add add) {
+      return new Bounds(parseBound(add.getMin()), parseBound(add.getMax()));
+    }
+
     boolean contain(Value value) {
       return (ModelValues.isAbsent(min) || ModelValues.areComparable(value, min))
           && (ModelValues.isAbsent(max) || ModelValues.areComparable(value, max))
@@ -212,14 +219,21 @@ record FieldGuards(Evaluation evaluation) {
     if (!isOverwrite(version) && ModelValues.areComparable(version.before(), version.after())) {
       return false;
     }
-    // The version replaced the value, so it accounts for the whole distance from the known one. The
-    // author's later writes count too: its min yields more on an absent field than on a small one.
+    // The version replaced the value, so it accounts for the whole distance from the known one.
+    // That
+    // is the distance then, or after the author's later writes: its min yields more on an absent
+    // field than on a small one.
     KnownView known = evaluation.getKnown();
     List<FieldHistory.Version> laterVersions =
         guard
             .node()
             .getField(guard.field())
             .getVersions(version.write().getTimestamp(), Long.MAX_VALUE);
+    Value knownThen = known.getValueAt(guard.node(), guard.field(), version.write().getTimestamp());
+    if (isOverwrite(version)
+        && liesBeyond(normalize.apply(version.after()), normalize.apply(knownThen), side)) {
+      return true;
+    }
     Value value =
         normalize.apply(known.applySeenVersions(guard.node(), version.after(), laterVersions));
     Value knownValue = normalize.apply(known.getValue(guard.node(), guard.field()));
@@ -243,6 +257,12 @@ record FieldGuards(Evaluation evaluation) {
       Failure.ValueGuard guard,
       Predicate<FieldHistory.Version> isCause) {
     ModelNode node = guard.node();
+    evaluation.getInvolvedNodes().add(node);
+    Stream.ofNullable(
+            evaluation
+                .getTree()
+                .findNode(node.getField(guard.field()).getValue().getReference().getNode()))
+        .forEach(evaluation.getInvolvedNodes()::add);
     String description =
         "field \"%s\" of %s holds %s"
             .formatted(
@@ -294,7 +314,9 @@ record FieldGuards(Evaluation evaluation) {
         evaluation
             .getTree()
             .getDivertedAdds(StateItem.ofField(guard.node().getId(), guard.field()))
-            .stream();
+            .stream()
+            .filter(add -> guard.brokenSide() == 0 || add.deltaSign() == -guard.brokenSide())
+            .map(ModelTree.DivertedAdd::write);
     Stream<Write> merges =
         Stream.of(
                 laterVersions.stream().map(FieldHistory.Version::write),

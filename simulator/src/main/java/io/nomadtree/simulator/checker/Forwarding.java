@@ -150,7 +150,7 @@ final class Forwarding {
           && position.ending() != null
           && isNamed(position, parent, name)
           && position.ending().write().getTimestamp() > lastTimestamp
-          && position.ending().write().getTimestamp() >= parent.getPosition().validFrom()) {
+          && position.ending().write().isAfter(parent.getCreation())) {
         lastEnded = child;
         lastTimestamp = position.ending().write().getTimestamp();
       }

@@ -78,6 +78,18 @@ final class ModelNode {
         .map(PositionVersion::write);
   }
 
+  /** Returns the operation that opened the latest validity interval. */
+  Write getCreation() {
+    return streamVersions()
+        .filter(
+            candidate ->
+                candidate.kind() == PositionVersion.Kind.CREATE
+                    && (candidate.previous() == null || !candidate.previous().actual().isLive()))
+        .findFirst()
+        .orElseThrow()
+        .write();
+  }
+
   List<ModelNode> getAllChildren() {
     return allChildren;
   }

@@ -31,11 +31,14 @@ final class ModelTree {
    */
   record Alias(Write write, ByteString requestedParentId, ModelNode target) {}
 
+  /** An addition that merges forwarded away from the field that it named. */
+  record DivertedAdd(Write write, int deltaSign) {}
+
   private final Map<ByteString, ModelNode> nodes = new HashMap<>();
   private final Map<ModelNode, List<Referrer>> referrers = new HashMap<>();
   private final Map<ByteString, List<Alias>> aliases = new HashMap<>();
   private final Map<TransactionId, List<Write>> resolves = new HashMap<>();
-  private final Map<StateItem, List<Write>> divertedAdds = new HashMap<>();
+  private final Map<StateItem, List<DivertedAdd>> divertedAdds = new HashMap<>();
   private final ModelNode root;
 
   /** Reverts the changes since {@link #beginTrial}, newest first. Null outside a trial. */
@@ -159,12 +162,11 @@ final class ModelTree {
     appendToIndex(aliases, id, alias);
   }
 
-  /** Records an addition that named {@code field}, and that merges forwarded elsewhere. */
-  void addDivertedAdd(StateItem field, Write write) {
-    appendToIndex(divertedAdds, field, write);
+  void addDivertedAdd(StateItem field, DivertedAdd add) {
+    appendToIndex(divertedAdds, field, add);
   }
 
-  List<Write> getDivertedAdds(StateItem field) {
+  List<DivertedAdd> getDivertedAdds(StateItem field) {
     return divertedAdds.getOrDefault(field, List.of());
   }
 

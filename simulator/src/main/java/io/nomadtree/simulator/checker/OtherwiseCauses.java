@@ -68,7 +68,7 @@ record OtherwiseCauses(
         Stream.concat(
                 deciding.stream()
                     .flatMap(item -> streamWrites(item, conflict.getCommitTimestamp())),
-                earlierEvaluations.stream()
+                mispredictedAdds.stream()
                     .filter(earlier -> Guarded.of(earlier).sets(field))
                     .flatMap(earlier -> earlier.getMerges().stream()))
             .filter(write -> !evaluation.getKnown().hasSeen(write));

@@ -37,7 +37,7 @@ record PositionVersion(
       case CREATE -> intended;
       case MOVE -> position.withParent(intended.parent());
       case RENAME -> position.withName(intended.name());
-      case END -> position.withEnding(intended.ending());
+      case END -> position.isLive() ? position.withEnding(intended.ending()) : position;
     };
   }
 

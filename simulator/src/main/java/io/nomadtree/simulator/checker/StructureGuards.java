@@ -187,6 +187,7 @@ record StructureGuards(Evaluation evaluation) {
     if (holder == null || holder.equals(node)) {
       return true;
     }
+    evaluation.getInvolvedNodes().add(parent);
     List<ModelNode> rivals = node == null ? List.of(holder) : List.of(holder, node);
     Predicate<PositionVersion> isCause =
         version ->
@@ -218,6 +219,7 @@ record StructureGuards(Evaluation evaluation) {
     if (depth < 0) {
       return true;
     }
+    evaluation.getInvolvedNodes().addAll(lineage.subList(0, depth + 1));
     List<ModelNode> path = lineage.subList(0, depth);
     Predicate<PositionVersion> isCause =
         version ->

@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Seeds;
+import io.nomadtree.simulator.checker.CheckResult;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the server and the SDK under seeded faults. docs/testing.md shows how to replay a seed. */
 class DeterministicSimulationTest {
   private static final int SEED_COUNT = 300;
+  private static final int CONFLICT_SEED_COUNT = 300;
   private static final int RESTORE_SEED_COUNT = 20;
   private static final int MIN_EVENT_COUNT = 10;
 
@@ -80,6 +82,18 @@ class DeterministicSimulationTest {
                       .as(event)
                       .isGreaterThanOrEqualTo(MIN_EVENT_COUNT));
     }
+  }
+
+  @Test
+  void justifiesEveryVerdictUnderConcentratedConflicts() {
+    Seeds.runEach(
+        CONFLICT_SEED_COUNT,
+        seed -> {
+          ConflictScenario scenario = new ConflictScenario(seed);
+          scenario.runRandomSteps();
+          CheckResult result = scenario.finish();
+          assertThat(result.isPassed()).as(result::formatSummary).isTrue();
+        });
   }
 
   @Test

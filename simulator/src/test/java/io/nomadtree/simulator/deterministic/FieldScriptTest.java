@@ -241,4 +241,57 @@ class FieldScriptTest extends ScriptedTestBase {
     tx.add(acme, field, -quantity, Bounds.atLeast(0), Fallback.set(line, "status", "backorder"));
     return line;
   }
+
+  @Test
+  void namesOwnMispredictedAddAndNotUnseenWriteThatRestoredKnownValue() {
+    commit(office, tx -> tx.add(acme, "stock", 2));
+    commit(office, tx -> tx.add(acme, "stock", -2));
+    commit(office, tx -> tx.add(acme, "stock", 5));
+    TransactionId sale =
+        queue(
+            tx -> {
+              NodeId line = tx.insert(acme, "", Map.of());
+              tx.add(acme, "stock", -11, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+            });
+    assertRefused(queue(tx -> tx.readValidated(acme, "stock")), GuardFailure.PREDICATE_FALSE, sale);
+  }
+
+  @Test
+  void namesWriteThatDecidedOtherwiseAlthoughTransactionOverwroteFieldSince() {
+    TransactionId count = commit(office, tx -> tx.set(acme, "stock", 0));
+    TransactionId order =
+        queue(
+            tx -> {
+              NodeId line = tx.insert(acme, "", Map.of());
+              tx.expectWithin(
+                  acme, "stock", Bounds.atLeast(7), Fallback.set(line, "backorder", true));
+              tx.max(acme, "stock", 50);
+              tx.readValidated(line, "backorder");
+            });
+    assertRefused(order, GuardFailure.PREDICATE_FALSE, count);
+  }
+
+  @Test
+  void namesNoWriteThatRestoredKnownValue() {
+    commit(office, tx -> tx.set(acme, "count", "text"));
+    commit(office, tx -> tx.set(acme, "count", null));
+    TransactionId add = commit(office, tx -> tx.add(acme, "count", 1));
+    queue(tx -> tx.min(acme, "count", 26));
+    assertRefused(
+        queue(tx -> tx.add(acme, "count", -6, Bounds.atLeast(0))), GuardFailure.BOUND_BROKEN, add);
+  }
+
+  @Test
+  void failsWithSaleThatMadeEarlierSaleOfTransactionRunItsOtherwise() {
+    commit(office, tx -> tx.add(acme, "stock", 1));
+    TransactionId failed = queueRefused(tx -> tx.add(acme, "stock", -4));
+    assertDepends(
+        queue(
+            tx -> {
+              NodeId line = tx.insert(acme, "", Map.of());
+              tx.add(acme, "stock", -7, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+              tx.add(acme, "stock", -5, Bounds.atLeast(0));
+            }),
+        failed);
+  }
 }

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Fallback;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.client.view.TreeNode;
@@ -343,5 +344,120 @@ class MergeScriptTest extends ScriptedTestBase {
 
     assertCommitted(add);
     assertRefused(bounded, GuardFailure.BOUND_BROKEN, merge);
+  }
+
+  @Test
+  void failsFieldGuardWithEnsureThatWasToReopenMergedGrandparent() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.set(tx.ensure(bolt, "year"), "count", "text"));
+    share(tx -> tx.merge(orders, bolt));
+    TransactionId failed = queueRefused(tx -> tx.ensure(acme, "orders"));
+    assertDepends(queue(tx -> tx.add(tx.ensure(orders, "year"), "count", 1)), failed);
+  }
+
+  @Test
+  void namesMergeOfForwardedAddThatMadeOwnSaleRunItsOtherwise() {
+    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
+    queue(tx -> tx.add(acme, "stock", -9));
+    queue(
+        tx -> {
+          NodeId line = tx.insert(east, "", Map.of());
+          tx.add(bolt, "stock", -2, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+        });
+    assertRefused(
+        queue(tx -> tx.readValidated(bolt, "stock")), GuardFailure.PREDICATE_FALSE, merge);
+  }
+
+  @Test
+  void leavesForwardedAddThatRanItsOtherwiseOutOfView() {
+    TransactionId count = commit(office, tx -> tx.set(bolt, "stock", 1));
+    commit(office, tx -> tx.merge(acme, bolt));
+    queue(
+        tx -> {
+          NodeId line = tx.insert(east, "", Map.of());
+          tx.add(acme, "stock", -3, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+        });
+    queue(
+        tx -> {
+          NodeId line = tx.insert(east, "", Map.of());
+          tx.add(bolt, "stock", -2, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+        });
+    assertRefused(
+        queue(tx -> tx.readValidated(bolt, "stock")), GuardFailure.PREDICATE_FALSE, count);
+  }
+
+  @Test
+  void namesMergeOfPendingAddAfterDeviceHasVerdictOfEarlierOne() {
+    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
+    queue(tx -> tx.add(acme, "stock", -4));
+    upload(rep);
+    queue(tx -> tx.add(acme, "stock", 3));
+    assertRefused(
+        queue(tx -> tx.readValidated(bolt, "stock")), GuardFailure.PREDICATE_FALSE, merge);
+  }
+
+  @Test
+  void namesMergeOfOwnReferenceThatOverwroteForwardedAdd() {
+    commit(office, tx -> tx.merge(west, east));
+    TransactionId merge = commit(office, tx -> tx.merge(bolt, NodeId.ROOT));
+    queue(tx -> tx.add(west, "count", 3));
+    TransactionId read =
+        queue(
+            tx -> {
+              tx.add(east, "count", 0);
+              tx.repoint(east, "count", new NodeReference(bolt, false));
+              tx.readValidated(east, "count");
+            });
+    assertRefused(read, GuardFailure.PREDICATE_FALSE, merge);
+  }
+
+  @Test
+  void failsNameWithEnsureWithoutWhichEarlierInsertWasForwarded() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.merge(orders, bolt));
+    TransactionId failed = queueRefused(tx -> tx.ensure(acme, "orders"));
+    TransactionId inserts =
+        queue(
+            tx -> {
+              tx.insert(orders, "4711", Map.of());
+              tx.insert(bolt, "4711", Map.of());
+            });
+    assertDepends(inserts, failed);
+  }
+
+  @Test
+  void failsReadWithEnsureWithoutWhichEarlierAddWasForwarded() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.merge(orders, bolt));
+    TransactionId failed = queueRefused(tx -> tx.ensure(acme, "orders"));
+    TransactionId read =
+        queue(
+            tx -> {
+              tx.add(orders, "stock", 1);
+              tx.readValidated(bolt, "stock");
+            });
+    assertDepends(read, failed);
+  }
+
+  @Test
+  void failsWithEnsureOfForwardedAncestorWhoseChildIsLiveAgain() {
+    NodeId outer = shareEnsured(acme, "b");
+    share(tx -> tx.merge(outer, acme));
+    TransactionId failed = queueRefused(tx -> tx.ensure(acme, "b"));
+    NodeId inner = NodeId.ofEnsured(NodeId.ofEnsured(outer, "b"), "b");
+    queue(tx -> tx.ensure(tx.ensure(outer, "b"), "b"));
+    assertDepends(queue(tx -> tx.expectChildren(inner)), failed);
+  }
+
+  @Test
+  void forwardsByPathAfterTargetOfOwnForwardedEnsureWasReplaced() {
+    NodeId orders = shareEnsured(acme, "orders");
+    commit(office, tx -> tx.merge(acme, bolt));
+    queue(tx -> tx.ensure(acme, "orders"));
+    upload(rep);
+    sync(office);
+    commit(office, tx -> tx.delete(NodeId.ofEnsured(bolt, "orders")));
+    commit(office, tx -> tx.insert(bolt, "orders", Map.of()));
+    assertCommitted(queue(tx -> tx.insert(orders, "4711", Map.of())));
   }
 }

@@ -17,6 +17,7 @@ import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.auth.Principal;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,6 +55,8 @@ public final class RandomTransactions {
   private final Random random;
   private final List<Kind> kinds = new ArrayList<>(List.of(Kind.INSERT));
   private final int maxOperationCount;
+  private List<String> fields = FIELDS;
+  private int topCount = NAMES.size();
 
   public RandomTransactions(Random random) {
     this.random = random;
@@ -68,9 +71,27 @@ public final class RandomTransactions {
     maxOperationCount = 1 + random.nextInt(5);
   }
 
+  /** Narrows the operations to a few kinds around forwarding or counters, often on one field. */
+  void concentrateConflicts() {
+    kinds.removeIf(kind -> kind == Kind.BULK_INSERT);
+    if (random.nextInt(4) > 0) {
+      fields = List.of("count");
+    }
+    List<Kind> sample = Stream.generate(() -> pick(kinds)).limit(2 + random.nextInt(8)).toList();
+    kinds.clear();
+    kinds.addAll(sample);
+    if (random.nextInt(3) > 0) {
+      kinds.addAll(List.of(Kind.MERGE, Kind.ENSURE, Kind.ENSURE));
+    }
+    if (random.nextInt(3) == 0) {
+      kinds.addAll(List.of(Kind.BOUNDED_ADD, Kind.BOUNDED_ADD, Kind.EXTREMUM, Kind.EXPECT));
+    }
+    topCount = 1 + random.nextInt(NAMES.size());
+  }
+
   /** Inserts three levels across several partitions, with counters. */
   public void populate(TransactionBuilder transaction) {
-    for (String top : NAMES) {
+    for (String top : NAMES.subList(0, topCount)) {
       NodeId parent = transaction.insert(NodeId.ROOT, top, Map.of("count", 20), Placement.SPREAD);
       for (String name : NAMES.subList(0, 2)) {
         NodeId child =
@@ -153,6 +174,19 @@ public final class RandomTransactions {
     return subscriptions;
   }
 
+  Principal createPrincipal(String subject) {
+    List<String> readPaths = createPaths();
+    List<String> writePaths = new ArrayList<>(createPaths());
+    writePaths.addAll(createPaths());
+    return new Principal(subject, false, readPaths, writePaths, createPaths());
+  }
+
+  private List<String> createPaths() {
+    return Stream.generate(() -> createPath(1 + random.nextInt(3) / 2))
+        .limit(random.nextInt(3))
+        .toList();
+  }
+
   String createPath(int depth) {
     return TreePaths.format(Stream.generate(() -> pick(NAMES)).limit(depth).toList());
   }
@@ -170,7 +204,7 @@ public final class RandomTransactions {
   private void addOperation(TransactionBuilder transaction, List<NodeId> inserted) {
     NodeId node = pickNode(transaction.snapshot());
     NodeId other = pickNode(transaction.snapshot());
-    String field = pick(FIELDS);
+    String field = pick(fields);
     switch (pick(kinds)) {
       case INSERT ->
           inserted.add(

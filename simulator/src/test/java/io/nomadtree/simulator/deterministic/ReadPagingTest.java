@@ -7,12 +7,18 @@ import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.server.simulation.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ReadPagingTest extends ScriptedTestBase {
+  private static final long CLIENT_TIMEOUT_MILLIS = 3000;
+
+  /** In simulated time. */
+  private long maxPageMillis;
+
   /** One page with a call for each child outlasted the client's timeout for a silent node. */
   @Test
   void endsAPageEarlyIfSiblingsAreOnDifferentShards() {
@@ -22,6 +28,18 @@ class ReadPagingTest extends ScriptedTestBase {
 
     assertThat(pages).hasSizeBetween(2, 10);
     assertThat(pages.stream().flatMap(List::stream).toList()).isEqualTo(expectedNames);
+  }
+
+  @Test
+  void endsEachPageBeforeTheClientsTimeoutOnASlowNetwork() {
+    List<String> expectedNames = insertTerritories(1000, 0);
+    simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(100, 0, 0, 0, 1));
+
+    List<List<String>> pages = readPages(0);
+
+    assertThat(maxPageMillis).isBetween(1000L, CLIENT_TIMEOUT_MILLIS - 1);
+    assertThat(pages.stream().flatMap(List::stream).toList()).isEqualTo(expectedNames);
+    simulation.getNetwork().setConditions(SimulatedNetwork.Conditions.HEALTHY);
   }
 
   @Test
@@ -62,7 +80,9 @@ class ReadPagingTest extends ScriptedTestBase {
         ReadRequest.newBuilder().setPath("/territories").setMaxNodeCount(maxNodeCount);
     List<List<String>> pages = new ArrayList<>();
     do {
+      long startMillis = simulation.getNowMillis();
       ReadResponse page = cluster.call((node, operator) -> node.read(operator, request.build()));
+      maxPageMillis = Math.max(maxPageMillis, simulation.getNowMillis() - startMillis);
       pages.add(page.getNodesList().stream().map(Node::getName).toList());
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * One seeded run: devices work, sync and fail while the cluster suffers faults. Then the faults
@@ -99,19 +98,9 @@ final class Scenario {
   }
 
   private Principal createPrincipal(String subject) {
-    if (!usesGrants) {
-      return Principal.createAdministrator(subject);
-    }
-    List<String> readPaths = createPaths();
-    List<String> writePaths = new ArrayList<>(createPaths());
-    writePaths.addAll(createPaths());
-    return new Principal(subject, false, readPaths, writePaths, createPaths());
-  }
-
-  private List<String> createPaths() {
-    return Stream.generate(() -> transactions.createPath(1 + random.nextInt(3) / 2))
-        .limit(random.nextInt(3))
-        .toList();
+    return usesGrants
+        ? transactions.createPrincipal(subject)
+        : Principal.createAdministrator(subject);
   }
 
   private SimulatedDevice addDevice(Principal principal) {

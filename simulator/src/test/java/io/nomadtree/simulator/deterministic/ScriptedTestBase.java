@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
@@ -97,6 +98,12 @@ abstract class ScriptedTestBase {
 
   final void sync(SimulatedDevice device) {
     fleet.drain(List.of(device));
+  }
+
+  /** Gets the verdicts, and keeps the watermark. */
+  final void upload(SimulatedDevice device) {
+    device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    fleet.awaitSyncs(List.of(device));
   }
 
   /** Queues a transaction of the rep. */

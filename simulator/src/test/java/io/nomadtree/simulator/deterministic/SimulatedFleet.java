@@ -64,12 +64,16 @@ final class SimulatedFleet {
           .as("time to drain; replicas: %s", cluster.getReplicas())
           .isLessThan(deadlineMillis);
       remaining.forEach(device -> device.startSync(0));
-      simulation.runUntil(
-          "syncs to end",
-          DRAIN_TIMEOUT_MILLIS,
-          () -> selected.stream().noneMatch(SimulatedDevice::isSyncing));
+      awaitSyncs(selected);
       remaining = selected.stream().filter(device -> !device.isUpToDate()).toList();
     }
+  }
+
+  void awaitSyncs(List<SimulatedDevice> selected) {
+    simulation.runUntil(
+        "syncs to end",
+        DRAIN_TIMEOUT_MILLIS,
+        () -> selected.stream().noneMatch(SimulatedDevice::isSyncing));
   }
 
   /** Requires progress on a cluster without faults, and has the checker judge the history. */

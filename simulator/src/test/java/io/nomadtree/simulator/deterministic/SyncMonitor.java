@@ -10,32 +10,23 @@ import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Node;
-import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.DeviceRecorder;
 import io.nomadtree.simulator.checker.ReplicaDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -52,18 +43,7 @@ final class SyncMonitor {
   /** The chunks of the current download, whose watermark only the end frame tells. */
   private final List<Changes> downloadedChanges = new ArrayList<>();
 
-  /** The transactions whose guards were checked on a replica of the whole tree. */
-  private final Map<TransactionId, Long> basesByCheckedId = new HashMap<>();
-
-  /**
-   * The last commit with a redirect that the view can have lacked, because it named a stale ID or
-   * one that a failed transaction was to reopen.
-   */
-  private long lastUncheckedRedirectTimestamp;
-
-  private final Set<NodeId> nodesOfFailedEnsures = new HashSet<>();
-  private final NavigableMap<Long, Long> moveBasesByTimestamp = new TreeMap<>();
-
+  private final CheckedGuards checkedGuards = new CheckedGuards();
   private SyncRequest request;
   private boolean canLosePin;
   private boolean canMeetRestore;
@@ -121,7 +101,12 @@ final class SyncMonitor {
             .readState()
             .getScopeList()
             .contains(Subscription.newBuilder().setPath("/").build())) {
-      basesByCheckedId.put(transaction, device.getWatermark());
+      checkedGuards.addTransaction(
+          device.getPendingTransactions().stream()
+              .filter(pending -> pending.getId().equals(transaction))
+              .findFirst()
+              .orElseThrow(),
+          node -> device.read(view -> view.findNode(node)));
     }
   }
 
@@ -146,55 +131,10 @@ final class SyncMonitor {
     }
   }
 
-  /** A device cannot tell whether the target of a reference that it copies has ended. */
   private void checkFalseAtBase(Verdict verdict) {
-    Long base = basesByCheckedId.get(verdict.getTransaction());
-    if (verdict.getStatus() != VerdictStatus.COMMITTED) {
-      request.getTransactionsList().stream()
-          .filter(transaction -> transaction.getId().equals(verdict.getTransaction()))
-          .flatMap(transaction -> transaction.getOperationsList().stream())
-          .filter(Operation::hasEnsure)
-          .map(Operation::getEnsure)
-          .forEach(
-              ensure ->
-                  nodesOfFailedEnsures.add(
-                      NodeId.ofEnsured(NodeId.of(ensure.getParent()), ensure.getName())));
-    }
-    if (verdict.getStatus() == VerdictStatus.COMMITTED) {
-      request.getTransactionsList().stream()
-          .filter(transaction -> transaction.getId().equals(verdict.getTransaction()))
-          .filter(
-              transaction -> transaction.getOperationsList().stream().anyMatch(Operation::hasMove))
-          .forEach(
-              transaction ->
-                  moveBasesByTimestamp.put(verdict.getTimestamp(), transaction.getBase()));
-    }
-    if (verdict.getRedirectsList().stream()
-        .anyMatch(
-            redirect ->
-                base == null || nodesOfFailedEnsures.contains(NodeId.of(redirect.getFrom())))) {
-      lastUncheckedRedirectTimestamp =
-          Math.max(lastUncheckedRedirectTimestamp, verdict.getTimestamp());
-    } else if (base != null
-        && base >= lastUncheckedRedirectTimestamp
-        && verdict.getError().getCode() == ErrorCode.GUARD_FALSE_AT_BASE
-        && !verdict.hasDependsOn()
-        && !(verdict.getGuardFailure() == GuardFailure.CYCLE && hasMoveFromOlderBase(base))) {
-      assertThat(verdict.getGuardFailure())
-          .as(
-              "guard that is false at the base in transaction %s, operation %d (checked on the device)",
-              TransactionIds.format(verdict.getTransaction()), verdict.getOperationIndex())
-          .isEqualTo(GuardFailure.NODE_ENDED);
-    }
-  }
-
-  /**
-   * An own move from an older base can form a cycle at {@code base}. The device then cannot show
-   * it, although it is part of the known state, and no unseen operation can be named.
-   */
-  private boolean hasMoveFromOlderBase(long base) {
-    return moveBasesByTimestamp.tailMap(base, false).values().stream()
-        .anyMatch(moveBase -> moveBase < base);
+    request.getTransactionsList().stream()
+        .filter(transaction -> transaction.getId().equals(verdict.getTransaction()))
+        .forEach(transaction -> checkedGuards.checkVerdict(transaction, verdict));
   }
 
   private void checkRevocation(Verdict verdict) {

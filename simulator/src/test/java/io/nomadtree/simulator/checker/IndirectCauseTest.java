@@ -1,0 +1,206 @@
+package io.nomadtree.simulator.checker;
+
+import static io.nomadtree.simulator.checker.Operations.add;
+import static io.nomadtree.simulator.checker.Operations.addFallback;
+import static io.nomadtree.simulator.checker.Operations.addWithin;
+import static io.nomadtree.simulator.checker.Operations.delete;
+import static io.nomadtree.simulator.checker.Operations.ensure;
+import static io.nomadtree.simulator.checker.Operations.expectEquals;
+import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.max;
+import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.min;
+import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.set;
+import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
+import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.BOLT_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.EAST;
+import static io.nomadtree.simulator.checker.Scenario.TERMS;
+import static io.nomadtree.simulator.checker.Scenario.WEST;
+import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Operation;
+import org.junit.jupiter.api.Test;
+
+/** Verdicts whose cause lies behind a merge, an {@code otherwise} or a failed predecessor. */
+class IndirectCauseTest {
+  private final Scenario scenario = new Scenario();
+  private final Scenario.Device office = scenario.addDevice("office");
+  private final Scenario.Device rep = scenario.addDevice("rep");
+
+  @Test
+  void acceptsRemovalOfCounterAsCauseAlthoughOwnMinWouldRestoreIt() {
+    refuseSaleAfterOwnMin(null);
+    scenario.assertPasses();
+  }
+
+  @Test
+  void rejectsOverwriteAwayFromBoundAsCause() {
+    refuseSaleAfterOwnMin(12);
+    assertViolates("did not cause that");
+  }
+
+  @Test
+  void keepsMergeInViewAfterOwnDeleteFromOlderBase() {
+    office.commit(merge(ACME_CONTACT, TERMS));
+    long mergeTimestamp = scenario.getLastTimestamp();
+    rep.commit(delete(ACME));
+    rep.setBase(mergeTimestamp);
+    rep.send(merge(ACME_CONTACT, BOLT)).reject(ErrorCode.GUARD_FALSE_AT_BASE);
+    scenario.assertPasses();
+  }
+
+  @Test
+  void acceptsRefusalWhenOneTransactionMergedAndReopenedParentOfCounterpart() {
+    ByteString source = office.commit(insert(ACME_ORDERS, "year")).getNodeId(0);
+    rep.advanceBase();
+    ByteString boltOrders = getEnsuredId(BOLT, "orders");
+    office.commit(ensure(BOLT, "orders"), insert(boltOrders, "year"), insert(TERMS, "year"));
+    Scenario.Upload merge = office.commit(merge(ACME, BOLT));
+    office.commit(merge(boltOrders, TERMS), ensure(BOLT, "orders"));
+    rep.send(insert(source, "")).refuse(GuardFailure.NODE_ENDED, merge.getOperation(0));
+    scenario.assertPasses();
+  }
+
+  @Test
+  void demandsNoDependencyOnFailedAddThatRanItsOtherwiseInView() {
+    rejectAddToTextAfterFailedAdd(-1);
+    scenario.assertPasses();
+  }
+
+  @Test
+  void demandsDependencyOnFailedAddThatKeptItsBoundInView() {
+    rejectAddToTextAfterFailedAdd(1);
+    assertViolates("depends_on is unset");
+  }
+
+  @Test
+  void acceptsDependencyOfCycleOnFailedEnsureThatForwardedItsDestination() {
+    failCycleAfterInsertForwardedTo(BOLT_CONTACT);
+    scenario.assertPasses();
+  }
+
+  @Test
+  void rejectsDependencyOfCycleOnRedirectOutsideIt() {
+    failCycleAfterInsertForwardedTo(TERMS);
+    assertViolates("needs no effect of");
+  }
+
+  @Test
+  void acceptsMergeThatChangedOutcomeOfOtherwise() {
+    refuseReadOfStatusAfterForwardedSale(0, null);
+    scenario.assertPasses();
+  }
+
+  @Test
+  void rejectsMergeThatKeptOutcomeOfOtherwise() {
+    refuseReadOfStatusAfterForwardedSale(10, "backorder");
+    assertViolates("did not cause that");
+  }
+
+  @Test
+  void acceptsMergeThatDivertedDelivery() {
+    refuseSaleAfterDivertedAdd(10);
+    scenario.assertPasses();
+  }
+
+  @Test
+  void rejectsMergeThatDivertedSale() {
+    refuseSaleAfterDivertedAdd(-10);
+    assertViolates("did not cause that");
+  }
+
+  @Test
+  void acceptsDependencyOfFieldGuardOnFailedEnsureOfForwardedParent() {
+    failAddToTextOfForwardedEnsure(ensure(ACME, "orders"));
+    scenario.assertPasses();
+  }
+
+  @Test
+  void rejectsDependencyOfFieldGuardOnFailedEnsureOfOtherNode() {
+    failAddToTextOfForwardedEnsure(ensure(WEST, "orders"));
+    assertViolates("needs no effect of");
+  }
+
+  private void refuseSaleAfterOwnMin(Integer overwrittenStock) {
+    Scenario.Upload overwrite = office.commit(set(ACME, "stock", overwrittenStock));
+    office.commit(add(ACME, "stock", overwrittenStock == null ? 2 : -10));
+    rep.commit(min(ACME, "stock", 26));
+    rep.send(addWithin(ACME, "stock", -5, "0", ""))
+        .refuse(GuardFailure.BOUND_BROKEN, overwrite.getOperation(0));
+  }
+
+  private void rejectAddToTextAfterFailedAdd(int delta) {
+    scenario.refuseAfter(
+        office,
+        rep,
+        addFallback(addWithin(BOLT, "count", delta, "0", ""), set(Scenario.ACME_NOTE, "x", 1)));
+    rep.commit(max(BOLT, "count", "c"));
+    rep.send(add(BOLT, "count", 1)).reject(ErrorCode.GUARD_FALSE_AT_BASE);
+  }
+
+  private void failCycleAfterInsertForwardedTo(ByteString target) {
+    office.commit(merge(ACME_ORDERS, target));
+    rep.advanceBase();
+    Scenario.Upload failed = scenario.refuseAfter(office, rep, ensure(ACME, "orders"));
+    ByteString destination = target.equals(TERMS) ? BOLT_CONTACT : scenario.getNextInsertedId(0);
+    rep.send(insert(ACME_ORDERS, ""), move(BOLT, destination))
+        .setOperationIndex(1)
+        .failWith(failed);
+  }
+
+  private void refuseReadOfStatusAfterForwardedSale(int survivorStock, String expectedStatus) {
+    office.commit(set(BOLT, "stock", survivorStock));
+    rep.advanceBase();
+    Scenario.Upload merge = office.commit(merge(ACME, BOLT));
+    ByteString line = scenario.getNextInsertedId(0);
+    rep.send(
+            insert(EAST, ""),
+            addFallback(addWithin(ACME, "stock", -5, "0", ""), set(line, "status", "backorder")),
+            expectEquals(line, "status", expectedStatus))
+        .setOperationIndex(2)
+        .refuse(GuardFailure.PREDICATE_FALSE, merge.getOperation(0));
+  }
+
+  private void refuseSaleAfterDivertedAdd(int delta) {
+    Scenario.Upload merge = office.commit(merge(ACME_ORDERS, TERMS));
+    rep.send(add(ACME_ORDERS, "count", delta)).addRedirect(0, ACME_ORDERS, TERMS).commit();
+    office.commit(ensure(ACME, "orders"));
+    rep.send(addWithin(ACME_ORDERS, "count", -5, "0", ""))
+        .refuse(GuardFailure.BOUND_BROKEN, merge.getOperation(0));
+  }
+
+  private void failAddToTextOfForwardedEnsure(Operation failedEnsure) {
+    office.commit(
+        ensure(BOLT, "year"),
+        set(getEnsuredId(BOLT, "year"), "count", "text"),
+        merge(ACME_ORDERS, BOLT));
+    rep.advanceBase();
+    Scenario.Upload failed = scenario.refuseAfter(office, rep, failedEnsure);
+    rep.send(ensure(ACME_ORDERS, "year"), add(getEnsuredId(ACME_ORDERS, "year"), "count", 1))
+        .setOperationIndex(1)
+        .failWith(failed);
+  }
+
+  private void assertViolates(String messagePart) {
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, messagePart);
+  }
+
+  @Test
+  void acceptsDeleteAfterFailedMoveBelowEnsuredNodeThatFailedMergeEnded() {
+    ByteString outer = getEnsuredId(BOLT, "a");
+    Scenario.Upload setup = office.commit(ensure(BOLT, "a"), ensure(outer, "b"));
+    Scenario.Upload delete = office.commit(delete(getEnsuredId(outer, "b")));
+    rep.send(move(ACME_CONTACT, getEnsuredId(outer, "b")))
+        .refuse(GuardFailure.NODE_ENDED, delete.getOperation(0));
+    rep.send(merge(outer, ACME)).refuse(GuardFailure.UNSEEN_CHANGE, setup.getOperation(0));
+    rep.commit(delete(ACME));
+    scenario.assertPasses();
+  }
+}
