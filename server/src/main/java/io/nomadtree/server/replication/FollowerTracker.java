@@ -3,6 +3,7 @@ package io.nomadtree.server.replication;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.nomadtree.server.replication.proto.Append;
@@ -10,19 +11,27 @@ import io.nomadtree.server.replication.proto.AppendAck;
 import io.nomadtree.server.replication.proto.AppendRejection;
 import io.nomadtree.server.replication.proto.Entry;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
  * A leader's view of one follower during one term. It rewrites what MicroRaft sends: messages are
  * bounded in bytes, entries are not repeated while they may be in transit, a commit index waits
- * briefly for entries, and entries that left the heap come from the disk. Owned by the group's
- * scheduler.
+ * briefly for entries, and entries that left the heap come from the disk. A follower that keeps up
+ * gets a stream of messages, and any other gets one at a time. Owned by the group's scheduler.
  */
 final class FollowerTracker {
-  /** How long a commit index waits for a message with entries, which would carry it for free. */
-  private static final long EMPTY_APPEND_DELAY_MILLIS = 25;
+  /**
+   * The interval between messages that no commit waits for: those with only a commit index, and
+   * those for a standby. It is also how long a commit waits if a follower that is no standby fails.
+   */
+  private static final long DEFERRAL_MILLIS = 25;
+
+  private static final int STANDBY_BATCH_ENTRY_COUNT = 16;
+  private static final int MAX_STREAMED_ENTRY_COUNT = 128;
 
   private final ReplicaContext context;
   private final ReplicaLog log;
@@ -34,7 +43,12 @@ final class FollowerTracker {
   /** The flow sequence number of the message with entries that awaits a response, or 0. */
   private long unansweredSequence;
 
-  private long nextEmptyAppendMillis = Long.MIN_VALUE;
+  /** The last entry that was streamed since the last rejection, or 0. */
+  private long streamedIndex;
+
+  private long sentQuerySequence;
+  private long deferUntilMillis = Long.MIN_VALUE;
+  private boolean isStandby;
   private boolean hasDeferredAppend;
   private boolean isDeferralTimerSet;
   private boolean needsSnapshot;
@@ -75,14 +89,74 @@ final class FollowerTracker {
     return isWarmingUp;
   }
 
+  /** A standby is not needed for the majority, so it gets its entries in batches. */
+  void setStandby(boolean isStandby) {
+    boolean isPromoted = this.isStandby && !isStandby;
+    this.isStandby = isStandby;
+    if (isPromoted) {
+      node.sendAppendEntriesRequest(endpoint);
+    }
+  }
+
   void sendFromHeap(AppendEntriesRequest request) {
-    send(
+    List<LogEntry> entries = request.getLogEntries();
+    int streamedCount =
+        Math.clamp(streamedIndex - request.getPreviousLogIndex(), 0, entries.size());
+    int previousTerm =
+        streamedCount == 0
+            ? request.getPreviousLogTerm()
+            : entries.get(streamedCount - 1).getTerm();
+    Append.Builder append =
         Append.newBuilder()
             .setPrevious(
-                LogPositions.of(request.getPreviousLogTerm(), request.getPreviousLogIndex()))
+                LogPositions.of(previousTerm, request.getPreviousLogIndex() + streamedCount))
             .setQuerySequence(request.getQuerySequenceNumber())
-            .setFlowSequence(request.getFlowControlSequenceNumber()),
-        request.getLogEntries().stream().map(entry -> (Entry) entry.getOperation()).iterator());
+            .setFlowSequence(request.getFlowControlSequenceNumber());
+    if (canStream(entries)) {
+      stream(append, entries.subList(streamedCount, entries.size()));
+    } else {
+      sendAndAwait(append, iterate(streamedCount == 0 ? entries : List.of()));
+    }
+  }
+
+  private boolean canStream(List<LogEntry> unacknowledgedEntries) {
+    if (unansweredSequence != 0
+        || state.matchIndex() < termStartIndex
+        || unacknowledgedEntries.size() > MAX_STREAMED_ENTRY_COUNT) {
+      return false;
+    }
+    long byteCount = 0;
+    for (LogEntry entry : unacknowledgedEntries) {
+      byteCount += getEntry(entry).getSerializedSize();
+    }
+    return byteCount <= context.options().maxAppendBytes();
+  }
+
+  /**
+   * If a streamed message is lost, the follower rejects the next one, a heartbeat at the latest.
+   */
+  private void stream(Append.Builder append, List<LogEntry> newEntries) {
+    state.resetRequestBackoff();
+    boolean isUrgent =
+        isStandby
+            ? newEntries.size() >= STANDBY_BATCH_ENTRY_COUNT
+                || newEntries.stream()
+                    .map(FollowerTracker::getEntry)
+                    .anyMatch(ControlEntries::isControlEntry)
+            : !newEntries.isEmpty() || append.getQuerySequence() > sentQuerySequence;
+    if (isUrgent || !tryDefer()) {
+      send(append, iterate(newEntries));
+      streamedIndex =
+          Math.max(streamedIndex, append.getPrevious().getIndex() + append.getEntriesCount());
+    }
+  }
+
+  private static Iterator<Entry> iterate(List<LogEntry> entries) {
+    return entries.stream().map(FollowerTracker::getEntry).iterator();
+  }
+
+  private static Entry getEntry(LogEntry entry) {
+    return (Entry) entry.getOperation();
   }
 
   /** MicroRaft offers its snapshot when the next entry has left the heap. */
@@ -95,7 +169,7 @@ final class FollowerTracker {
     }
     long previousIndex = state.nextIndex() - 1;
     long lastIndex = state.matchIndex() == previousIndex ? log.getDurableIndex() : previousIndex;
-    send(
+    sendAndAwait(
         Append.newBuilder()
             .setPrevious(log.readPosition(previousIndex))
             .setQuerySequence(request.getQuerySequenceNumber())
@@ -103,17 +177,22 @@ final class FollowerTracker {
         LongStream.rangeClosed(previousIndex + 1, lastIndex).mapToObj(log::readEntry).iterator());
   }
 
-  private void send(Append.Builder append, Iterator<Entry> entries) {
+  private void sendAndAwait(Append.Builder append, Iterator<Entry> entries) {
     // Without a flow sequence, the message has no entries and nothing awaits its response.
-    long nowMillis = context.getMonotonicMillis();
-    hasDeferredAppend = append.getFlowSequence() == 0 && nowMillis < nextEmptyAppendMillis;
-    if (hasDeferredAppend) {
-      setDeferralTimer();
-      return;
+    if (append.getFlowSequence() != 0 || !tryDefer()) {
+      send(append, unansweredSequence == 0 ? entries : Collections.emptyIterator());
+      if (append.getEntriesCount() > 0) {
+        unansweredSequence = append.getFlowSequence();
+      }
     }
-    nextEmptyAppendMillis = nowMillis + EMPTY_APPEND_DELAY_MILLIS;
+  }
+
+  private void send(Append.Builder append, Iterator<Entry> entries) {
+    hasDeferredAppend = false;
+    deferUntilMillis = context.getMonotonicMillis() + DEFERRAL_MILLIS;
+    sentQuerySequence = append.getQuerySequence();
     long byteCount = 0;
-    while (unansweredSequence == 0 && entries.hasNext()) {
+    while (entries.hasNext()) {
       Entry entry = entries.next();
       // The rejoin rule needs every configuration that a replica has to be on its author's disk.
       if (entry.hasConfiguration()
@@ -126,9 +205,6 @@ final class FollowerTracker {
       }
       append.addEntries(entry);
     }
-    if (append.getEntriesCount() > 0) {
-      unansweredSequence = append.getFlowSequence();
-    }
     // A single voter commits before its flush, and can have a learner.
     append
         .setCommitIndex(Math.min(node.state().commitIndex(), log.getDurableIndex()))
@@ -136,15 +212,18 @@ final class FollowerTracker {
     context.send(getNodeId(), ReplicaMessage.newBuilder().setTerm(log.getTerm()).setAppend(append));
   }
 
-  private void setDeferralTimer() {
-    if (!isDeferralTimerSet) {
+  /** Returns whether the last message is recent. A timer then sends the next one. */
+  private boolean tryDefer() {
+    hasDeferredAppend = context.getMonotonicMillis() < deferUntilMillis;
+    if (hasDeferredAppend && !isDeferralTimerSet) {
       isDeferralTimerSet = true;
       node.getExecutor()
           .schedule(
               this::sendDeferredAppend,
-              EMPTY_APPEND_DELAY_MILLIS * RaftTimers.TIME_SCALE,
+              DEFERRAL_MILLIS * RaftTimers.TIME_SCALE,
               TimeUnit.MILLISECONDS);
     }
+    return hasDeferredAppend;
   }
 
   private void sendDeferredAppend() {
@@ -153,7 +232,7 @@ final class FollowerTracker {
     if (hasDeferredAppend
         && leader != null
         && state.equals(leader.getFollowerStateOrNull(endpoint))) {
-      nextEmptyAppendMillis = Long.MIN_VALUE;
+      deferUntilMillis = Long.MIN_VALUE;
       node.sendAppendEntriesRequest(endpoint);
     }
   }
@@ -164,7 +243,8 @@ final class FollowerTracker {
     isWarmingUp = ack.getIsWarmingUp();
     needsSnapshot &= state.matchIndex() < log.getBase().getIndex();
     // After an ack without progress, MicroRaft would leave new entries to the next heartbeat.
-    if (!needsSnapshot && state.nextIndex() <= log.getLast().getIndex()) {
+    if (!needsSnapshot
+        && Math.max(state.nextIndex() - 1, streamedIndex) < log.getLast().getIndex()) {
       node.sendAppendEntriesRequest(endpoint);
     }
   }
@@ -172,6 +252,8 @@ final class FollowerTracker {
   /** Called after MicroRaft has handled {@code rejection}. */
   void onRejection(AppendRejection rejection) {
     recordResponse(rejection.getFlowSequence());
+    boolean hasLostStream = streamedIndex >= state.nextIndex();
+    streamedIndex = 0;
     if (rejection.getRejectedNextIndex() == state.nextIndex()) {
       long firstIndex = log.getBase().getIndex() + 1;
       needsSnapshot = rejection.getRejectedNextIndex() <= firstIndex;
@@ -179,6 +261,8 @@ final class FollowerTracker {
       if (!needsSnapshot) {
         node.sendAppendEntriesRequest(endpoint);
       }
+    } else if (hasLostStream) {
+      node.sendAppendEntriesRequest(endpoint);
     }
   }
 

@@ -26,6 +26,7 @@ import io.nomadtree.server.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftDriver {
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 4096;
 
+  private static final Comparator<FollowerTracker> BY_DESCENDING_MATCH_INDEX =
+      Comparator.comparingLong(FollowerTracker::getMatchIndex).reversed();
+
   private record Outgoing(int targetNodeId, RaftMessage message) {}
 
   private record Incoming(int senderNodeId, ReplicaMessage message) {}
@@ -62,6 +66,10 @@ final class RaftDriver {
   private final Deque<Outgoing> outbox = new ArrayDeque<>();
   private final List<Incoming> deferredAcks = new ArrayList<>();
   private final Map<Integer, FollowerTracker> followers = new TreeMap<>();
+
+  /** The followers that vote, most advanced first. Among equals, the order is kept. */
+  private final List<FollowerTracker> rankedVoters = new ArrayList<>();
+
   private int leaderTerm;
   private long termStartIndex;
 
@@ -159,6 +167,7 @@ final class RaftDriver {
   /** Suspends appends until the leadership ends or the heartbeat timeout passes. */
   CompletableFuture<?> transferLeadership(int targetNodeId) {
     successorNodeId = targetNodeId;
+    selectStandbys();
     return node.transferLeadership(new Endpoint(targetNodeId));
   }
 
@@ -262,6 +271,7 @@ final class RaftDriver {
       haveFollowersChanged = true;
       leaderTerm = getLeaderTerm();
       followers.clear();
+      rankedVoters.clear();
       if (leaderTerm != 0) {
         // MicroRaft counts its own copy of the term's first entry only after sending it from the
         // heap, which never happens if FollowerTracker sends it from the disk.
@@ -276,6 +286,24 @@ final class RaftDriver {
         followers.computeIfAbsent(
             nodeId, _ -> new FollowerTracker(context, log, node, nodeId, termStartIndex));
       }
+      rankedVoters.clear();
+      followers.forEach(
+          (nodeId, follower) -> {
+            follower.setStandby(false);
+            if (state.isVotingMember(new Endpoint(nodeId))) {
+              rankedVoters.add(follower);
+            }
+          });
+    }
+  }
+
+  /** A standby that overtakes another follower takes its place in the majority. */
+  private void selectStandbys() {
+    rankedVoters.sort(BY_DESCENDING_MATCH_INDEX);
+    int neededCount =
+        state.logReplicationQuorumSize() - (state.isVotingMember(state.localEndpoint()) ? 1 : 0);
+    for (int i = 0; i < rankedVoters.size(); i++) {
+      rankedVoters.get(i).setStandby(i >= neededCount && successorNodeId == 0);
     }
   }
 
@@ -287,6 +315,7 @@ final class RaftDriver {
       }
       deliver(ack.senderNodeId, ack.message);
       follower.onAck(ack.message.getAppendAck());
+      selectStandbys();
       // MicroRaft omits this if the ack advances the match index but not the commit index.
       node.tryRunQueries();
     }

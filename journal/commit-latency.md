@@ -1,0 +1,82 @@
+# The latency of a commit: fsyncs, Raft messages and rounds
+
+## Problem
+
+A sync waits for three Raft rounds in turn: prepare, decision and finish. `bench/run-nomadtree` at
+`9282ed7`, on an idle machine, one run of 10 s for each column and two for 32 connections:
+
+| Connections | 1 | 4 | 12 | 32 | 96 |
+|---|---|---|---|---|---|
+| Syncs/s | 105 | 276 | 640 | 773, 975 | 890 |
+| p50 ms | 9.1 | 13.8 | 17.3 | 38.1, 28.9 | 92.3 |
+| Server cores in use, of 12 | 1.7 | 4.0 | 7.4 | 10.3, 9.9 | 11.0 |
+
+So CPU sets the rate, and latency wastes a sixth of the cores. Three times PostgreSQL with 32
+connections means 6.7 ms for a sync, which is less than one takes alone.
+
+## The log appended for its first gigabyte
+
+`SegmentedLog` reuses files because an overwrite needs no sync of the file system's journal. We took
+that for the normal case. A loaded cluster had 620 MB of log and had never reused a file: three
+groups retain 128 MiB each, and a few records of the idle metadata group held the first segment until
+the log spanned twice its live bytes.
+
+One write and `fdatasync` of 12 KB on ext4, two runs of 300 on a busy machine:
+
+| File | Wall ms | CPU ms | Kept |
+|---|---|---|---|
+| Appended | 1.38, 0.91 | 0.29, 0.24 | |
+| Filled with zeros in writes of 4 KiB | 0.82, 0.53 | 0.17, 0.15 | |
+| Filled in writes of 256 KiB | 0.37, 0.42 | 0.11, 0.11 | yes |
+| The same, with `O_DIRECT` | 0.39, 0.69 | 0.10, 0.15 | |
+| The same, with `O_DIRECT` and `O_DSYNC` in one call | 0.38, 0.50 | 0.10, 0.11 | |
+
+`SpareFiles` fills the next file in the background while the log grows, which took 0.9% of the CPU in
+one profile. An oldest segment that is nearly empty is now copied forward at once, so that reuse begins
+sooner. The gain for a whole sync was not measured by itself.
+
+## Switches
+
+Each switch was set at random for every 250 ms of a 40 s run on an idle machine
+([experiments/replication-switches](../experiments/replication-switches/README.md)). The figures are
+changes in percent. Their standard error is about 4, and 1.3 for the rate with 2 connections.
+
+| Variant | Rate, 32 connections, two runs | CPU for each sync there | Rate, 2 connections | CPU there | Kept |
+|---|---|---|---|---|---|
+| Entries are streamed, without waiting for the last ack | +4.8, +8.9 | −2.4, −6.5 | +1.8 | −2.1 | yes |
+| A follower that the majority does not need gets batches | +2.4, −5.6 | −0.6, +6.0 | −1.3 | −8.8 | yes |
+| The log's thread runs the replica's next task | −4.1, +6.1 | +5.4, −8.6 | +2.0 | −7.4 | no |
+| The peer event loop runs the replica's tasks | −4.3, −11.2 | +0.8, +6.0 | −0.5 | +0.2 | no |
+| A replica's task always wakes a worker | +3.7, 0.0 | −1.7, +0.2 | +2.1 | −0.4 | no |
+| So does a commit or download task | −11.4, −1.7 | +9.2, +2.9 | +4.8 | −4.2 | no |
+| Each node pinned to 4 cores; one run on a busy machine | −5.3 | −3.4 | | | no |
+
+MicroRaft sends one message with entries at a time. Streaming sends 36% more messages and is still
+faster, because an entry no longer waits for another entry's fsync on the follower.
+
+Batches for a *standby* remove 30% of the messages and 27% of the fsyncs at a low load, which is where
+Nordane's storm and every shard of a large cluster run. They gain nothing at saturation, so a batch ends at
+16 entries. The cost is one wait of up to 25 ms when the other follower stalls; the standby then
+overtakes it and takes its place. A fork or a membership change goes to all followers at once:
+`ForkTest` showed that a late fork entry leaves the new shard with one copy fewer.
+
+Running tasks on the log's thread would let one cold read stop the fsyncs of all shards, for no clear gain.
+
+**Wrong guesses.** We expected thread handoffs to be the cost, since a sync has about 40. Removing a
+third of the wake-ups changed nothing, and under load the event loop became the queue. We also expected
+three JVMs to suffer from sharing each core's caches, and pinning them did not help.
+
+## Fewer rounds
+
+These were compared by reasoning, and none was built.
+
+| Design | Critical path | Why not |
+|---|---|---|
+| Today | 2 calls and 3 Raft rounds; 5 entries on 3 shards | |
+| Staged decision, as in CockroachDB's parallel commits: lock without logging, then log all writes at once | 3 calls and 2 rounds; 6 entries | It trades one fsync for a call and an entry, while CPU is the limit. Recovery must tell a finished attempt from one that was never staged, so participants keep a record of each |
+| The same, and the leader applies before it logs the finish | 3 calls and 1 round | A leader's state is then ahead of its log, which snapshots and splits rely on |
+| Locks only in the coordinator's decision | 2 calls and 2 rounds; 3 entries | A new leader must ask every coordinator what it holds, so one shard without a majority stops the others |
+| The verdict before the finish is logged | 2 calls and 2 rounds for the verdict | Promise 1 needs every touched shard, and the download waits for the finish anyway |
+
+With one shard there is no two-phase commit at all, and the rate was the same
+([event-scheduling.md](event-scheduling.md#the-shard-count)). That bounds what any of these can gain.
