@@ -122,11 +122,12 @@ public record ClusterStatus(
     return clusterMap;
   }
 
-  /** Returns whether nothing moves or splits, and every shard has its preferred leader. */
+  /** Returns whether nothing warms up, moves or splits, and every shard has its preferred leader. */
   @JsonProperty("settled")
   public boolean isSettled() {
     ClusterMap known = clusterMap;
     return known != null
+        && !isWarmingUp()
         && ClusterMaps.isSettled(known)
         && ClusterMaps.listDataShards(known).stream()
             .allMatch(shard -> findLeader(shard.getId()).orElse(0) == shard.getTargetNodeIds(0));

@@ -1,5 +1,6 @@
 package io.nomadtree.server.topology;
 
+import java.util.function.IntPredicate;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ClusterShard;
@@ -24,6 +25,9 @@ final class PlacementPlanner {
   private final ClusterMap.Builder map;
   private final Set<Integer> responsiveNodeIds;
 
+  /** Such a node would slow the commits of its shards, so it gets replicas only as a repair. */
+  private final IntPredicate isWarmingUp;
+
   /** The nodes that can get a replica. */
   private final List<Integer> usableNodeIds;
 
@@ -32,7 +36,8 @@ final class PlacementPlanner {
 
   private final int[] incomingMoveCounts;
 
-  PlacementPlanner(ClusterMap.Builder map, Set<Integer> responsiveNodeIds) {
+  PlacementPlanner(ClusterMap.Builder map, Set<Integer> responsiveNodeIds, IntPredicate isWarmingUp) {
+ this.isWarmingUp = isWarmingUp;
     this.map = map;
     this.responsiveNodeIds = responsiveNodeIds;
     usableNodeIds =
@@ -103,7 +108,7 @@ final class PlacementPlanner {
       findDestination(shard, source)
           .filter(
               destination ->
-                  countInZone(shard, destination, source) < countInZone(shard, source, source))
+                  !isWarmingUp.test(destination) && countInZone(shard, destination, source) < countInZone(shard, source, source))
           .ifPresent(destination -> move(shard, source, destination));
     }
   }
@@ -115,7 +120,7 @@ final class PlacementPlanner {
         usableNodeIds.stream()
             .sorted(Comparator.comparingInt(nodeId -> replicaCounts[nodeId]))
             .toList()) {
-      if (replicaCounts[destination] + 2 <= maxCount && canReceive(destination)) {
+      if (replicaCounts[destination] + 2 <= maxCount && canReceive(destination) && !isWarmingUp.test(destination)) {
         takeReplica(shards, destination);
       }
     }

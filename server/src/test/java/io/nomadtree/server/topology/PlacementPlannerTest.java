@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlacementPlannerTest {
   private ClusterMap.Builder map;
   private final Set<Integer> silentNodeIds = new HashSet<>();
+  private final Set<Integer> warmingNodeIds = new HashSet<>();
   private int moveCount;
 
   @ParameterizedTest
@@ -47,7 +48,7 @@ class PlacementPlannerTest {
     found(3, 6, _ -> "");
     addNodes(3, _ -> "");
 
-    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5, 6)).plan(true);
+    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5, 6), _ -> false).plan(true);
 
     assertThat(map.getShardsList())
         .anyMatch(ClusterMaps::isMoving)
@@ -82,6 +83,21 @@ class PlacementPlannerTest {
     assertThat(map.getShardsList())
         .allSatisfy(
             shard -> assertThat(shard.getVoterNodeIdsList()).containsExactlyInAnyOrder(1, 5, 3));
+  }
+
+  @Test
+  void givesAWarmingNodeReplicasOnlyAsARepair() {
+    found(3, 6, _ -> "zone-0");
+    addNodes(1, _ -> "zone-1");
+    warmingNodeIds.add(4);
+
+    runToRest();
+    assertThat(moveCount).isZero();
+
+    silentNodeIds.add(2);
+    MapEdits.markDead(map.getNodesBuilder(1));
+    runToRest();
+    assertThat(map.getShardsList()).allMatch(shard -> shard.getVoterNodeIdsList().contains(4));
   }
 
   @Test
@@ -139,7 +155,7 @@ class PlacementPlannerTest {
     for (int round = 0; !map.build().equals(previous); round++) {
       assertThat(round).isLessThan(100);
       previous = map.build();
-      new PlacementPlanner(map, responsiveNodeIds).plan(true);
+      new PlacementPlanner(map, responsiveNodeIds, warmingNodeIds::contains).plan(true);
       Map<Integer, Long> incomingCounts = countByNode(PlacementPlannerTest::listLearners);
       assertThat(incomingCounts.values())
           .allMatch(count -> count <= PlacementPlanner.MAX_INCOMING_MOVE_COUNT);
