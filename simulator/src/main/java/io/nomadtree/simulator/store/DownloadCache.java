@@ -1,5 +1,7 @@
 package io.nomadtree.simulator.store;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import java.util.ArrayList;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -11,16 +13,15 @@ import java.util.List;
  * the same next version. Bounded and thread-safe.
  */
 public final class DownloadCache {
-  private static final int MIN_SHARED_CHUNK_BYTES = 8 << 10;
   private static final int MAX_CHUNK_BYTES = 16 << 20;
-  private static final int MIN_SHARED_CHANGE_COUNT = 500;
+  private static final int MIN_SHARED_CHANGE_COUNT = 300;
   private static final int MAX_CHANGE_COUNT = 500_000;
 
-  private final LoadingCache<ByteString, DecodedChunk> decodedChunks =
+  private final Cache<ByteString, DecodedChunk> decodedChunks =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CHUNK_BYTES)
           .<ByteString, DecodedChunk>weigher((chunk, _) -> chunk.size())
-          .build(DecodedChunk::decode);
+          .build();
   private final LoadingCache<Transition, Partition> nextVersions =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CHANGE_COUNT)
@@ -38,15 +39,37 @@ public final class DownloadCache {
   }
 
   DecodedChunk decodeChunk(ByteString chunk) {
-    return chunk.size() < MIN_SHARED_CHUNK_BYTES
-        ? DecodedChunk.decode(chunk)
-        : decodedChunks.get(chunk);
+    DecodedChunk cached = decodedChunks.getIfPresent(chunk);
+    if (cached != null) {
+      return cached;
+    }
+    DecodedChunk decoded = DecodedChunk.decode(chunk);
+    return decoded.slices().values().stream().anyMatch(DownloadCache::isShared)
+        ? decodedChunks.get(chunk, _ -> decoded)
+        : decoded;
   }
 
+  /**
+   * Applies the small slices last if that gives the same result, because the patches between the
+   * server's shared pages differ from device to device.
+   */
   Partition applySlices(Partition partition, List<Slice> slices) {
-    Transition transition = new Transition(partition, slices);
-    return transition.getChangeCount() < MIN_SHARED_CHANGE_COUNT
-        ? transition.apply()
-        : nextVersions.get(transition);
+    List<Slice> shared = new ArrayList<>();
+    List<Slice> deferred = new ArrayList<>();
+    for (Slice slice : slices) {
+      if (!isShared(slice)) {
+        deferred.add(slice);
+      } else if (deferred.stream().anyMatch(slice::overlaps)) {
+        return partition.applySlices(slices);
+      } else {
+        shared.add(slice);
+      }
+    }
+    Partition next = shared.isEmpty() ? partition : nextVersions.get(new Transition(partition, shared));
+    return deferred.isEmpty() ? next : next.applySlices(deferred);
+  }
+
+  private static boolean isShared(Slice slice) {
+    return slice.getChangeCount() >= MIN_SHARED_CHANGE_COUNT;
   }
 }

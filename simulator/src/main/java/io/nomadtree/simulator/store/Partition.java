@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Partition {
   static final Partition EMPTY = new Partition(null);
 
-  private static final int MAX_LAYER_COUNT = 16;
+  private static final int MAX_LAYER_COUNT = 32;
   private static final byte[] TOMBSTONE = new byte[0];
 
   private final @Nullable Partition previous;

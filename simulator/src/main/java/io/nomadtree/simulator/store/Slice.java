@@ -1,5 +1,10 @@
 package io.nomadtree.simulator.store;
 
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
 import java.util.ArrayList;
@@ -12,6 +17,22 @@ import java.util.List;
 final class Slice {
   final List<Node> nodes = new ArrayList<>();
   final List<NodeUpdate> updates = new ArrayList<>();
+
+  private volatile @Nullable Set<ByteString> ids;
+
+  /** Returns whether both change some node. Only the first call reads all of this slice. */
+  boolean overlaps(Slice other) {
+    Set<ByteString> ownIds = ids;
+    if (ownIds == null) {
+      ownIds = streamIds().collect(Collectors.toSet());
+      ids = ownIds;
+    }
+    return other.streamIds().anyMatch(ownIds::contains);
+  }
+
+  private Stream<ByteString> streamIds() {
+    return Stream.concat(nodes.stream().map(Node::getId), updates.stream().map(NodeUpdate::getId));
+  }
 
   int getChangeCount() {
     return nodes.size() + updates.size();

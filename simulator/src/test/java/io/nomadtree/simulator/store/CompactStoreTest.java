@@ -84,6 +84,21 @@ class CompactStoreTest {
     assertThat(partitions.getFirst()).isSameAs(partitions.getLast());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6000})
+  void keepsTheResultOfASmallChunkBeforeASharedOne(int ordinal) {
+    ByteString patch =
+        compress(Changes.newBuilder().addNodes(createNode(new NodeId(7, 7, ordinal), PRICES, "old")));
+    CompactStore expected = new CompactStore(new DownloadCache());
+    expected.applyDownload(STATE, List.of(patch), false);
+    expected.applyDownload(STATE, List.of(createPriceList()), false);
+
+    CompactStore actual = new CompactStore(cache);
+    actual.applyDownload(STATE, List.of(patch, createPriceList()), false);
+
+    assertThat(StoreDigests.computeDigest(actual)).isEqualTo(StoreDigests.computeDigest(expected));
+  }
+
   @Test
   void rejectsUpdateOfMissingNodeAndKeepsTheReplica() {
     CompactStore store = new CompactStore(cache);
