@@ -122,7 +122,9 @@ public record ClusterStatus(
     return clusterMap;
   }
 
-  /** Returns whether nothing warms up, moves or splits, and every shard has its preferred leader. */
+  /**
+   * Returns whether nothing warms up, moves or splits, and every shard has its preferred leader.
+   */
   @JsonProperty("settled")
   public boolean isSettled() {
     ClusterMap known = clusterMap;

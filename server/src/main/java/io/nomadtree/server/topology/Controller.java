@@ -150,7 +150,10 @@ final class Controller {
             reports.put(nodeId, received.report);
           }
         });
-    new PlacementPlanner(next, reports.keySet(), nodeId -> reports.containsKey(nodeId) && reports.get(nodeId).getIsWarmingUp())
+    new PlacementPlanner(
+            next,
+            reports.keySet(),
+            nodeId -> reports.containsKey(nodeId) && reports.get(nodeId).getIsWarmingUp())
         .plan(/* evensLeaderCounts= */ !loadBalancer.holdsLeaders(tickCount));
     if (next.getSettings().getBalances()) {
       loadBalancer.balance(next, reports, tickCount);

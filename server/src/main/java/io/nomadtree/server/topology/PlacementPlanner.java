@@ -1,6 +1,5 @@
 package io.nomadtree.server.topology;
 
-import java.util.function.IntPredicate;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ClusterShard;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Chooses the target nodes of shards, in one pass over a map. In the order of priority, it replaces
@@ -36,8 +36,9 @@ final class PlacementPlanner {
 
   private final int[] incomingMoveCounts;
 
-  PlacementPlanner(ClusterMap.Builder map, Set<Integer> responsiveNodeIds, IntPredicate isWarmingUp) {
- this.isWarmingUp = isWarmingUp;
+  PlacementPlanner(
+      ClusterMap.Builder map, Set<Integer> responsiveNodeIds, IntPredicate isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
     this.map = map;
     this.responsiveNodeIds = responsiveNodeIds;
     usableNodeIds =
@@ -108,7 +109,9 @@ final class PlacementPlanner {
       findDestination(shard, source)
           .filter(
               destination ->
-                  !isWarmingUp.test(destination) && countInZone(shard, destination, source) < countInZone(shard, source, source))
+                  !isWarmingUp.test(destination)
+                      && countInZone(shard, destination, source)
+                          < countInZone(shard, source, source))
           .ifPresent(destination -> move(shard, source, destination));
     }
   }
@@ -120,7 +123,9 @@ final class PlacementPlanner {
         usableNodeIds.stream()
             .sorted(Comparator.comparingInt(nodeId -> replicaCounts[nodeId]))
             .toList()) {
-      if (replicaCounts[destination] + 2 <= maxCount && canReceive(destination) && !isWarmingUp.test(destination)) {
+      if (replicaCounts[destination] + 2 <= maxCount
+          && canReceive(destination)
+          && !isWarmingUp.test(destination)) {
         takeReplica(shards, destination);
       }
     }

@@ -213,7 +213,8 @@ public final class Topology {
         NodeReport.newBuilder()
             .setMapVersion(map.getVersion())
             .setNode(node.self())
-            .setIsWarmingUp(node.environment().isWarmingUp()).setCpuPercent(loadMeter.getCpuPercent());
+            .setIsWarmingUp(node.environment().isWarmingUp())
+            .setCpuPercent(loadMeter.getCpuPercent());
     for (GroupReplica replica : replicas.join().getAll()) {
       ReplicaStatus status = replica.getStatus();
       GroupConfiguration configuration = replica.getLog().getStatus().configuration();

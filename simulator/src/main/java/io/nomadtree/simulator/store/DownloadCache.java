@@ -1,10 +1,10 @@
 package io.nomadtree.simulator.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import java.util.ArrayList;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -65,7 +65,8 @@ public final class DownloadCache {
         shared.add(slice);
       }
     }
-    Partition next = shared.isEmpty() ? partition : nextVersions.get(new Transition(partition, shared));
+    Partition next =
+        shared.isEmpty() ? partition : nextVersions.get(new Transition(partition, shared));
     return deferred.isEmpty() ? next : next.applySlices(deferred);
   }
 

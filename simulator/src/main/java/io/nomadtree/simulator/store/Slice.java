@@ -1,14 +1,14 @@
 package io.nomadtree.simulator.store;
 
 import com.google.protobuf.ByteString;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of one chunk that concerns one partition. It is compared by identity, and is not

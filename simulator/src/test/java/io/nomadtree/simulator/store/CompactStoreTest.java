@@ -88,7 +88,8 @@ class CompactStoreTest {
   @ValueSource(ints = {1, 6000})
   void keepsTheResultOfASmallChunkBeforeASharedOne(int ordinal) {
     ByteString patch =
-        compress(Changes.newBuilder().addNodes(createNode(new NodeId(7, 7, ordinal), PRICES, "old")));
+        compress(
+            Changes.newBuilder().addNodes(createNode(new NodeId(7, 7, ordinal), PRICES, "old")));
     CompactStore expected = new CompactStore(new DownloadCache());
     expected.applyDownload(STATE, List.of(patch), false);
     expected.applyDownload(STATE, List.of(createPriceList()), false);
