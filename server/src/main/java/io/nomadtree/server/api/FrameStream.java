@@ -40,7 +40,9 @@ final class FrameStream implements FrameSink {
     }
     isStarted = true;
     meter.recordFrame(frame);
-    Supplier<CompletableFuture<Void>> write = () -> writer.writePart(format.encodeFrame(frame));
+    // A device uses chunks only with the resume token or the end that follows them.
+    boolean mayWait = frame.hasChunk() || frame.hasEnd();
+    Supplier<CompletableFuture<Void>> write = () -> writer.writePart(format.encodeFrame(frame), mayWait);
     lastWrite =
         format == BodyFormat.BINARY
             ? lastWrite.thenCompose(_ -> write.get())

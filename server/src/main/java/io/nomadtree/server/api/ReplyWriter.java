@@ -50,11 +50,19 @@ final class ReplyWriter {
   }
 
   /** Completes when less than one slice is pending. */
-  synchronized CompletableFuture<Void> writePart(ByteString part) {
+  CompletableFuture<Void> writePart(ByteString part) {
+    return writePart(part, /* mayWait= */ false);
+  }
+
+  /** If {@code mayWait}, less than a slice is sent only with a later part, in one system call. */
+  synchronized CompletableFuture<Void> writePart(ByteString part, boolean mayWait) {
     if (isClosed()) {
       return completion;
     }
-    appendPart(part);
+    pending = pending.concat(part);
+    if (!mayWait || pending.size() >= SLICE_BYTES) {
+      scheduleDrain();
+    }
     if (pending.size() < SLICE_BYTES) {
       return CompletableFuture.completedFuture(null);
     }
@@ -65,12 +73,12 @@ final class ReplyWriter {
   /** Ends the reply, and completes when the socket has taken all of it. */
   synchronized CompletableFuture<Void> writeLastPart(ByteString part) {
     hasLastPart = true;
-    appendPart(part);
+    pending = pending.concat(part);
+    scheduleDrain();
     return completion;
   }
 
-  private void appendPart(ByteString part) {
-    pending = pending.concat(part);
+  private void scheduleDrain() {
     if (!isDrainScheduled) {
       isDrainScheduled = true;
       eventLoop.execute(this::drainPending);
