@@ -58,7 +58,7 @@ public final class ArchiveGenerator {
   public static void main(String[] arguments) throws IOException {
     ArchiveGenerator generator =
         new ArchiveGenerator(
-            WorkloadReader.readFile(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
+            WorkloadReader.readFiles(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
     Arrays.stream(arguments, 3, arguments.length)
         .parallel()
         .forEach(index -> generator.writePart(Path.of(arguments[2]), Integer.parseInt(index)));

@@ -30,8 +30,9 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--workload",
       paramLabel = "FILE",
       required = true,
-      description = "The JSON workload; see docs/simulator.md.")
-  private Path workloadFile;
+      description =
+          "The JSON workload; see docs/simulator.md. A later file overrides an earlier one.")
+  private Path[] workloadFiles;
 
   @Option(
       names = "--report",
@@ -110,7 +111,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Workload workload = WorkloadReader.readFile(workloadFile);
+    Workload workload = WorkloadReader.readFiles(workloadFiles);
     SimulationOptions options =
         new SimulationOptions(
             clusterDirectory,

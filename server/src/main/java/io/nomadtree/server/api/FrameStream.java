@@ -42,7 +42,8 @@ final class FrameStream implements FrameSink {
     meter.recordFrame(frame);
     // A device uses chunks only with the resume token or the end that follows them.
     boolean mayWait = frame.hasChunk() || frame.hasEnd();
-    Supplier<CompletableFuture<Void>> write = () -> writer.writePart(format.encodeFrame(frame), mayWait);
+    Supplier<CompletableFuture<Void>> write =
+        () -> writer.writePart(format.encodeFrame(frame), mayWait);
     lastWrite =
         format == BodyFormat.BINARY
             ? lastWrite.thenCompose(_ -> write.get())

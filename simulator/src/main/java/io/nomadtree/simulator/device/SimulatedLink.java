@@ -36,6 +36,7 @@ public final class SimulatedLink implements Connection {
   private long startDelayNanos;
   private long waitNanos;
   private long verdictWaitNanos;
+  private long verdictDelayNanos;
   private long applyNanos;
   private int requestCount;
   private int dropCount;
@@ -67,6 +68,7 @@ public final class SimulatedLink implements Connection {
         startDelayNanos / 1000,
         waitNanos / 1000,
         verdictWaitNanos / 1000,
+        verdictDelayNanos / 1000,
         applyNanos / 1000,
         requestCount,
         dropCount,
@@ -120,6 +122,7 @@ public final class SimulatedLink implements Connection {
     frames.add(frame);
     if (frame.getVerdicts().getVerdictsCount() > 0) {
       verdictWaitNanos = measureWaitNanos();
+      verdictDelayNanos = verdictWaitNanos + transferNanos;
     }
   }
 

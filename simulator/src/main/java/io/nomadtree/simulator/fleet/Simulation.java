@@ -18,6 +18,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,17 +82,22 @@ public final class Simulation {
       Report.Audit audit =
           FinalAudit.run(workload, auditor, office.getWatermarks(), analysis.getFailedOrders());
       int roundCountBeforeStorm = workload.backOffice().historyStepCount() + 1;
+      LongToIntFunction getShardId = testbed.cluster().getShardMap()::getShardId;
       Report.Traffic traffic =
           analysis.measureTraffic(
-              testbed.cluster().getShardMap()::getShardId,
-              step -> office.getRepricedShare(step, roundCountBeforeStorm));
+              getShardId, step -> office.getRepricedShare(step, roundCountBeforeStorm));
 
       progress.startPhase("check", "replaying the history on the model");
       List<Path> historyFiles = new ArrayList<>(fleet.fetchHistories(workspace));
       historyFiles.add(historyFile);
       CheckResult check = HistoryChecker.checkFiles(historyFiles);
       return analysis.createReport(
-          check, audit, traffic, office.getCounts(), progress.getSecondsByPhase());
+          check,
+          audit,
+          traffic,
+          analysis.measureCommitGapMillis(getShardId),
+          office.getCounts(),
+          progress.getSecondsByPhase());
     }
   }
 

@@ -25,6 +25,7 @@ public record Report(
     Traffic traffic,
     Map<String, Map<String, Long>> backOfficeCounts,
     List<InjectedFault> faults,
+    List<Double> commitGapMillis,
     Check check,
     Map<String, Double> phaseSeconds,
     Workload workload,

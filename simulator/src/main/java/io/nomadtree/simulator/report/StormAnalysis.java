@@ -14,7 +14,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
@@ -45,6 +48,7 @@ public final class StormAnalysis {
       CheckResult check,
       Report.Audit audit,
       Report.Traffic traffic,
+      List<Double> commitGapMillis,
       Map<String, Map<String, Long>> backOfficeCounts,
       Map<String, Double> phaseSeconds) {
     Report.Cohort fleet = measureCohort(_ -> true);
@@ -64,6 +68,7 @@ public final class StormAnalysis {
         traffic,
         backOfficeCounts,
         storm.faults(),
+        commitGapMillis,
         new Report.Check(
             check.violationCounts().getOrDefault(Promise.JUSTIFIED_REFUSAL, 0L),
             check.undecidedCount(),
@@ -160,6 +165,52 @@ public final class StormAnalysis {
             uploads.stream().mapToInt(sync -> sync.profile().lastSyncStep()).max().orElse(0)),
         computeMean(sync -> sync.timing().uploadByteCount()),
         computeMean(sync -> sync.timing().downloadByteCount()));
+  }
+
+  /**
+   * Returns, for each fault, the longest time during it in which some shard completed no upload.
+   * That includes the devices' failover, and the time until the next upload arrives.
+   *
+   * @param getShardId maps a placement key to its shard
+   */
+  public List<Double> measureCommitGapMillis(LongToIntFunction getShardId) {
+    Map<Integer, NavigableSet<Long>> verdictMicrosByShard = new HashMap<>();
+    for (Sync sync : uploads) {
+      if (sync.isComplete()) {
+        long verdictMicros = sync.profile().arrivalMicros() + sync.timing().verdictDelayMicros();
+        for (long key : sync.upload().writtenPlacementKeys()) {
+          verdictMicrosByShard
+              .computeIfAbsent(getShardId.applyAsInt(key), _ -> new TreeSet<>())
+              .add(verdictMicros);
+        }
+      }
+    }
+    return storm.faults().stream()
+        .map(
+            fault ->
+                verdictMicrosByShard.values().stream()
+                        .mapToLong(times -> findLongestGap(times, fault.interval()))
+                        .max()
+                        .orElse(0)
+                    / 1000.0)
+        .toList();
+  }
+
+  /**
+   * Returns the largest difference between consecutive {@code times} that overlaps {@code period}.
+   */
+  private static long findLongestGap(NavigableSet<Long> times, Interval period) {
+    long longestGap = 0;
+    long previous =
+        Objects.requireNonNullElse(times.lower(period.startMicros()), period.startMicros());
+    for (long time : times.tailSet(period.startMicros())) {
+      if (previous > period.endMicros()) {
+        break;
+      }
+      longestGap = Math.max(longestGap, time - previous);
+      previous = time;
+    }
+    return longestGap;
   }
 
   private double measureContestedEditShare() {

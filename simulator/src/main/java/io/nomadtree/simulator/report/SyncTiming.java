@@ -7,6 +7,7 @@ package io.nomadtree.simulator.report;
  * @param waitMicros from the scheduled arrival to the last byte of the download, without the link's
  *     own transfer time
  * @param verdictWaitMicros the same, to the last verdict
+ * @param verdictDelayMicros from the scheduled arrival to the last verdict, with the transfer time
  * @param applyMicros from the last byte until the device shows the new watermark
  * @param uploadByteCount of the serialized requests, before compression
  */
@@ -14,6 +15,7 @@ public record SyncTiming(
     long startDelayMicros,
     long waitMicros,
     long verdictWaitMicros,
+    long verdictDelayMicros,
     long applyMicros,
     int requestCount,
     int dropCount,

@@ -75,12 +75,16 @@ public final class SalesModel {
     for (Line line : order.lines()) {
       if (line.product() < tree.stockedProductCount()) {
         NodeId stock = transaction.resolve(layout.getStockPath(warehouse, line.product()));
-        transaction.add(
-            stock,
-            AVAILABLE,
-            -line.quantity(),
-            Bounds.atLeast(0),
-            createFallbacks(line.id(), "backorder"));
+        if (work.useStockBounds()) {
+          transaction.add(
+              stock,
+              AVAILABLE,
+              -line.quantity(),
+              Bounds.atLeast(0),
+              createFallbacks(line.id(), "backorder"));
+        } else {
+          transaction.add(stock, AVAILABLE, -line.quantity());
+        }
       }
     }
     transaction.add(account, BALANCE, order.total());

@@ -15,6 +15,7 @@ import java.util.List;
  * @param chainLength the transactions in a dependent chain: a new account, then orders for it
  * @param contestedEditShare the share of leaf edits whose field another rep also edits
  * @param useOtherwise whether stock and credit checks have a fallback
+ * @param useStockBounds if false, orders subtract from stock without a guard
  */
 public record WorkSettings(
     int operationsPerDevice,
@@ -24,7 +25,8 @@ public record WorkSettings(
     int chainLength,
     double contestedEditShare,
     CreditCheck creditCheck,
-    boolean useOtherwise) {
+    boolean useOtherwise,
+    boolean useStockBounds) {
 
   public WorkSettings {
     checkAtLeast("operationsPerDevice", operationsPerDevice, 0);

@@ -37,24 +37,43 @@ public final class WorkloadReader {
 
   private WorkloadReader() {}
 
-  /** Returns the workload in {@code file}, or throws {@link IllegalArgumentException}. */
-  public static Workload readFile(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
-      throw new IllegalArgumentException("workload " + file + " is not a file");
+  /**
+   * Returns the workload in {@code files}, or throws {@link IllegalArgumentException}. Each file
+   * overrides the earlier ones, and must leave a valid workload.
+   */
+  public static Workload readFiles(Path... files) throws IOException {
+    JsonNode settings = readDefaults();
+    for (Path file : files) {
+      if (!Files.isRegularFile(file)) {
+        throw new IllegalArgumentException("workload " + file + " is not a file");
+      }
+      try (InputStream input = Files.newInputStream(file)) {
+        applyOverrides(settings, input, file.toString());
+      }
     }
-    try (InputStream input = Files.newInputStream(file)) {
-      return read(input, file.toString());
+    return MAPPER.treeToValue(settings, Workload.class);
+  }
+
+  /** As {@link #readFiles}; error messages call the input {@code sourceName}. */
+  public static Workload read(InputStream input, String sourceName) throws IOException {
+    return applyOverrides(readDefaults(), input, sourceName);
+  }
+
+  private static JsonNode readDefaults() throws IOException {
+    try (InputStream defaults = WorkloadReader.class.getResourceAsStream("defaults.json")) {
+      return MAPPER.readTree(defaults);
     }
   }
 
-  /** As {@link #readFile}; error messages call the input {@code sourceName}. */
-  public static Workload read(InputStream input, String sourceName) throws IOException {
+  /** Merges {@code input} into {@code settings}, and returns the result as a workload. */
+  private static Workload applyOverrides(JsonNode settings, InputStream input, String sourceName)
+      throws IOException {
     String prefix = "workload " + sourceName + ": ";
-    try (InputStream defaults = WorkloadReader.class.getResourceAsStream("defaults.json")) {
-      if (!(MAPPER.readTree(input) instanceof ObjectNode settings)) {
+    try {
+      if (!(MAPPER.readTree(input) instanceof ObjectNode overrides)) {
         throw new IllegalArgumentException(prefix + "expected a JSON object");
       }
-      return MAPPER.treeToValue(merge(MAPPER.readTree(defaults), settings), Workload.class);
+      return MAPPER.treeToValue(merge(settings, overrides), Workload.class);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(prefix + describeError(e), e);
     }

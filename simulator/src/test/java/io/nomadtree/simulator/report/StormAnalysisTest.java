@@ -64,6 +64,26 @@ class StormAnalysisTest {
   }
 
   @Test
+  void commitGapIsThatOfTheShardThatStalledDuringTheFault() {
+    Fault fault = new Fault(10, Fault.Action.KILL, Fault.Target.NODE, 1, 1);
+    List<InjectedFault> faults =
+        List.of(
+            new InjectedFault(fault, 1, new Interval(10_000_000, 11_000_000)),
+            new InjectedFault(fault, 1, new Interval(16_000_000, 17_000_000)));
+    IntToLongFunction getWaitMicros =
+        index -> {
+          long arrivalMicros = PLAN.getProfile(index).arrivalMicros();
+          boolean isStalled = index % 2 == 0 && arrivalMicros >= 10_000_000;
+          return isStalled ? Math.max(0, 12_000_000 - arrivalMicros) : 0;
+        };
+
+    Report report = createReport(getWaitMicros, faults, CLEAN_CHECK, CLEAN_AUDIT);
+
+    assertThat(report.commitGapMillis().getFirst()).isBetween(2000.0, 2400.0);
+    assertThat(report.commitGapMillis().getLast()).isBetween(1.0, 400.0);
+  }
+
+  @Test
   void failsOnViolationNegativeStockAndMissingOrder() {
     CheckResult check =
         new CheckResult(Map.of(Promise.JUSTIFIED_REFUSAL, 2L), List.of(), 0, 0, Map.of());
@@ -89,7 +109,13 @@ class StormAnalysisTest {
             .toList();
     StormAnalysis analysis = new StormAnalysis(WORKLOAD, new StormResult(outcomes, faults, 0, 0));
     Report.Traffic traffic = analysis.measureTraffic(key -> (int) (key % 3), _ -> 0);
-    return analysis.createReport(check, audit, traffic, Map.of(), Map.of());
+    return analysis.createReport(
+        check,
+        audit,
+        traffic,
+        analysis.measureCommitGapMillis(key -> (int) (key % 3)),
+        Map.of(),
+        Map.of());
   }
 
   /** Even devices write three shards. Each edits one field alone, and one with a neighbor. */
@@ -97,7 +123,7 @@ class StormAnalysisTest {
     return new DeviceOutcome(
         index,
         "",
-        new SyncTiming(0, waitMicros, 0, 0, 1, 0, 0, 0),
+        new SyncTiming(0, waitMicros, waitMicros, waitMicros, 0, 1, 0, 0, 0),
         new UploadSummary(
             200,
             new Tally(3, 1, 0, 0, 0),

@@ -26,6 +26,18 @@ class WorkloadReaderTest {
   }
 
   @Test
+  void laterFileOverridesAnEarlierOne() throws IOException {
+    Workload workload =
+        WorkloadReader.readFiles(
+            BENCHMARK_DIRECTORY.resolve("nordane.json"),
+            BENCHMARK_DIRECTORY.resolve("overrides/60-seconds.json"));
+
+    assertThat(workload.storm().seconds()).isEqualTo(60);
+    assertThat(workload.storm().pastReadShare()).isEqualTo(0.05);
+    assertThat(workload.fleet().deviceCount()).isEqualTo(30_000);
+  }
+
+  @Test
   void acceptsByteOrderMark() {
     assertThat(Workloads.parse("\uFEFF{'seed': 7}").seed()).isEqualTo(7);
   }
@@ -82,6 +94,6 @@ class WorkloadReaderTest {
   }
 
   private static Workload readBenchmark(String name) throws IOException {
-    return WorkloadReader.readFile(BENCHMARK_DIRECTORY.resolve(name + ".json"));
+    return WorkloadReader.readFiles(BENCHMARK_DIRECTORY.resolve(name + ".json"));
   }
 }
