@@ -30,9 +30,14 @@ public final class StepCache {
     static final long ANY_WATERMARK = -1;
   }
 
-  /** Under a key for any watermark, it was computed for {@code lowestWatermark}. */
+  /** A step's result. It is valid from {@code lowestWatermark} on. */
   record Entry(
-      List<Page> pages, long lowestWatermark, List<ScanTask> nextTasks, List<Anchor> anchors) {}
+      List<Page> pages, long lowestWatermark, List<ScanTask> nextTasks, List<Anchor> anchors) {
+    long estimateHeapBytes() {
+      return (long) BYTES_PER_TASK * (nextTasks.size() + anchors.size())
+          + pages.stream().mapToLong(page -> page.chunk().size()).sum();
+    }
+  }
 
   private static final int BYTES_PER_TASK = 128;
   private static final int BYTES_PER_NAMED_CHILD = 160;
@@ -42,13 +47,15 @@ public final class StepCache {
   final EquivalentWatermarks watermarks = new EquivalentWatermarks();
   final PageCache pages;
   private final LruCache<Key, Entry> entries;
+  private final LruCache<Key, WalkPage> walkPages;
   private final LruCache<Key, List<FieldPage>> fieldPages;
   private final Map<Key, Object> computationLocks = new ConcurrentHashMap<>();
   private final AtomicLongArray recentFingerprints = new AtomicLongArray(1 << FINGERPRINT_BITS);
 
   public StepCache(long maxBytes, PageCache pages) {
     this.pages = pages;
-    entries = new LruCache<>(maxBytes - maxBytes / 4);
+    entries = new LruCache<>(maxBytes / 2);
+    walkPages = new LruCache<>(maxBytes / 4);
     fieldPages = new LruCache<>(maxBytes / 4);
   }
 
@@ -75,11 +82,17 @@ public final class StepCache {
   }
 
   void put(Key key, Entry entry) {
-    long byteCount = estimateHeapBytes(key) + (long) BYTES_PER_TASK * entry.nextTasks.size();
-    for (Page page : entry.pages) {
-      byteCount += page.chunk().size();
-    }
-    entries.put(key, entry, byteCount);
+    entries.put(key, entry, estimateHeapBytes(key) + entry.estimateHeapBytes());
+  }
+
+  /** Returns the latest page for {@code key}, unless that is of a time above {@code watermark}. */
+  @Nullable WalkPage findWalkPage(Key key, long watermark) {
+    WalkPage page = walkPages.get(key);
+    return page == null || page.watermark > watermark ? null : page;
+  }
+
+  void putWalkPage(Key key, WalkPage page) {
+    walkPages.put(key, page, estimateHeapBytes(key) + page.estimateHeapBytes());
   }
 
   /** Returns the page that covers most of {@code (since, to]} and nothing else, or null. */

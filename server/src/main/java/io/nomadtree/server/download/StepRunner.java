@@ -1,7 +1,6 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.ScanRequest;
@@ -134,40 +133,34 @@ final class StepRunner {
   /** A change of a price costs a first sync only the page that holds it. */
   private Result computeFullWalk(StepCache.Key key) {
     StepCache.Key latestKey = createKeyForAnyWatermark(key.task());
-    StepCache.Entry latest = cache.find(latestKey, key.to());
-    Shared result;
+    WalkPage latest = cache.findWalkPage(latestKey, key.to());
     if (latest != null && isUnchanged(latest, key)) {
       cache.pages.countEvent(PageCache.Event.REVALIDATED);
-      result = new Shared(latest, false);
-      cache.put(key, latest);
-    } else {
-      StepOutput output = compute(key.task());
-      if (!isWorthSharing(key, output)) {
-        return new Private(output);
-      }
-      result = share(key, output, 0);
+      cache.put(key, latest.entry);
+      cache.putWalkPage(latestKey, latest.withWatermark(key.to()));
+      return new Shared(latest.entry, false);
     }
-    StepCache.Entry entry = result.entry;
-    cache.put(
-        latestKey,
-        new StepCache.Entry(entry.pages(), key.to(), entry.nextTasks(), entry.anchors()));
+    StepOutput output = compute(key.task());
+    if (!isWorthSharing(key, output)) {
+      return new Private(output);
+    }
+    Shared result = share(key, output, 0);
+    cache.putWalkPage(
+        latestKey, WalkPage.of(result.entry, key.to(), output.changes.getNodesList()));
     return result;
   }
 
-  /** Returns whether all changes since a walk are of fields of nodes that it did not send. */
-  private boolean isUnchanged(StepCache.Entry walk, StepCache.Key key) {
-    if (walk.lowestWatermark() < state.getCounters().getHorizon()) {
+  /** Returns whether all changes since {@code page} are of fields of nodes that it lacks. */
+  private boolean isUnchanged(WalkPage page, StepCache.Key key) {
+    if (page.watermark < state.getCounters().getHorizon()) {
       return false;
     }
     Set<NodeId> changedNodes =
         reader
             .getChangeLog()
             .findNodesWithFieldChanges(
-                key.task().node().placementKey(), walk.lowestWatermark(), key.to(), pageBytes);
-    return changedNodes != null
-        && walk.pages().stream()
-            .flatMap(page -> Chunks.decode(page.chunk()).getNodesList().stream())
-            .noneMatch(node -> changedNodes.contains(NodeId.of(node.getId())));
+                key.task().node().placementKey(), page.watermark, key.to(), pageBytes);
+    return changedNodes != null && changedNodes.stream().noneMatch(page::mayContain);
   }
 
   /** Devices with different watermarks get the same large page, and each a small patch. */

@@ -5,6 +5,8 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.download.PageCache;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -44,6 +47,22 @@ public final class NodeMetrics {
         "The size of the file system of the data directory.",
         directory::getTotalSpace);
     JvmMetrics.builder().register(registry);
+  }
+
+  /** Adds the counts of what happens to the download pages that devices share. */
+  public void addPageCache(PageCache pages) {
+    CounterWithCallback.builder()
+        .name("nomadtree_shared_pages_total")
+        .help("Events of the download pages that many devices need.")
+        .labelNames("event")
+        .callback(
+            callback -> {
+              for (PageCache.Event event : PageCache.Event.values()) {
+                callback.call(
+                    (double) pages.getEventCount(event), event.name().toLowerCase(Locale.ROOT));
+              }
+            })
+        .register(registry);
   }
 
   /** Exports {@code value}, which each scrape reads on any thread. */

@@ -166,6 +166,7 @@ final class Node implements AutoCloseable {
                 Objects.requireNonNullElseGet(configuration.limits(), ApiLimits::createDefault)));
     api.getMetrics()
         .addProcess(service.getTopology()::describeReplicas, configuration.dataDirectory());
+    api.getMetrics().addPageCache(service.getReadServices().pages());
     monitor.start(api.getMetrics().getApi());
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), configuration.tls());
     shutdownSteps.add(() -> api.drainRequests(DRAIN_TIMEOUT));

@@ -1,0 +1,45 @@
+package io.nomadtree.server.download;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Node;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The latest result of a step of a first sync. It stays valid while only the fields of other nodes
+ * change. Immutable.
+ */
+final class WalkPage {
+  final StepCache.Entry entry;
+
+  /** The highest watermark for which it is known to be valid. */
+  final long watermark;
+
+  private final int[] sortedNodeHashes;
+
+  private WalkPage(StepCache.Entry entry, long watermark, int[] sortedNodeHashes) {
+    this.entry = entry;
+    this.watermark = watermark;
+    this.sortedNodeHashes = sortedNodeHashes;
+  }
+
+  /** {@code nodes} are those in the pages of {@code entry}. */
+  static WalkPage of(StepCache.Entry entry, long watermark, List<Node> nodes) {
+    int[] hashes =
+        nodes.stream().mapToInt(node -> NodeId.of(node.getId()).hashCode()).sorted().toArray();
+    return new WalkPage(entry, watermark, hashes);
+  }
+
+  WalkPage withWatermark(long laterWatermark) {
+    return new WalkPage(entry, laterWatermark, sortedNodeHashes);
+  }
+
+  /** Can return true for a node that the page lacks. */
+  boolean mayContain(NodeId node) {
+    return Arrays.binarySearch(sortedNodeHashes, node.hashCode()) >= 0;
+  }
+
+  long estimateHeapBytes() {
+    return entry.estimateHeapBytes() + (long) Integer.BYTES * sortedNodeHashes.length;
+  }
+}
