@@ -179,7 +179,11 @@ test("finds a child by name after a pending namesake has ended", async () => {
 
   await decideFirst(setup, (watermark) => [
     { status: VerdictStatus.COMMITTED, timestamp: watermark + 1n },
-    { status: VerdictStatus.INVALID, timestamp: watermark + 2n, error: { code: ErrorCode.NOT_AUTHORIZED } },
+    {
+      status: VerdictStatus.INVALID,
+      timestamp: watermark + 2n,
+      error: { code: ErrorCode.NOT_AUTHORIZED },
+    },
   ]);
 
   expect(readField(rep, `${path}/core`, "phone")).toBe("2");
@@ -189,7 +193,7 @@ test("keeps a commit that was forwarded below an unknown node when it ensures th
   const { rep, office, acme, bolt, path } = await createSetup();
   await commitTransaction(office, (tx) => tx.merge(acme, tx.ensure(bolt, "orders")));
   await rep.transact((tx) => tx.insert(acme, "4711", { phone: "2" }));
-  await rep.upload();
+  await rep.sync({ uploadOnly: true });
 
   await rep.transact((tx) => tx.ensure(bolt, "orders"));
 

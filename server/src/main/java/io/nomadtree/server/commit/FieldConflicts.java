@@ -333,12 +333,23 @@ final class FieldConflicts {
             value ->
                 (FieldRules.checkGuard(operation, value) == null)
                     == link.fallbackIndexes.contains(index));
-    // A merge can have sent the guarded operation to another field than the one in the view.
-    Header merge =
-        explanation == null
-            ? resolver.findUnseenMerge(link, index, guardedCell.node()::equals)
-            : null;
-    return merge == null ? explanation : Failure.createRefusal(guard, NodeId.ROOT, merge);
+    if (explanation != null) {
+      return explanation;
+    }
+    // A merge can have sent the guarded operation, or an add before it, to another field than the
+    // one in the view.
+    Predicate<NodeId> isTarget = guardedCell.node()::equals;
+    Header merge = resolver.findUnseenMerge(link, index, isTarget);
+    for (OwnOperation own : List.copyOf(chain.getOperations(guardedCell)).reversed()) {
+      if (merge == null
+          && reading.isEarlier.test(own)
+          && chain.isKnown(own)
+          && isUnexpectedAdd(own)
+          && !own.isFallback()) {
+        merge = resolver.findUnseenMerge(own.link(), own.index(), isTarget);
+      }
+    }
+    return merge == null ? null : Failure.createRefusal(guard, NodeId.ROOT, merge);
   }
 
   /**

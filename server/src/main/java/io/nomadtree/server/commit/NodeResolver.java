@@ -121,6 +121,9 @@ final class NodeResolver {
     }
     Failure dependency = mayRejectPinnedReferences() ? findFailedCreator(target) : null;
     if (dependency != null && (!target.isEnsured() || tree.getHistory(target).isEmpty())) {
+      if (target.isEnsured()) {
+        tree.confirmAbsent(target);
+      }
       throw dependency;
     }
     return value;

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.ChangedNode;
 import io.nomadtree.server.proto.ReferenceWrite;
@@ -74,17 +75,26 @@ final class SubtreeOperations {
       throw resolver.explainEnded(node, end);
     }
     if (end == null) {
-      // Without an unseen ensure, the node would have ended and the target would not matter.
-      Writer creator = tree.getHeader(node).creator();
-      if (node.isEnsured()
-          && resolver.findEnd(into, Grants.Right.WRITE, "") != null
-          && !chain.isSeen(creator)
-          && known.getPosition(node) == null) {
-        throw Failure.createRefusal(GuardFailure.UNSEEN_CHANGE, creator, node);
-      }
-      resolver.requireLive(into, Grants.Right.WRITE);
+      requireLiveTarget(node, into);
       positions.requireOutside(into, node);
       end(node, into, writer);
+    }
+  }
+
+  private void requireLiveTarget(NodeId node, NodeId into) {
+    try {
+      resolver.requireLive(into, Grants.Right.WRITE);
+    } catch (Failure failure) {
+      // Without an unseen ensure, the node would not be live and the target would not matter.
+      Writer creator = tree.getHeader(node).creator();
+      Verdict verdict = failure.getVerdict();
+      throw node.isEnsured()
+              && verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED
+              && !verdict.hasDependsOn()
+              && !chain.isSeen(creator)
+              && known.getPosition(node) == null
+          ? Failure.createRefusal(GuardFailure.UNSEEN_CHANGE, creator, node)
+          : failure;
     }
   }
 

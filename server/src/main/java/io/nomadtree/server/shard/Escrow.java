@@ -85,10 +85,14 @@ public record Escrow(
       hasBound |= holder.lowerBound != null || holder.upperBound != null;
       hasDelta |= holder.decrease.signum() != 0 || holder.increase.signum() != 0;
     }
-    if (!hasBound || !hasDelta) {
+    if (!hasBound) {
       return true;
     }
     Value value = currentValue.get();
+    if (!hasDelta) {
+      // An addition of 0 creates an absent field, which makes a range expect true.
+      return !Values.isAbsent(value);
+    }
     if (!value.hasDecimal()) {
       return false;
     }

@@ -60,7 +60,13 @@ final class Dependencies {
           .anyMatch(failure -> isAboutMissingNode(failure) && couldPrevent(creations, failure));
     }
     Set<StateItem> readItems = new HashSet<>(listReadItems());
-    readItems.addAll(indirectItems);
+    for (StateItem item : indirectItems) {
+      readItems.add(item);
+      Stream.ofNullable(tree.findNode(item.nodeId()))
+          .flatMap(
+              node -> StateItem.streamOf(TreeView.CURRENT.getEnsuredLineage(node), Aspect.INTERVAL))
+          .forEach(readItems::add);
+    }
     return (!failures.isEmpty() && usesAbsentNode(selectCreations(writes)))
         || failures.stream()
             .anyMatch(

@@ -1,12 +1,13 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,6 +19,9 @@ final class Forwarding {
   /** Ends the search where a cycle of merges makes the remaining path grow. */
   private static final int MAX_PATH_LENGTH = 12;
 
+  /** A node on a forwarding path, with the names that remain. */
+  private record Step(ModelNode node, List<String> names) {}
+
   private final ModelTree tree;
   private final TreeView state;
   private final ByteString id;
@@ -28,8 +32,8 @@ final class Forwarding {
   /** The ended nodes that are being followed. Merges of reopened nodes can form a cycle. */
   private final Set<ModelNode> activeNodes = new HashSet<>();
 
-  /** Ended nodes with the names that remained. One merge can apply again with other names. */
-  private final Set<Map.Entry<ModelNode, List<String>>> visitedSteps = new HashSet<>();
+  /** One merge can apply again with other names. */
+  private final Set<Step> visitedSteps = new HashSet<>();
 
   Forwarding(ModelTree tree, TreeView state, KnownView known, ByteString id) {
     this.tree = tree;
@@ -98,7 +102,12 @@ final class Forwarding {
   List<ModelNode> listPossibleTargets() {
     List<ModelNode> targets = new ArrayList<>();
     visitedSteps.clear();
-    listStartNodes().forEach(start -> collectTargets(start, List.of(), targets));
+    // A cycle of merges makes this depth-first search too deep for recursion.
+    Deque<Step> steps = new ArrayDeque<>();
+    listStartNodes().forEach(start -> steps.addLast(new Step(start, List.of())));
+    while (!steps.isEmpty()) {
+      visit(steps.removeFirst(), targets).reversed().forEach(steps::addFirst);
+    }
     return targets;
   }
 
@@ -163,31 +172,35 @@ final class Forwarding {
     return lastEnded == null || hadLaterHolder ? null : follow(lastEnded);
   }
 
-  private void collectTargets(ModelNode node, List<String> names, List<ModelNode> targets) {
+  /** Adds the node to {@code targets} if the path ends there, and returns the next steps. */
+  private List<Step> visit(Step step, List<ModelNode> targets) {
+    ModelNode node = step.node;
+    List<String> names = step.names;
     Position position = state.getPosition(node);
     if (position == null) {
-      return;
+      return List.of();
     }
     Position.Ending ending = position.ending();
-    if (ending == null && names.isEmpty()) {
+    List<Step> nextSteps = new ArrayList<>();
+    if (ending != null) {
+      List<String> prefix = getRelativePath(node, ending);
+      if (ending.into() == null || prefix == null) {
+        obstacles.add(ending.write());
+      } else if (names.size() < MAX_PATH_LENGTH && visitedSteps.add(step)) {
+        merges.add(ending.write());
+        nextSteps.add(
+            new Step(ending.into(), Stream.concat(prefix.stream(), names.stream()).toList()));
+      }
+    } else if (names.isEmpty()) {
       targets.add(node);
-    }
-    List<String> prefix = ending == null ? null : getRelativePath(node, ending);
-    if (ending != null
-        && ending.into() != null
-        && prefix != null
-        && names.size() < MAX_PATH_LENGTH
-        && visitedSteps.add(Map.entry(node, names))) {
-      merges.add(ending.write());
-      collectTargets(
-          ending.into(), Stream.concat(prefix.stream(), names.stream()).toList(), targets);
     }
     for (ModelNode child : names.isEmpty() ? List.<ModelNode>of() : listLastEndedFirst(node)) {
       addObstacles(child, node, names.getFirst());
       if (isNamed(state.getPosition(child), node, names.getFirst())) {
-        collectTargets(child, names.subList(1, names.size()), targets);
+        nextSteps.add(new Step(child, names.subList(1, names.size())));
       }
     }
+    return nextSteps;
   }
 
   /** Returns all children: the live ones, and then the others from the last that ended. */

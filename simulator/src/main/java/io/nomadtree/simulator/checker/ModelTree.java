@@ -136,6 +136,7 @@ final class ModelTree {
   void endSubtree(Position.Ending ending, KnownView known) {
     ModelNode top = ending.top();
     Set<ModelNode> knownNodes = new LinkedHashSet<>(known.getSubtree(top));
+    List<ModelNode> endedNodes = listDescendantsEndedAfter(top, known.base());
     if (top.getPosition().isLive()) {
       for (ModelNode node : TreeView.CURRENT.getSubtree(top).reversed()) {
         knownNodes.remove(node);
@@ -149,7 +150,25 @@ final class ModelTree {
         known.getSubtree(node).stream().skip(1).forEach(knownNodes::remove);
       }
     }
+    knownNodes.addAll(endedNodes);
     knownNodes.forEach(node -> endNode(node, ending, /* isActual= */ false));
+  }
+
+  /** A later transaction of the author can have a base at which these nodes were live. */
+  private static List<ModelNode> listDescendantsEndedAfter(ModelNode top, long timestamp) {
+    List<ModelNode> nodes = new ArrayList<>(List.of(top));
+    for (int i = 0; i < nodes.size(); i++) {
+      ModelNode parent = nodes.get(i);
+      parent.getAllChildren().stream()
+          .filter(child -> parent.equals(child.getPosition().parent()))
+          .forEach(nodes::add);
+    }
+    nodes.removeIf(
+        node -> {
+          Position.Ending ending = node.getPosition().ending();
+          return ending == null || ending.write().getTimestamp() <= timestamp;
+        });
+    return nodes;
   }
 
   void writeField(Write write, ModelNode node, String field, FieldEffect effect) {

@@ -11,6 +11,7 @@ import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +66,16 @@ record OtherwiseCauses(
     }
     List<StateItem> deciding = listDecidingFields();
     Stream<Write> unseenWrites =
-        Stream.concat(
+        Stream.of(
                 deciding.stream()
                     .flatMap(item -> streamWrites(item, conflict.getCommitTimestamp())),
                 mispredictedAdds.stream()
                     .filter(earlier -> Guarded.of(earlier).sets(field))
-                    .flatMap(earlier -> earlier.getMerges().stream()))
+                    .flatMap(earlier -> earlier.getMerges().stream()),
+                earlierEvaluations.stream()
+                    .filter(earlier -> Guarded.of(earlier).sets(field))
+                    .flatMap(this::streamMergesOfEarlierWrites))
+            .flatMap(Function.identity())
             .filter(write -> !evaluation.getKnown().hasSeen(write));
     return Stream.concat(unseenWrites, findOwnOperation(conflict, field, deciding).stream())
         .filter(write -> Verdicts.namesWrite(conflict, write))
@@ -104,6 +109,19 @@ record OtherwiseCauses(
       }
     }
     return null;
+  }
+
+  /** Returns the merges that forwarded own writes to the field of {@code guarded}, before it. */
+  private Stream<Write> streamMergesOfEarlierWrites(Evaluation guarded) {
+    StateItem item = Guarded.of(guarded).item;
+    KnownView known = evaluation.getKnown();
+    return Stream.ofNullable(evaluation.getTree().findNode(item.nodeId()))
+        .flatMap(
+            node -> node.getField(item.field()).getVersions(known.base(), Long.MAX_VALUE).stream())
+        .filter(version -> !ModelValues.areEqual(version.before(), version.after()))
+        .map(FieldHistory.Version::write)
+        .filter(write -> known.hasSeen(write) && guarded.createWrite(item.nodeId()).isAfter(write))
+        .flatMap(write -> write.merges().stream());
   }
 
   private Stream<Write> streamWrites(StateItem item, long timestamp) {

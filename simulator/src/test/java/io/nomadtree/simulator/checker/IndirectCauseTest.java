@@ -128,7 +128,45 @@ class IndirectCauseTest {
     assertViolates("needs no effect of");
   }
 
+  @Test
+  void acceptsDeleteThatBlocksPathThroughTwoMergesOfOneTransaction() {
+    office.commit(merge(ACME, BOLT), merge(BOLT_CONTACT, TERMS));
+    rep.advanceBase();
+    Scenario.Upload delete = office.commit(delete(TERMS));
+    rep.send(insert(ACME_CONTACT, "")).refuse(GuardFailure.NODE_ENDED, delete.getOperation(0));
+    scenario.assertPasses();
+  }
+
+  @Test
+  void endsChildAboveBaseOfOwnDeleteInLaterView() {
+    office.commit(ensure(ACME_ORDERS, "year"));
+    long childTimestamp = scenario.getLastTimestamp();
+    office.advanceBase();
+    office.commit(delete(ACME_ORDERS));
+    rep.commit(delete(ACME_ORDERS), ensure(ACME, "orders"));
+    rep.setBase(childTimestamp);
+    rep.commit(Operations.expectChildren(ACME_ORDERS));
+    scenario.assertPasses();
+  }
+
+  @Test
+  void acceptsDependencyOnFailedResetOfFieldThatDecidedOtherwise() {
+    office.commit(add(ACME_ORDERS, "count", 1));
+    rep.advanceBase();
+    Scenario.Upload failed =
+        scenario.refuseAfter(office, rep, delete(ACME_ORDERS), ensure(ACME, "orders"));
+    ByteString line = scenario.getNextInsertedId(0);
+    rep.send(
+            insert(EAST, ""),
+            addFallback(expectEquals(ACME_ORDERS, "count", 1), set(line, "status", "held")),
+            expectEquals(line, "status", "held"))
+        .setOperationIndex(2)
+        .failWith(failed);
+    scenario.assertPasses();
+  }
+
   private void refuseSaleAfterOwnMin(Integer overwrittenStock) {
+    office.commit(set(ACME, "stock", "unknown"));
     Scenario.Upload overwrite = office.commit(set(ACME, "stock", overwrittenStock));
     office.commit(add(ACME, "stock", overwrittenStock == null ? 2 : -10));
     rep.commit(min(ACME, "stock", 26));

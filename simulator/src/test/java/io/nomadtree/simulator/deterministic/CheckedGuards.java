@@ -36,8 +36,9 @@ final class CheckedGuards {
   private final Map<TransactionId, Set<Gap>> gapsById = new HashMap<>();
 
   /**
-   * A view skips a write to an ensured node that it lacks: in a retry, or after the failure of the
-   * ensure. The write still commits if another device has ensured the node.
+   * A view skips a write to an ensured node that it lacks: in a retry, after the failure of the
+   * ensure, or if a merge forwarded it there. The write still commits if another device has ensured
+   * the node.
    */
   private final Map<Field, Long> skippedWriteTimestamps = new HashMap<>();
 
@@ -128,6 +129,11 @@ final class CheckedGuards {
       }
     }
     for (Redirect redirect : verdict.getRedirectsList()) {
+      Field field = findField(transaction.getOperations(redirect.getOperationIndex()));
+      if (field != null && NodeId.of(redirect.getTo()).isEnsured()) {
+        skippedWriteTimestamps.put(
+            new Field(NodeId.of(redirect.getTo()), field.name), verdict.getTimestamp());
+      }
       Set<Gap> gaps = gapsById.get(transaction.getId());
       if (gaps == null
           || gaps.contains(new Gap(redirect.getOperationIndex(), false))

@@ -72,7 +72,8 @@ class CheckedGuardsTest {
         Verdict.newBuilder()
             .setStatus(VerdictStatus.COMMITTED)
             .setTimestamp(FAILURE_TIMESTAMP + 10)
-            .addRedirects(Redirect.newBuilder().setFrom(ORDERS.toBytes()))
+            .addRedirects(
+                Redirect.newBuilder().setFrom(ORDERS.toBytes()).setTo(NodeId.ROOT.toBytes()))
             .build());
   }
 

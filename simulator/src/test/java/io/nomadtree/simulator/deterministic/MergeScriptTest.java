@@ -460,4 +460,29 @@ class MergeScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.insert(bolt, "orders", Map.of()));
     assertCommitted(queue(tx -> tx.insert(orders, "4711", Map.of())));
   }
+
+  @Test
+  void namesEnsureThatReopenedNodeOfMergeWithMissingTarget() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.delete(orders));
+    TransactionId ensure = commit(office, tx -> tx.ensure(acme, "orders"));
+    assertRefused(
+        queue(tx -> tx.merge(orders, NodeId.ofEnsured(bolt, "orders"))),
+        GuardFailure.UNSEEN_CHANGE,
+        ensure);
+  }
+
+  @Test
+  void namesMergeOfEarlierAddThatDecidedOtherwise() {
+    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
+    TransactionId order =
+        queue(
+            tx -> {
+              tx.add(acme, "stock", -9);
+              NodeId line = tx.insert(east, "", Map.of());
+              tx.add(bolt, "stock", -2, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+              tx.readValidated(line, "backorder");
+            });
+    assertRefused(order, GuardFailure.PREDICATE_FALSE, merge);
+  }
 }

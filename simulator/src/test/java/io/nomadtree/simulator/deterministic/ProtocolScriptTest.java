@@ -2,6 +2,9 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Fallback;
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.GuardFailure;
@@ -10,8 +13,10 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.simulation.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +26,7 @@ import org.junit.jupiter.api.Test;
  */
 class ProtocolScriptTest extends ScriptedTestBase {
   private static final long CLOCK_ERROR_MILLIS = 3_600_000;
+  private static final int RACE_MILLIS = 200;
 
   @Test
   void commitsAboveTimestampThatEarlierLeaderServed() {
@@ -121,6 +127,67 @@ class ProtocolScriptTest extends ScriptedTestBase {
     simulation.getNetwork().heal();
 
     assertRefused(rename, GuardFailure.NAME_TAKEN, move);
+  }
+
+  @Test
+  void runsOtherwiseOfRangeExpectOnlyIfSimultaneousAddOfZeroCommitsLater() {
+    NodeId counters = insertOnShard(3, NodeId.ROOT);
+    SimulatedDevice adder = addDeviceOnShard(1);
+    rep = addDeviceOnShard(2);
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int leadMillis = -RACE_MILLIS; leadMillis <= RACE_MILLIS; leadMillis += 5) {
+      String field = "count" + leadMillis;
+      TransactionId add = adder.getDevice().transact(tx -> tx.add(counters, field, 0)).id();
+      TransactionId read =
+          queue(
+              tx -> {
+                NodeId line = tx.insert(acme, "", Map.of());
+                tx.expectWithin(
+                    counters, field, Bounds.atLeast(0), Fallback.set(line, "held", true));
+              });
+      race(adder, leadMillis);
+      boolean isAddFirst = isDecidedFirst(adder, add, read);
+      assertThat(getVerdict(read).getFallbackIndexesList()).hasSize(isAddFirst ? 0 : 1);
+      outcomes.add(isAddFirst);
+    }
+    assertThat(outcomes).hasSize(2);
+  }
+
+  @Test
+  void failsPinnedReferenceWithOwnEnsureOnlyIfSimultaneousEnsureCommitsLater() {
+    NodeId parent = insertOnShard(3, NodeId.ROOT);
+    SimulatedDevice other = addDeviceOnShard(1);
+    rep = addDeviceOnShard(2);
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int leadMillis = -RACE_MILLIS; leadMillis <= RACE_MILLIS; leadMillis += 5) {
+      String name = "child" + leadMillis;
+      TransactionId ensure = other.getDevice().transact(tx -> tx.ensure(parent, name)).id();
+      queue(
+          tx -> {
+            tx.expectEquals(acme, "phone", "wrong");
+            tx.ensure(parent, name);
+          });
+      NodeReference reference = new NodeReference(NodeId.ofEnsured(parent, name), true);
+      TransactionId insert = queueDuringSync(tx -> tx.insert(acme, "", Map.of("see", reference)));
+      race(other, leadMillis);
+      boolean isEnsureFirst = isDecidedFirst(other, ensure, insert);
+      assertThat(getVerdict(insert).hasDependsOn()).isNotEqualTo(isEnsureFirst);
+      outcomes.add(isEnsureFirst);
+    }
+    assertThat(outcomes).hasSize(2);
+  }
+
+  /** Syncs {@code rival} and, {@code leadMillis} later, the rep, on slow disks. */
+  private void race(SimulatedDevice rival, int leadMillis) {
+    simulation.getNodes().forEach(node -> node.setSchedulerDelay("raft-log", 20));
+    (leadMillis < 0 ? rep : rival).startSync(0);
+    simulation.runFor(Math.abs(leadMillis));
+    fleet.drain(List.of(rep, rival));
+  }
+
+  private boolean isDecidedFirst(
+      SimulatedDevice rival, TransactionId rivalId, TransactionId repId) {
+    return rival.getDevice().findVerdict(rivalId).getTimestamp() < getVerdict(repId).getTimestamp();
   }
 
   private int getPreparedAttemptCount(int shardId) {
