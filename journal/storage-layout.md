@@ -36,7 +36,7 @@ which we did not measure.
 | Our own append-only buffer, sorted at the flush and ingested as a file | Write 0.17, flush 1.51 | yes |
 | … loading the new file into the page cache by mapping it, not by reading it | Flush 0.89 | yes |
 | Applying a write from its bytes, without protobuf objects | Apply 0.88 → 0.71 | yes |
-| [Universal compaction](../experiments/universal-compaction/README.md); idle machine, 45 s, alternating | 961, 955, 988 syncs/s against 908, 1,015, 917 | no |
+| Universal compaction with its default merge rule; idle machine, 45 s, alternating | 961, 955, 988 syncs/s against 908, 1,015, 917 | later, [with another rule](storage-cpu.md) |
 | RocksDB's hash memtables | Not built: each ordered cursor (feed, pruning, snapshot) would copy and sort the table | |
 | A block that only points into the change record, which holds the same nodes | Not built. It would save a third of the flushed bytes, but a cold block costs a second read, and pruning would have to write the block after all | |
 
@@ -75,5 +75,4 @@ does not.
 
 A cached header can be newer than a reader's cursor. The creator of a node locks none of its fields
 or names, so a participant could see the node and miss what the same commit wrote below it. We found
-that by reading; it needs real threads, so the simulation cannot show it, and it has no test. Facts
-now come from a cursor that is opened after the headers have been read.
+that by reading. A reader now ignores every block that was cached after its cursor was opened.

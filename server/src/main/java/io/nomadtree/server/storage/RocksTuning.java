@@ -39,7 +39,8 @@ final class RocksTuning implements AutoCloseable {
             createTableFormat()
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true));
-    // Those of level 0 are pinned, and every read consults them, so they are in one piece.
+    // Every read consults those of the flushed files, so they are in one piece and stay in memory.
+    // They take about a tenth of the write buffers' budget.
     flushOptions = createOptions(createTableFormat());
   }
 
@@ -85,8 +86,8 @@ final class RocksTuning implements AutoCloseable {
         .setBlockSize(16 * 1024)
         .setFilterPolicy(bloomFilter)
         .setWholeKeyFiltering(true)
-        .setCacheIndexAndFilterBlocks(true)
-        .setPinL0FilterAndIndexBlocksInCache(true);
+        // Their partitions are cached all the same.
+        .setCacheIndexAndFilterBlocks(false);
   }
 
   Options getOptions() {
