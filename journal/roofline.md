@@ -63,7 +63,7 @@ are the largest parts.
 
 No part is more than a fifth of the whole. Storage alone, with apply, is at the budget of 2.5 ms, so further
 tuning cannot reach three times PostgreSQL either; it might reach parity. The goal needs fewer bytes and
-fewer copies of the work. Not built:
+fewer copies of the work; [storage-cpu.md](storage-cpu.md) continues with the bytes. Not built:
 
 - An order's nodes are stored three times on each replica: in its block, in the change index and in the
   stored transaction. One copy would remove about half of the flushed and compacted bytes.

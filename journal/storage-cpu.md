@@ -33,15 +33,15 @@ The replay, in µs for each sync. The sum counts the last three columns three ti
 
 | Step | IDs | Reads | Encode | Apply | Flush | Compaction | Sum | KB written |
 |---|---|---|---|---|---|---|---|---|
-| `9282ed7` | 434 | 202 | 310 | 186 | 231 or more | 383 | 3,347 | 57 |
+| `9282ed7` | 434 | 202 | 310 | 186 | 329 | 383 | 3,641 | 57 |
 | ID filter, tiers, new sort | 44 | 235 | 377 | 200 | 237 | 264 | 2,759 | 47 |
 | Packed nodes | 37 | 176 | 245 | 177 | 212 | 149 | 2,074 | 34 |
 | Effects without messages, overlapped cache misses, 16 KiB blocks, fewer tombstones | 38 | 178 | 230 | 167 | 182 | 135 | 1,900 | 33 |
 | Filters of flushed files outside the cache, recent versions | 36 | 179 | 247 | 172 | 179 | 143 | 1,942 | 33 |
 
-The flush column misses threads that had ended. In two profiles of the replay, the new sort took ordering and
-fetching the records from 163 to 55 µs. Of the compaction that packing saves, about half is a merge that now
-falls after the last upload.
+The first flush figure covers 80,000 uploads, because a thread then ended with its counter. In two profiles of the replay, the new sort took ordering and
+fetching the records from 163 to 55 µs. Most of the compaction that packing seems to save is a merge that now
+falls after the last upload: a long run pays for it.
 
 The cluster, for the first two steps (`9125e62` against `ce427f6`), in ms for each sync:
 
@@ -79,7 +79,7 @@ A filter that does not fit its budget is not loaded, and the gets go to RocksDB.
 ## Packed nodes
 
 A block held the bytes that a download sends, with two IDs, a timestamp and all field names for each node.
-Unpacking them costs downloads 0.06 ms for each sync, and log entries are a third smaller.
+Unpacking them costs downloads 0.06 ms for each sync, and the effects in the log are a third smaller.
 
 Keeping only one of the two copies was not built. A change record without nodes costs a download a seek for each
 order. A block that points into the change record doubles cold reads, and pruning and backups would have to
