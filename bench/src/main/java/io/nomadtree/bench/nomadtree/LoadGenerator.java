@@ -1,5 +1,6 @@
 package io.nomadtree.bench.nomadtree;
 
+import io.nomadtree.server.node.NodeMain;
 import io.nomadtree.bench.workload.Scenario;
 import io.nomadtree.bench.workload.ScenarioProperties;
 import io.nomadtree.bench.workload.Workload;
@@ -17,7 +18,7 @@ import org.apache.commons.io.FileUtils;
  * Runs one scenario on a fresh copy of the loaded cluster, checks the result and prints it.
  *
  * <p>A server in service has compiled its code long before the morning sync, but the copy needs new
- * processes. So they first serve a second, small tree, which shares no node or device with the
+ * processes. So they run a server's default warm-up, and then serve a second, small tree, which shares no node or device with the
  * measured one.
  */
 public final class LoadGenerator {
@@ -61,16 +62,19 @@ public final class LoadGenerator {
   private String run(String serverCores, List<String> extraJvmOptions) throws Exception {
     List<String> jvmOptions =
         new ArrayList<>(profileFile.isEmpty() ? List.of() : Profiler.JVM_OPTIONS);
+    if (jitWarmupSeconds > 0) {
+      jvmOptions.add(
+          "-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=" + NodeMain.DEFAULT_WARM_UP_SECONDS);
+    }
     jvmOptions.addAll(extraJvmOptions);
     LocalClusterOptions options =
         LocalClusterOptions.createDefault()
             .withShardCount(shardCount)
-            .withCpuList(serverCores)
-            .withJvmOptions(jvmOptions);
-    template.createIfMissing(options, List.of(warmupTree, measuredTree));
+            .withCpuList(serverCores);
+    template.createIfMissing(options.withJvmOptions(extraJvmOptions), List.of(warmupTree, measuredTree));
     Progress.report("starting a copy of the loaded cluster");
     template.copyTo(clusterDirectory);
-    try (LocalCluster cluster = LocalCluster.start(clusterDirectory, options)) {
+    try (LocalCluster cluster = LocalCluster.start(clusterDirectory, options.withJvmOptions(jvmOptions))) {
       try {
         cluster.awaitHealthy();
         cluster.awaitWarm();

@@ -19,7 +19,7 @@ public final class NodeMain {
   /** The time limit of the warm-up in seconds. 0 turns it off. */
   public static final String WARM_UP_SECONDS_PROPERTY = "nomadtree.warmUpSeconds";
 
-  private static final int DEFAULT_WARM_UP_SECONDS = 180;
+  public static final int DEFAULT_WARM_UP_SECONDS = 180;
 
   private static final int BUSY_UPLOADS_PER_SECOND = 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
