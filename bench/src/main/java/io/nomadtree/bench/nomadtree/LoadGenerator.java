@@ -1,11 +1,11 @@
 package io.nomadtree.bench.nomadtree;
 
-import io.nomadtree.server.node.NodeMain;
 import io.nomadtree.bench.workload.Scenario;
 import io.nomadtree.bench.workload.ScenarioProperties;
 import io.nomadtree.bench.workload.Workload;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.node.NodeMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +18,8 @@ import org.apache.commons.io.FileUtils;
  * Runs one scenario on a fresh copy of the loaded cluster, checks the result and prints it.
  *
  * <p>A server in service has compiled its code long before the morning sync, but the copy needs new
- * processes. So they run a server's default warm-up, and then serve a second, small tree, which shares no node or device with the
- * measured one.
+ * processes. So they run a server's default warm-up, and then serve a second, small tree, which
+ * shares no node or device with the measured one.
  */
 public final class LoadGenerator {
   private static final int JIT_WARMUP_DEVICE_COUNT = 1000;
@@ -68,13 +68,13 @@ public final class LoadGenerator {
     }
     jvmOptions.addAll(extraJvmOptions);
     LocalClusterOptions options =
-        LocalClusterOptions.createDefault()
-            .withShardCount(shardCount)
-            .withCpuList(serverCores);
-    template.createIfMissing(options.withJvmOptions(extraJvmOptions), List.of(warmupTree, measuredTree));
+        LocalClusterOptions.createDefault().withShardCount(shardCount).withCpuList(serverCores);
+    template.createIfMissing(
+        options.withJvmOptions(extraJvmOptions), List.of(warmupTree, measuredTree));
     Progress.report("starting a copy of the loaded cluster");
     template.copyTo(clusterDirectory);
-    try (LocalCluster cluster = LocalCluster.start(clusterDirectory, options.withJvmOptions(jvmOptions))) {
+    try (LocalCluster cluster =
+        LocalCluster.start(clusterDirectory, options.withJvmOptions(jvmOptions))) {
       try {
         cluster.awaitHealthy();
         cluster.awaitWarm();
