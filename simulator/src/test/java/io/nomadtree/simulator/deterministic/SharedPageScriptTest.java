@@ -79,6 +79,29 @@ class SharedPageScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void patchesNoPageWithFieldOfEarlierIntervalOfEnsuredNode() {
+    commit(office, tx -> tx.ensure(prices, "offer"));
+    NodeId offer = NodeId.ofEnsured(prices, "offer");
+    List<SimulatedDevice> devices =
+        IntStream.range(0, DEVICE_COUNT).mapToObj(_ -> addReader()).toList();
+    commit(
+        office,
+        tx -> {
+          repriceRandomProducts(tx, 3 * PRODUCT_COUNT);
+          tx.set(offer, "price", 1);
+        });
+    fleet.drain(devices.subList(0, DEVICE_COUNT / 2));
+    commit(office, tx -> tx.delete(offer));
+    commit(office, tx -> tx.ensure(prices, "offer"));
+    fleet.drain(devices);
+
+    for (SimulatedDevice device : devices) {
+      Map<String, ?> fields = device.getDevice().read(reader -> reader.getNode(offer).fields());
+      assertThat(fields).isEmpty();
+    }
+  }
+
+  @Test
   void followsRandomChangesOfFieldsAndStructure() {
     List<SimulatedDevice> devices = new ArrayList<>();
     for (int round = 0; round < 150; round++) {

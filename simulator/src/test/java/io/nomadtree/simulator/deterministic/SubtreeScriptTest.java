@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.deterministic;
 
+import io.nomadtree.client.view.TreeNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
@@ -17,6 +18,17 @@ import org.junit.jupiter.api.Test;
 
 /** The guards of expectChildren and delete against the author's own queue. */
 class SubtreeScriptTest extends ScriptedTestBase {
+  @Test
+  void downloadsOnlyLastIntervalOfNodeThatWasEnsuredTwice() {
+    NodeId orders = NodeId.ofEnsured(acme, "orders");
+    commit(office, tx -> tx.insert(tx.ensure(acme, "orders"), "old", Map.of()));
+    commit(office, tx -> tx.delete(orders));
+    share(tx -> tx.insert(tx.ensure(acme, "orders"), "new", Map.of()));
+
+    List<TreeNode> children = rep.getDevice().read(reader -> reader.getChildren(orders));
+    assertThat(children).extracting(TreeNode::name).containsExactly("new");
+  }
+
   @Test
   void downloadsMovesBetweenCarriedParentsWithoutLosingDescendants() {
     share(
