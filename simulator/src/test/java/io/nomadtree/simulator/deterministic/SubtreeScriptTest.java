@@ -1,9 +1,9 @@
 package io.nomadtree.simulator.deterministic;
 
-import io.nomadtree.client.view.TreeNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
+import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
