@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Enforces the {@link ApiLimits} of a node. Each rejection is {@code OVERLOADED}. Thread-safe.
  *
  * <p>A download lasts as long as its reader takes, so downloads have their own permits and can hold
- * only half of the memory. Slow and stalled readers therefore never keep an upload out.
+ * only half of the memory. Back-office replies can hold three eighths. Slow and stalled readers
+ * therefore never keep an upload out, and the back office keeps no download out.
  */
 final class Admission {
   /** Requests above this size leave an eighth of the memory to the usual syncs. */
@@ -30,6 +31,7 @@ final class Admission {
   private final AtomicInteger streamCount = new AtomicInteger();
   private final AtomicLong totalReservedBytes = new AtomicLong();
   private final AtomicLong totalDownloadBytes = new AtomicLong();
+  private final AtomicLong totalReplyBytes = new AtomicLong();
   private final Cache<String, SubjectQuota> quotasBySubject =
       Caffeine.newBuilder()
           .expireAfterAccess(Duration.ofMinutes(10))
@@ -88,6 +90,7 @@ final class Admission {
     private final @Nullable SubjectQuota quota;
     private long reservedBytes;
     private long downloadBytes;
+    private long replyBytes;
     private boolean isStream;
     private @Nullable SyncPermits permitSource;
 
@@ -111,17 +114,22 @@ final class Admission {
     }
 
     /**
-     * Raises the heap that is reserved for the reply to {@code byteCount}. It counts as a
-     * download's, and is capped so that the largest reply is admitted when it is alone.
+     * Raises the heap that is reserved for a back-office reply to {@code byteCount}. That is capped
+     * at a quarter of the memory, so that the largest reply is admitted beside small ones.
      */
     void reserveReplyMemory(long byteCount) {
-      long addedBytes = Math.min(byteCount, getCapacityBytes() / 8 * 3) - downloadBytes;
-      if (addedBytes > 0) {
-        reserveMemory(addedBytes);
-        if (!addDownloadBytes(addedBytes)) {
-          throw createDownloadMemoryError();
-        }
+      long addedBytes = Math.min(byteCount, getCapacityBytes() / 4) - replyBytes;
+      if (addedBytes <= 0) {
+        return;
       }
+      replyBytes += addedBytes;
+      if (totalReplyBytes.addAndGet(addedBytes) > getCapacityBytes() / 8 * 3) {
+        throw new NomadtreeException(
+            ErrorCode.OVERLOADED,
+            "back-office replies hold three eighths of the node's %d MB for requests in progress"
+                .formatted(limits.maxRequestMemoryMegabytes()));
+      }
+      reserveMemory(addedBytes);
     }
 
     CompletableFuture<Void> acquireUploadPermit() {
@@ -131,22 +139,15 @@ final class Admission {
     /** Releases the upload permit first. The request's memory then counts as a download's. */
     CompletableFuture<Void> acquireDownloadPermit() {
       releasePermit();
-      return addDownloadBytes(reservedBytes)
-          ? acquirePermit(downloadPermits)
-          : CompletableFuture.failedFuture(createDownloadMemoryError());
-    }
-
-    /** Returns whether all downloads are still within their share of the memory. */
-    private boolean addDownloadBytes(long byteCount) {
-      downloadBytes += byteCount;
-      return totalDownloadBytes.addAndGet(byteCount) <= getCapacityBytes() / 2;
-    }
-
-    private NomadtreeException createDownloadMemoryError() {
-      return new NomadtreeException(
-          ErrorCode.OVERLOADED,
-          "downloads hold half of the node's %d MB for requests in progress"
-              .formatted(limits.maxRequestMemoryMegabytes()));
+      downloadBytes = reservedBytes;
+      if (totalDownloadBytes.addAndGet(downloadBytes) > getCapacityBytes() / 2) {
+        return CompletableFuture.failedFuture(
+            new NomadtreeException(
+                ErrorCode.OVERLOADED,
+                "downloads hold half of the node's %d MB for requests in progress"
+                    .formatted(limits.maxRequestMemoryMegabytes())));
+      }
+      return acquirePermit(downloadPermits);
     }
 
     /** Frees the memory of a request that stays open. A quarter of the connections is for syncs. */
@@ -168,6 +169,7 @@ final class Admission {
       }
       totalReservedBytes.addAndGet(-reservedBytes);
       totalDownloadBytes.addAndGet(-downloadBytes);
+      totalReplyBytes.addAndGet(-replyBytes);
       if (quota != null) {
         quota.endRequest();
       }

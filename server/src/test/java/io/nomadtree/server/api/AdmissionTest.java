@@ -20,19 +20,33 @@ class AdmissionTest {
       new Admission(new ApiLimits(1, 2, 3_600_000, 16, 10, 3, 0, 0), () -> nowMillis);
 
   @Test
-  void repliesHoldAtMostHalfOfTheMemory() {
-    Admission admission = new Admission(ApiLimits.createDefault(), () -> 0);
-    Principal administrator = Principal.createAdministrator("admin");
-    Admission.Ticket largest = admission.admitRequest(administrator);
+  void admitsTheLargestReplyBesideSmallOnesButNoSecondOne() {
+    admission.admitRequest(ADMINISTRATOR).reserveReplyMemory(1 << 20);
+    Ticket largest = admission.admitRequest(ADMINISTRATOR);
     largest.reserveReplyMemory(Long.MAX_VALUE);
-    Admission.Ticket rejected = admission.admitRequest(administrator);
 
-    assertThatThrownBy(() -> rejected.reserveReplyMemory(100 << 20))
-        .hasMessageContaining("half of the node's 512 MB");
-
+    Ticket rejected = admission.admitRequest(ADMINISTRATOR);
+    assertThatThrownBy(() -> rejected.reserveReplyMemory(Long.MAX_VALUE))
+        .hasMessageContaining("replies hold three eighths of the node's 16 MB");
     rejected.release();
+
     largest.release();
-    admission.admitRequest(administrator).reserveReplyMemory(100 << 20);
+    admission.admitRequest(ADMINISTRATOR).reserveReplyMemory(Long.MAX_VALUE);
+  }
+
+  @Test
+  void repliesKeepNoDownloadOut() {
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                admission.admitRequest(ADMINISTRATOR).reserveReplyMemory(1 << 20);
+              }
+            })
+        .hasMessageContaining("16 MB");
+
+    Ticket sync = admission.admitRequest(REP);
+    sync.reserveMemory(1 << 20);
+    assertThat(sync.acquireDownloadPermit()).isCompleted();
   }
 
   @Test
