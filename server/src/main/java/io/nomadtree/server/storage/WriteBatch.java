@@ -52,7 +52,8 @@ public final class WriteBatch {
     return keys.get(index);
   }
 
-  boolean isNew(int index) {
+  /** Returns whether the entry is from {@link #putNew}. */
+  public boolean isNew(int index) {
     return newKeys.get(index);
   }
 

@@ -6,6 +6,7 @@ import io.nomadtree.server.storage.LogStore;
 import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -80,6 +81,11 @@ public final class MemoryStore implements KeyValueStore, LogStore {
     onStep.run();
     lastSequence++;
     for (int i = 0; i < batch.size(); i++) {
+      // On a real store, a later delete would bring the old value back.
+      if (batch.isNew(i) && get(batch.getKey(i)) != null) {
+        throw new AssertionError(
+            "putNew of the existing key " + HexFormat.of().formatHex(batch.getKey(i)));
+      }
       byte[] value = batch.getValue(i) == null ? null : batch.getValue(i).toByteArray();
       versions.compute(
           batch.getKey(i).clone(), (_, previous) -> new Version(lastSequence, value, previous));

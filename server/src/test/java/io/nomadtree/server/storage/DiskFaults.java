@@ -30,14 +30,26 @@ public final class DiskFaults {
     }
   }
 
+  /** Returns the newest segment of a log that has records, after {@link #trimZeros}. */
+  public static Path trimLastSegment(Path logDirectory) throws IOException {
+    try (Stream<Path> paths = Files.list(logDirectory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        if (path.toString().endsWith(".log") && Files.size(trimZeros(path)) > 0) {
+          return path;
+        }
+      }
+    }
+    throw new AssertionError(logDirectory + " has no record");
+  }
+
   public static void truncateFile(Path file, int removedByteCount) throws IOException {
     try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-      content.setLength(content.length() - removedByteCount);
+      content.setLength(Math.max(0, content.length() - removedByteCount));
     }
   }
 
   /** Removes the zeros after the records of a log segment, so that damage hits a record. */
-  public static Path trimZeros(Path file) throws IOException {
+  private static Path trimZeros(Path file) throws IOException {
     byte[] content = Files.readAllBytes(file);
     int length = content.length;
     while (length > 0 && content[length - 1] == 0) {

@@ -90,7 +90,7 @@ final class DiskFaultTest extends FaultTestBase {
 
   private void applyDamage(Damage damage, Path backup) throws IOException {
     Path data = cluster.getDataDirectory(DAMAGED_NODE_ID);
-    Path log = DiskFaults.findLargestFile(data.resolve("stores/log"), ".log");
+    Path log = data.resolve("stores/log");
     switch (damage) {
       case EMPTY_DISK -> Files.move(data, directory.resolve("lost"));
       case OLD_DISK -> {
@@ -101,8 +101,8 @@ final class DiskFaultTest extends FaultTestBase {
         applyDamage(Damage.OLD_DISK, backup);
         clearSharedMemory(DAMAGED_NODE_ID);
       }
-      case TORN_LOG_TAIL -> DiskFaults.truncateFile(DiskFaults.trimZeros(log), 1001);
-      case CORRUPT_LOG -> DiskFaults.corruptFile(DiskFaults.trimZeros(log));
+      case TORN_LOG_TAIL -> DiskFaults.truncateFile(DiskFaults.trimLastSegment(log), 1001);
+      case CORRUPT_LOG -> DiskFaults.corruptFile(DiskFaults.trimLastSegment(log));
       case CORRUPT_DATA_FILES -> {
         for (Path store : listStateStores(data)) {
           DiskFaults.corruptFile(DiskFaults.findLargestFile(store, ".sst"));
