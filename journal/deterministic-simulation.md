@@ -202,28 +202,84 @@ seeds still fail about once in 15,000.
 | `dependsOn` was rejected for a failed `add` that decided what an own `min` found | Checker | A predecessor counts if the guard holds only with it |
 | A cycle was false at the base, although the device had checked it | The stricter oracle | An own move from an older base can form a cycle at this one, so the device cannot show it. No unseen operation can be named. It is exempt |
 
-## Open
+## Concentrated conflicts
 
-These are from the run of seeds 100,001 to 300,000. Two more, 125435 and 269260, had a needless
-`dependsOn` on a forwarded `ensure`, which is fixed. Seeds shift with every change, and may not replay at 7f3939e.
+Seeds 100,001 to 300,000 left 13 failures. Two were already fixed, and the other 11 replayed at 9282ed7.
+None needed a fault of a node, except the pruned download. So `ConflictScenario` drops the faults and
+the replication, and narrows each seed to a few kinds of operation on a small tree. A seed costs about
+22 ms of a core instead of 430 ms.
 
-| Seed | Disagreement |
-|---|---|
-| 192110 | An `ensure` under a merged node is refused, and the checker finds a target for it. It may be an order of merges that the semantics leave open; if not, it is a wrong refusal |
-| 112946, 165021, 220745 | A refusal names a write that the checker rejects as the cause. Not examined |
-| 132325, 161639 | A retried `merge` of a node that had been merged elsewhere before the base is `invalid`, and the checker finds that its guard holds there |
-| 136070, 201203, 241193 | A guard that the device had checked is false at the base. Not examined |
-| 145309 | The checker demands `depends_on` for an `add` to a text. Not examined |
-| 124011 | `HISTORY_PRUNED` ends the run with an exception, shortly after every pin had expired under the simulation's short lifetimes. The caller was not identified |
-
-A model's review of the latest changes to the checker found none that can hide a wrong commit or replica.
-One could hide an `invalid` verdict for a cycle that did not exist, and is tightened, without a script of
-its own. These are still too loose:
-
-| Check | Accepts | Stricter |
+| Mix | Seeds | Failed |
 |---|---|---|
-| `SyncMonitor.nodesOfFailedEnsures` | Every later redirect from such a node turns off the check of `GUARD_FALSE_AT_BASE` | Only for bases below the failure |
-| `Dependencies.followsForwardedPosition` | `dependsOn` for a redirect outside the cycle | Its target must be in the destination's lineage |
-| `OtherwiseCauses` | A merge that did not change the outcome | The outcomes on the two fields must differ |
-| `FieldGuards`, diverted additions | A merge whose diversion helped the bound | The delta must oppose the broken side |
-| `ReadPagingTest` | A page that outlasts the client's timeout | Inject latency, and bound each page's simulated time |
+| Every kind of operation, merges and `ensure` favored | 30,000 | 4 |
+| Two to nine kinds, mostly one field, one to three top nodes; after the first fixes | about 450,000 | 50 |
+
+A failure was reduced by replaying its recorded steps without one step or operation at a time, which
+left 3 to 12 transactions. That script is not committed. Its first version kept operations on nodes that
+had left the view, and so reduced several seeds to failures of another kind.
+
+### Server
+
+Each has a script, and each script was run against 9282ed7 and fails there.
+
+| Effect | Seeds | Cause |
+|---|---|---|
+| **Wrong commit.** An `otherwise` ran although its range `expect` held at its position | 2 of the mix | `add 0` creates an absent field, but an escrow without a delta was shared without reading the field. It needs a race |
+| Needless `dependsOn` for a pinned reference | 3 of the mix | The ensured target was read as absent under a shared lock, while another device's `ensure` committed first. It needs a race |
+| Needless refusal of work on the ID of an own forwarded `ensure` | 9 of the mix | Only the `ensure`'s target was followed. If that leads nowhere, the ID's own tombstone now is |
+| A refusal named a write that had restored the known value | 165021, 220745 | The search now stops at such a write, and an own `add` whose `otherwise` had another outcome comes first |
+| `invalid` for a guard behind a forwarded own `add` | Mix | The view included such an `add`, predicted outcomes whose verdict the device had, and skipped the merge of a reference on the same field |
+| `invalid` for a read of what an `otherwise` of the same transaction sets | Mix | The guarded field was judged by its present value and not by the one that the guard found. A merge that forwarded an earlier `add` to it was not named |
+| A refusal named a write that had not changed an outcome | Mix | A failed sale had made an earlier `add` of the transaction run its `otherwise` in the view. It is now `dependsOn` |
+| `invalid` instead of `dependsOn` behind a seen merge | Mix | A failed `ensure` was to reopen an ancestor. That was covered for cycles and ended nodes, and now is for every guard |
+| `invalid` for a merge of a reopened node into a missing target | Mix | The unseen `ensure` was named only if the target had ended |
+
+### SDKs
+
+The Java and the TypeScript SDK had each of these. Both have a test for each.
+
+| Effect | Seeds | Cause |
+|---|---|---|
+| A sync ended with `HISTORY_PRUNED` | 124011 | A download without a cursor was not repeated after the horizon had passed its watermark. It is now retried with backoff |
+| A child was not found by its name, so a guard passed that was false | 136070, 241193 | The view remembered one local holder of each name, and a pending namesake had replaced it and ended |
+| **A commit was shown twice** until the next download | Mix | A clone had uploaded it, so the watermark covered it before its verdict came |
+| A commit vanished from the view until the next download | Mix | A merge had forwarded it below an unknown node, and an `ensure` of that node hid its children |
+
+### Checker
+
+The author of the fixes made these, and no other model has reviewed them yet. `IndirectCauseTest` has a
+case for each that fails at 9282ed7, except for the last row.
+
+| Change | Direction | Reason |
+|---|---|---|
+| An overwrite is a cause of a broken bound if it left the value beyond the one known then (112946) | Looser | It "moved the state toward failing the guard". That an own later `min` would have undone it does not matter if another write kept the `min` from doing so. An overwrite away from the bound is still rejected |
+| An own delete does not replace the merge that had ended a node in the view (132325, 161639) | Both | "Ending an ended node has no effect" |
+| A merged child belongs to its parent's validity interval by operation order, not by timestamp (192110) | Same | One transaction merged and reopened the parent |
+| A failed `add` that ran its `otherwise` in the view has no effect there (145309) | Both | The model was wrong |
+| An own delete also ends, in later views, the descendants that an unseen delete had ended first | Both | A later base can show them as live |
+| An ensured node above an inherited base has its one possible parent | Same | The model lost the lineage |
+| A delete, or a merge of an unnamed ancestor, that blocks any forwarding path is a cause | Looser | Without it the work had a target. It was accepted only on the usual path |
+| Any guard can depend on the failed `ensure` of an ancestor that its forwarded ID names | Looser | "It uses a node that it created". The `ensure` of another node is rejected |
+| A name or field guard can depend on a failed `ensure` without which an earlier operation was forwarded | Looser | Only if the redirect leads to the name's parent, the field's node or its referent |
+| A guard can depend on a failed `add` if it holds only with it, with the outcomes that the device showed | Looser | "Breaks a bound without it" |
+| A guard behind an `otherwise` can depend on a failed reset of the deciding field, or name a merge that forwarded an earlier own write to that field | Looser | Both decide the outcome. The merge is accepted if that write changed the field, without a test of the outcome |
+| The search for forwarding targets uses no recursion | Same | Cycles of merges overflowed the stack in 5 seeds of the mix. It has no script |
+
+The five checks that a model's review had found too loose:
+
+| Check | Now | Test that it can fail |
+|---|---|---|
+| A redirect from the node of a failed `ensure` | Exempts a view only if its base is below the failure | `CheckedGuardsTest` |
+| `dependsOn` of a cycle | The redirect's target must be in the cycle | `rejectsDependencyOfCycleOnRedirectOutsideIt` |
+| A merge as the cause behind an `otherwise` | The outcomes on the two fields must differ | `rejectsMergeThatKeptOutcomeOfOtherwise` |
+| A merge that diverted an `add` | The delta must oppose the broken side. The server follows | `rejectsMergeThatDivertedSale` |
+| The time of a read's page | Below the client's 3 s with up to 100 ms for each message | `ReadPagingTest`, which fails without the page's deadline |
+
+`CheckedGuards` is the simulation's own check that a guard which the device checked is not false at the base.
+
+| Change | Direction | Reason |
+|---|---|---|
+| `NODE_ENDED` is exempt only for a reference whose target is not in the view, and so is `NODE_MISSING` (201203) | Both | `NODE_ENDED` had always been exempt. A copied reference can name a node that never existed |
+| A redirect of such a reference exempts later views, as other stale IDs do | Looser | The view keeps the stale target |
+| A value of an ensured node is exempt if the view lacks it, or skipped an own write to the node | Looser | A commit can go to a node that the device has not downloaded. The guard was not checked, and is false on the known value |
+

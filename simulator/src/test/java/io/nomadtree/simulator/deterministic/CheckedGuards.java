@@ -59,19 +59,21 @@ final class CheckedGuards {
    */
   void addTransaction(Transaction transaction, Function<NodeId, TreeNode> findInView) {
     Set<Gap> gaps = new HashSet<>();
-    for (int i = 0; i < transaction.getOperationsCount(); i++) {
+    Set<NodeId> laterCreatedNodes = new HashSet<>();
+    for (int i = transaction.getOperationsCount() - 1; i >= 0; i--) {
       int index = i;
       Operations.mapReferences(
           transaction.getOperations(index),
           reference -> {
-            if (!reference.getPinned()
-                && findInView.apply(NodeId.of(reference.getNode())) == null) {
+            NodeId target = NodeId.of(reference.getNode());
+            if (!reference.getPinned() && (findInView.apply(target) == null || laterCreatedNodes.contains(target))) {
               gaps.add(new Gap(index, false));
             }
             return reference;
           });
-      Field field = findField(transaction.getOperations(index));
-      if (field != null
+      laterCreatedNodes.add(Operations.findCreatedNode(transaction.getId(), index, transaction.getOperations(index)));
+ Field field = findField(transaction.getOperations(index));
+ if (field != null
           && field.node.isEnsured()
           && !hasValue(findInView.apply(field.node), field.name)) {
         gaps.add(new Gap(index, true));
