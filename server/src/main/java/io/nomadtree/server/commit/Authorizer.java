@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
@@ -148,7 +149,8 @@ final class Authorizer {
     NodeId parent =
         link.redirects.isEmpty()
             ? creation.parent()
-            : NodeId.of(link.transaction.getOperations(node.ordinal()).getInsert().getParent());
+            : toRequestedParent(
+                link, link.transaction.getOperations(node.ordinal()).getInsert().getParent());
     return new Position(parent, creation.name());
   }
 
@@ -161,12 +163,19 @@ final class Authorizer {
         NodeId parent =
             link.redirects.isEmpty()
                 ? header.parent()
-                : NodeId.of(
+                : toRequestedParent(
+                    link,
                     link.transaction.getOperations(writer.operationIndex()).getMove().getParent());
         return new Position(parent, header.name());
       }
     }
     return null;
+  }
+
+  /** The ID can be that of a forwarded ensure, anywhere above the base of {@code link}. */
+  private NodeId toRequestedParent(Chain.Link link, ByteString parent) {
+    chain.loadAfter(link.base);
+    return NodeId.of(parent);
   }
 
   /** A predecessor without a store secret counts as seen, but passes on no grant. */
@@ -175,8 +184,11 @@ final class Authorizer {
     return link != null && link.isFromSameStore(chain.getCurrent()) ? link : null;
   }
 
-  /** An ID without a history is one that the author derived for an ensure that was forwarded. */
-  private Position getLastPosition(NodeId node, NodeHistory history) {
+  /**
+   * An ID without a history is one that the author derived for an ensure that was forwarded. It has
+   * no position once that ensure is pruned.
+   */
+  private @Nullable Position getLastPosition(NodeId node, NodeHistory history) {
     OwnOperation ensure =
         history.isEmpty()
             ? chain.findLast(
@@ -184,7 +196,12 @@ final class Authorizer {
                 own -> own.kind() == OperationKind.ENSURE && !own.node().equals(node))
             : null;
     if (ensure != null) {
-      return new Position(ensure.getRequestedParent(), ensure.name());
+      return new Position(
+          toRequestedParent(ensure.link(), ensure.getRequestedParent().toBytes()), ensure.name());
+    }
+    if (history.isEmpty() && node.isEnsured()) {
+      tree.confirmAbsent(node);
+      return null;
     }
     Header header = history.isEmpty() ? tree.getHeader(node) : history.getLatest();
     return new Position(header.parent(), header.name());

@@ -180,13 +180,17 @@ final class Chain {
         && getCurrent().transaction.getId().getNonce() == nonce) {
       return getCurrent();
     }
-    loadWhile(oldest -> oldest.timestamp > timestamp);
+    loadAfter(timestamp);
     return linksByNonce.get(nonce);
+  }
+
+  void loadAfter(long timestamp) {
+    loadWhile(oldest -> oldest.timestamp > timestamp);
   }
 
   /** Loads the predecessors above {@code timestamp}, and throws if their operations are pruned. */
   void requireOperationsAfter(long timestamp) {
-    loadWhile(oldest -> oldest.timestamp > timestamp);
+    loadAfter(timestamp);
     if (lastPrunedTimestamp > timestamp) {
       throw Failure.createHistoryPruned();
     }

@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class FieldConflicts {
   /** How far to look for a cause when the guard does not hold on the known value either. */
   private static final int MAX_AGE_WITHOUT_KNOWN_CAUSE = 256;
+
+  /** Bounds the search through otherwise lists that set the fields which others guard. */
+  private static final int MAX_OTHERWISE_COUNT = 256;
 
   /** The effect of an own operation in the author's view. */
   private record Step(OwnOperation operation, Value before, Value after) {}
@@ -74,7 +79,7 @@ final class FieldConflicts {
         };
     Failure explanation = explainDifference(readCurrent(cell), known.getValue(cell), guard, holds);
     if (explanation == null) {
-      explanation = explainByOwnOtherwise(cell, guard);
+      explanation = explainByOwnOtherwise(cell, guard, chain.getOperationIndex(), new HashSet<>());
     }
     if (explanation == null) {
       explanation = explainByWriteAboveInheritedBase(cell, guard, holds);
@@ -296,18 +301,19 @@ final class FieldConflicts {
    * the guard, and the list must have had another outcome there. The refusal names the guarded
    * operation, unless that is part of the current transaction and therefore not committed.
    */
-  private @Nullable Failure explainByOwnOtherwise(Cell cell, GuardFailure guard) {
+  private @Nullable Failure explainByOwnOtherwise(
+      Cell cell, GuardFailure guard, int readerIndex, Set<Integer> visitedIndexes) {
     Writer creator = tree.getHeader(cell.node()).creator();
     Chain.Link link = creator.timestamp() > chain.getBase() ? chain.findLink(creator) : null;
     if (link == null) {
       return null;
     }
-    for (int index : listGuardedOperations(link, cell)) {
+    for (int index : listGuardedOperations(link, cell, readerIndex)) {
       FieldRules.FieldOperation guarded = getFieldOperation(link.transaction.getOperations(index));
       Cell guardedCell = new Cell(link.getEffectiveNode(index, guarded.node()), guarded.field());
       Failure explanation =
           link == chain.getCurrent()
-              ? explainOutcome(index, guardedCell, guard)
+              ? explainOutcome(index, guardedCell, guard, visitedIndexes)
               : Failure.createRefusal(guard, link.getWriter(index), guardedCell.node());
       if (explanation != null) {
         return explanation;
@@ -317,7 +323,11 @@ final class FieldConflicts {
   }
 
   /** Explains why the otherwise of the earlier operation {@code index} ran, or did not. */
-  private @Nullable Failure explainOutcome(int index, Cell guardedCell, GuardFailure guard) {
+  private @Nullable Failure explainOutcome(
+      int index, Cell guardedCell, GuardFailure guard, Set<Integer> visitedIndexes) {
+    if (visitedIndexes.size() == MAX_OTHERWISE_COUNT || !visitedIndexes.add(index)) {
+      return null;
+    }
     Chain.Link link = chain.getCurrent();
     Operation operation = link.transaction.getOperations(index);
     Reading reading =
@@ -333,6 +343,9 @@ final class FieldConflicts {
             value ->
                 (FieldRules.checkGuard(operation, value) == null)
                     == link.fallbackIndexes.contains(index));
+    if (explanation == null) {
+      explanation = explainByOwnOtherwise(guardedCell, guard, index, visitedIndexes);
+    }
     if (explanation != null) {
       return explanation;
     }
@@ -355,12 +368,10 @@ final class FieldConflicts {
   /**
    * Returns the operations whose otherwise sets {@code cell}: those that ran first, newest first.
    */
-  private List<Integer> listGuardedOperations(Chain.Link link, Cell cell) {
+  private List<Integer> listGuardedOperations(Chain.Link link, Cell cell, int readerIndex) {
     ByteString node = cell.node().toBytes();
     int operationCount =
-        link == chain.getCurrent()
-            ? chain.getOperationIndex()
-            : link.transaction.getOperationsCount();
+        link == chain.getCurrent() ? readerIndex : link.transaction.getOperationsCount();
     List<Integer> indexes = new ArrayList<>();
     for (int index = operationCount - 1; index >= 0; index--) {
       FieldRules.FieldOperation field =

@@ -32,6 +32,7 @@ final class Evaluation {
   private final List<ModelNode> involvedNodes = new ArrayList<>();
   private Runnable effect = () -> {};
   private boolean usesFallback;
+  private @Nullable ModelNode nameHolder;
 
   private Evaluation(
       ModelTree tree, TreeView state, KnownView known, Transaction transaction, int index) {
@@ -104,6 +105,15 @@ final class Evaluation {
    */
   List<ModelNode> getInvolvedNodes() {
     return involvedNodes;
+  }
+
+  /** Returns the node that has the name which the operation needs, or null. */
+  @Nullable ModelNode getNameHolder() {
+    return nameHolder;
+  }
+
+  void setNameHolder(ModelNode holder) {
+    nameHolder = holder;
   }
 
   boolean usesFallback() {

@@ -164,12 +164,15 @@ final class Forwarding {
         lastTimestamp = position.ending().write().getTimestamp();
       }
     }
-    long endTimestamp = lastTimestamp;
+    if (lastEnded == null) {
+      return null;
+    }
+    Write end =
+        Objects.requireNonNull(Objects.requireNonNull(state.getPosition(lastEnded)).ending())
+            .write();
     boolean hadLaterHolder =
-        obstacles.stream()
-            .skip(firstObstacleIndex)
-            .anyMatch(write -> write.getTimestamp() > endTimestamp);
-    return lastEnded == null || hadLaterHolder ? null : follow(lastEnded);
+        obstacles.stream().skip(firstObstacleIndex).anyMatch(write -> write.isAfter(end));
+    return hadLaterHolder ? null : follow(lastEnded);
   }
 
   /** Adds the node to {@code targets} if the path ends there, and returns the next steps. */

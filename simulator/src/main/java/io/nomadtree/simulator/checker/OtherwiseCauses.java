@@ -9,6 +9,7 @@ import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -84,19 +85,21 @@ record OtherwiseCauses(
 
   /**
    * Returns the fields that decided an otherwise list of this transaction: one that sets the failed
-   * field, or one of a mispredicted add to it.
+   * field or another deciding one, or one of a mispredicted add to the failed field.
    */
   List<StateItem> listDecidingFields() {
     StateItem field = findFieldThatFailsWhenKnown();
-    return Stream.concat(
-            earlierEvaluations.stream()
-                .map(Guarded::of)
-                .filter(guarded -> field != null && guarded.sets(field)),
-            mispredictedAdds.stream()
-                .map(Guarded::of)
-                .filter(guarded -> guarded.item.equals(field)))
-        .map(Guarded::item)
-        .toList();
+    List<StateItem> deciding = new ArrayList<>();
+    for (Evaluation earlier :
+        field == null ? List.<Evaluation>of() : earlierEvaluations.reversed()) {
+      Guarded guarded = Guarded.of(earlier);
+      if (guarded.sets(field)
+          || deciding.stream().anyMatch(guarded::sets)
+          || (guarded.item.equals(field) && mispredictedAdds.contains(earlier))) {
+        deciding.add(guarded.item);
+      }
+    }
+    return deciding;
   }
 
   /** A guard that holds on the known value was broken by an unseen write to its own field. */
@@ -149,7 +152,9 @@ record OtherwiseCauses(
     Guarded guarded = Guarded.of(transaction, index, entry.getVerdict().getRedirectsList());
     boolean isAdd = transaction.getOperations(index).hasAdd();
     boolean addsToField = isAdd && (guarded.item.equals(field) || deciding.contains(guarded.item));
-    return guarded.sets(field) || (addsToField && !guarded.otherwise.isEmpty())
+    return guarded.sets(field)
+            || deciding.stream().anyMatch(guarded::sets)
+            || (addsToField && !guarded.otherwise.isEmpty())
         ? Optional.of(
             new Write(
                 entry,

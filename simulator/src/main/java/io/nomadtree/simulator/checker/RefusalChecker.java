@@ -93,9 +93,13 @@ record RefusalChecker(HistoryIndex history, ModelTree tree, Findings findings) {
     if (usesStaleId(evaluation, atBase)) {
       return;
     }
-    // A guard on an uncarried value can also be false with the predecessors' effects.
-    Stream<Failure> valueFailures =
-        evaluation.getFailures().stream().filter(failure -> failure.valueGuard() != null);
+    // A guard on an uncarried value can also be false with the predecessors' effects. So can one on
+    // a name that the author's own forwarded work has taken.
+    Stream<Failure> uncheckedFailures =
+        evaluation.getFailures().stream()
+            .filter(
+                failure ->
+                    failure.valueGuard() != null || isTakenByForwardedWork(evaluation, failure));
     if (failures.isEmpty()) {
       report(
           entry,
@@ -105,13 +109,21 @@ record RefusalChecker(HistoryIndex history, ModelTree tree, Findings findings) {
         && evaluation.getFailures().isEmpty()) {
       // The known state can hold a cycle that neither the device nor the tree ever had.
       report(entry, "the error is a cycle, but the guard of " + evaluation + " holds");
-    } else if (Stream.concat(failures.stream(), valueFailures)
+    } else if (Stream.concat(failures.stream(), uncheckedFailures)
         .allMatch(new Dependencies(evaluation)::isHiddenFromAuthor)) {
       report(
           entry,
           "depends_on is unset, but %s fails only for lack of a predecessor's effect: %s"
               .formatted(evaluation, failures));
     }
+  }
+
+  private static boolean isTakenByForwardedWork(Evaluation evaluation, Failure failure) {
+    ModelNode holder = evaluation.getNameHolder();
+    return failure.kind() == GuardFailure.NAME_TAKEN
+        && holder != null
+        && !holder.getCreation().merges().isEmpty()
+        && holder.getCreation().streamWithMerges().allMatch(evaluation.getKnown()::hasSeen);
   }
 
   /**

@@ -188,6 +188,7 @@ record StructureGuards(Evaluation evaluation) {
       return true;
     }
     evaluation.getInvolvedNodes().add(parent);
+    evaluation.setNameHolder(holder);
     List<ModelNode> rivals = node == null ? List.of(holder) : List.of(holder, node);
     Predicate<PositionVersion> isCause =
         version ->

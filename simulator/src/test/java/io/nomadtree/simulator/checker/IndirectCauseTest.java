@@ -165,6 +165,31 @@ class IndirectCauseTest {
     scenario.assertPasses();
   }
 
+  @Test
+  void acceptsRefusalWhenOneTransactionMergedCounterpartAndRenamedItsSuccessor() {
+    Scenario.Upload merge = office.commit(merge(ACME, BOLT));
+    office.commit(
+        merge(BOLT_CONTACT, TERMS),
+        insert(BOLT, "contact"),
+        Operations.rename(scenario.getNextInsertedId(1), "b"));
+    rep.send(insert(ACME_CONTACT, "")).refuse(GuardFailure.NODE_ENDED, merge.getOperation(0));
+    scenario.assertPasses();
+  }
+
+  @Test
+  void demandsNoDependencyForNameThatOwnForwardedEnsureHasTaken() {
+    office.commit(merge(ACME_ORDERS, BOLT));
+    rep.advanceBase();
+    office.commit(Operations.rename(BOLT_CONTACT, "b"));
+    rep.send(ensure(ACME_ORDERS, "contact"))
+        .addRedirect(0, ACME_ORDERS, BOLT)
+        .addRedirect(0, getEnsuredId(ACME_ORDERS, "contact"), getEnsuredId(BOLT, "contact"))
+        .commit();
+    scenario.refuseAfter(office, rep, delete(BOLT_CONTACT));
+    rep.send(insert(BOLT, "contact")).reject(ErrorCode.GUARD_FALSE_AT_BASE);
+    scenario.assertPasses();
+  }
+
   private void refuseSaleAfterOwnMin(Integer overwrittenStock) {
     office.commit(set(ACME, "stock", "unknown"));
     Scenario.Upload overwrite = office.commit(set(ACME, "stock", overwrittenStock));

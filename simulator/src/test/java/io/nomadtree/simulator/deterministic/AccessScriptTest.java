@@ -145,4 +145,16 @@ class AccessScriptTest extends ScriptedTestBase {
         UpdateDeviceRequest.newBuilder().setSubject("rep").setAction(action).build();
     cluster.call((node, operator) -> node.updateDevice(operator, request));
   }
+
+  @Test
+  void authorizesWorkBelowOwnInsertThatNamedForwardedEnsureBelowTheBase() {
+    restrictRepToWest();
+    commit(office, tx -> tx.merge(contact, acme));
+    queue(tx -> tx.ensure(contact, "orders"));
+    queue(tx -> tx.add(acme, "stock", 1));
+    NodeId[] order = new NodeId[1];
+    queueDuringSync(tx -> order[0] = tx.insert(NodeId.ofEnsured(contact, "orders"), "", Map.of()));
+    upload(rep);
+    assertCommitted(queue(tx -> tx.insert(order[0], "line", Map.of())));
+  }
 }

@@ -32,15 +32,20 @@ final class CheckedGuards {
 
   private record Field(NodeId node, String name) {}
 
+  /**
+   * A write that the views from {@code firstBase} to below its {@code timestamp} can have skipped.
+   */
+  private record SkippedWrite(Field field, long firstBase, long timestamp) {}
+
   /** Has an entry for each checked transaction. */
   private final Map<TransactionId, Set<Gap>> gapsById = new HashMap<>();
 
   /**
-   * A view skips a write to an ensured node that it lacks: in a retry, after the failure of the
-   * ensure, or if a merge forwarded it there. The write still commits if another device has ensured
-   * the node.
+   * A view skips a write to an ensured node that it lacks: in a retry, after a download that ended
+   * the node or the failure of the ensure, or if a merge forwarded it there. The write still
+   * commits if another device has ensured the node.
    */
-  private final Map<Field, Long> skippedWriteTimestamps = new HashMap<>();
+  private final Set<SkippedWrite> skippedWrites = new HashSet<>();
 
   /** The timestamp of the last failed transaction that was to open each node. */
   private final Map<NodeId, Long> failedEnsureTimestamps = new HashMap<>();
@@ -66,14 +71,16 @@ final class CheckedGuards {
           transaction.getOperations(index),
           reference -> {
             NodeId target = NodeId.of(reference.getNode());
-            if (!reference.getPinned() && (findInView.apply(target) == null || laterCreatedNodes.contains(target))) {
+            if (!reference.getPinned()
+                && (findInView.apply(target) == null || laterCreatedNodes.contains(target))) {
               gaps.add(new Gap(index, false));
             }
             return reference;
           });
-      laterCreatedNodes.add(Operations.findCreatedNode(transaction.getId(), index, transaction.getOperations(index)));
- Field field = findField(transaction.getOperations(index));
- if (field != null
+      laterCreatedNodes.add(
+          Operations.findCreatedNode(transaction.getId(), index, transaction.getOperations(index)));
+      Field field = findField(transaction.getOperations(index));
+      if (field != null
           && field.node.isEnsured()
           && !hasValue(findInView.apply(field.node), field.name)) {
         gaps.add(new Gap(index, true));
@@ -123,18 +130,17 @@ final class CheckedGuards {
     }
     for (Operation operation : transaction.getOperationsList()) {
       Field field = findField(operation);
-      if (field != null
-          && field.node.isEnsured()
-          && (transaction.getOperations(0).hasResolve()
-              || followsFailedEnsure(transaction, field.node))) {
-        skippedWriteTimestamps.put(field, verdict.getTimestamp());
+      if (field != null && field.node.isEnsured()) {
+        boolean isSkipped =
+            transaction.getOperations(0).hasResolve()
+                || followsFailedEnsure(transaction, field.node);
+        addSkippedWrite(field, isSkipped ? 0 : transaction.getBase() + 1, verdict);
       }
     }
     for (Redirect redirect : verdict.getRedirectsList()) {
       Field field = findField(transaction.getOperations(redirect.getOperationIndex()));
       if (field != null && NodeId.of(redirect.getTo()).isEnsured()) {
-        skippedWriteTimestamps.put(
-            new Field(NodeId.of(redirect.getTo()), field.name), verdict.getTimestamp());
+        addSkippedWrite(new Field(NodeId.of(redirect.getTo()), field.name), 0, verdict);
       }
       Set<Gap> gaps = gapsById.get(transaction.getId());
       if (gaps == null
@@ -144,6 +150,17 @@ final class CheckedGuards {
             Math.max(lastUncheckedRedirectTimestamp, verdict.getTimestamp());
       }
     }
+  }
+
+  private void addSkippedWrite(Field field, long firstBase, Verdict verdict) {
+    skippedWrites.add(new SkippedWrite(field, firstBase, verdict.getTimestamp()));
+  }
+
+  private boolean followsSkippedWrite(long base, Field field) {
+    return skippedWrites.stream()
+        .anyMatch(
+            write ->
+                write.field.equals(field) && write.firstBase <= base && base < write.timestamp);
   }
 
   /** Returns whether an ensure of {@code node} failed after the base of {@code transaction}. */
@@ -160,9 +177,8 @@ final class CheckedGuards {
           case NODE_ENDED, NODE_MISSING -> !gaps.contains(new Gap(index, false));
           case WRONG_TYPE, BOUND_BROKEN, PREDICATE_FALSE ->
               !gaps.contains(new Gap(index, true))
-                  && transaction.getBase()
-                      >= skippedWriteTimestamps.getOrDefault(
-                          findField(transaction.getOperations(index)), 0L);
+                  && !followsSkippedWrite(
+                      transaction.getBase(), findField(transaction.getOperations(index)));
           case CYCLE -> !hasMoveFromOlderBase(transaction.getBase());
           default -> true;
         };

@@ -294,4 +294,25 @@ class FieldScriptTest extends ScriptedTestBase {
             }),
         failed);
   }
+
+  @Test
+  void namesOwnOtherwiseThatDecidedAnotherOne() {
+    commit(office, tx -> tx.add(acme, "stock", -10));
+    NodeId[] line = new NodeId[1];
+    TransactionId sale =
+        queue(
+            tx -> {
+              line[0] = tx.insert(acme, "", Map.of());
+              tx.add(
+                  acme, "stock", -1, Bounds.atLeast(0), Fallback.set(line[0], "backorder", true));
+            });
+    TransactionId delivery =
+        queue(
+            tx -> {
+              NodeId note = tx.insert(acme, "", Map.of());
+              tx.expectEquals(line[0], "backorder", null, Fallback.set(note, "held", true));
+              tx.readValidated(note, "held");
+            });
+    assertRefused(delivery, GuardFailure.PREDICATE_FALSE, sale);
+  }
 }
