@@ -338,9 +338,24 @@ final class Dependencies {
       TreeView view = node != null && Identifiers.isEnsured(id) ? TreeView.CURRENT : known;
       ModelNode parent = node == null ? null : view.getParent(node);
       ByteString knownParentId = parent == null ? ByteString.EMPTY : parent.getId();
+      if (node == null && placement == null) {
+        knownParentId = findParentOfFailedEnsure(id);
+      }
       id = placement == null ? knownParentId : placement.parentId();
     }
     return lineage;
+  }
+
+  /** Returns an empty ID unless a failed predecessor, pending or not, was to ensure {@code id}. */
+  private ByteString findParentOfFailedEnsure(ByteString id) {
+    return known.transaction().getFailedPredecessors(Long.MAX_VALUE).stream()
+        .flatMap(entry -> listWrites(entry).stream())
+        .filter(
+            write ->
+                Identifiers.isEnsured(id) && write.item().equals(StateItem.of(id, Aspect.PARENT)))
+        .map(write -> (ByteString) write.mode())
+        .findFirst()
+        .orElse(ByteString.EMPTY);
   }
 
   private static boolean isAboutMissingNode(Failure failure) {

@@ -89,9 +89,11 @@ record OtherwiseCauses(
    */
   List<StateItem> listDecidingFields() {
     StateItem field = findFieldThatFailsWhenKnown();
+    if (field == null) {
+      return List.of();
+    }
     List<StateItem> deciding = new ArrayList<>();
-    for (Evaluation earlier :
-        field == null ? List.<Evaluation>of() : earlierEvaluations.reversed()) {
+    for (Evaluation earlier : earlierEvaluations.reversed()) {
       Guarded guarded = Guarded.of(earlier);
       if (guarded.sets(field)
           || deciding.stream().anyMatch(guarded::sets)

@@ -190,6 +190,18 @@ class IndirectCauseTest {
     scenario.assertPasses();
   }
 
+  @Test
+  void acceptsDeleteAfterFailedMoveBelowFailedEnsureThatAuthorEnded() {
+    ByteString outer = getEnsuredId(BOLT, "a");
+    Scenario.Upload failed =
+        scenario.refuseAfter(office, rep, ensure(BOLT, "a"), ensure(outer, "b"));
+    rep.advanceBase();
+    rep.send(move(ACME_CONTACT, getEnsuredId(outer, "b"))).failWith(failed);
+    rep.send(delete(outer)).failWith(failed);
+    rep.commit(delete(ACME));
+    scenario.assertPasses();
+  }
+
   private void refuseSaleAfterOwnMin(Integer overwrittenStock) {
     office.commit(set(ACME, "stock", "unknown"));
     Scenario.Upload overwrite = office.commit(set(ACME, "stock", overwrittenStock));

@@ -205,6 +205,7 @@ final class Scenario {
     List<SimulatedDevice> affected =
         devices.stream().filter(device -> device.getPrincipal().subject().equals(subject)).toList();
     affected.forEach(device -> device.getMonitor().allowRevocation());
+    cluster.allowRevocation(subject);
     UpdateDeviceRequest request =
         UpdateDeviceRequest.newBuilder()
             .setSubject(subject)

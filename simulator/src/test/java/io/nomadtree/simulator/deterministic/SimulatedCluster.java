@@ -48,6 +48,7 @@ final class SimulatedCluster {
   private final NodeSettings settings;
   private final ReplicationOptions options;
   private final Set<Integer> brokenNodeIds = new TreeSet<>();
+  private final Set<String> revocableSubjects = new TreeSet<>();
   private final Coverage coverage = new Coverage();
   private final Map<Integer, Program> programsByNodeId = new TreeMap<>();
 
@@ -189,6 +190,15 @@ final class SimulatedCluster {
     return programsByNodeId.values().stream()
         .filter(program -> program.process.isAlive())
         .map(Program::core);
+  }
+
+  /** Declares that an administrator has asked to revoke {@code subject}. */
+  void allowRevocation(String subject) {
+    revocableSubjects.add(subject);
+  }
+
+  boolean canBeRevoked(String subject) {
+    return revocableSubjects.contains(subject);
   }
 
   Coverage getCoverage() {

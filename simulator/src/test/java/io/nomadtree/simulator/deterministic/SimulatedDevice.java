@@ -181,6 +181,7 @@ final class SimulatedDevice {
         cluster.findNode(
             cluster.getUrls().get(simulation.getRandom().nextInt(cluster.getUrls().size())));
     if (node != null) {
+      String subject = principal.subject();
       Futures.onComplete(
           node.read(principal, request),
           task -> simulation.schedule(task, 1),
@@ -190,14 +191,15 @@ final class SimulatedDevice {
               readPage(request.toBuilder().setPageToken(page.getNextPageToken()).build(), pages);
             }
           },
-          this::checkReadError);
+          error -> checkReadError(error, subject));
     }
   }
 
-  private void checkReadError(NomadtreeException error) {
+  /** The device can have another subject by now than the one that made the request. */
+  private void checkReadError(NomadtreeException error, String subject) {
     if (error.getCode() == ErrorCode.HISTORY_PRUNED) {
       cluster.getCoverage().count("prunedReads");
-    } else if (error.getCode() != ErrorCode.DEVICE_REVOKED || !monitor.canBeRevoked()) {
+    } else if (error.getCode() != ErrorCode.DEVICE_REVOKED || !cluster.canBeRevoked(subject)) {
       assertThat(error.getCode())
           .as(error.getMessage())
           .isIn(ErrorCode.UNAVAILABLE, ErrorCode.NOT_AUTHORIZED);
