@@ -1,5 +1,6 @@
 import { GuardError, NomadtreeError } from "./model/errors.js";
 import { isEnsured, type NodeId } from "./model/ids.js";
+import { isLiveReference } from "./model/values.js";
 import type { TransactionBuilder } from "./transaction-builder.js";
 import type { TreeNode } from "./view/tree-node.js";
 
@@ -45,7 +46,11 @@ function copyEnsuredNode(transaction: TransactionBuilder, node: TreeNode, destin
   if (node.fields.size > 0 && !transaction.snapshot.getNode(copy).carriesFields) {
     throw createNotCarried("fields", copy);
   }
-  node.fields.forEach((value, field) => transaction.set(copy, field, value));
+  for (const [field, original] of node.fields) {
+    // A device cannot tell whether a target that it does not carry has ended.
+    const value = isLiveReference(original) ? { ...original, isCopy: true } : original;
+    transaction.append({ op: "set", node: copy, field, value });
+  }
   return copy;
 }
 

@@ -8,6 +8,8 @@ export interface Reference {
   readonly pinned: boolean;
   /** For a pinned reference, the snapshot in which to read the target. The SDK sets it. */
   readonly pinnedTimestamp?: Timestamp;
+  /** Only in an operation: a live reference that was copied, so its target may have ended. */
+  readonly isCopy?: boolean;
 }
 
 /** A field value. Null is the absent value. */

@@ -101,7 +101,7 @@ export class Guards {
   }
 
   #checkTarget(value: Value): void {
-    if (isLiveReference(value)) {
+    if (isLiveReference(value) && !value.isCopy) {
       this.#checkNotEnded(value.ref);
     }
   }

@@ -14,7 +14,9 @@ export function forwardOperation(overlay: Overlay, requested: Operation): Operat
     return requested;
   }
   const operation = mapReferences(requested, (reference) =>
-    reference.pinned ? reference : { ...reference, ref: forwardNode(overlay, reference.ref) },
+    reference.pinned || reference.isCopy
+      ? reference
+      : { ...reference, ref: forwardNode(overlay, reference.ref) },
   );
   if ("parent" in operation) {
     return { ...operation, parent: forwardNode(overlay, operation.parent) };

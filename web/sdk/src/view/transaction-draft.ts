@@ -62,8 +62,10 @@ export class TransactionDraft {
     checkOperationCounts(this.#operations);
     const base = this.#base;
     const operations = this.#operations.map((operation) =>
-      mapReferences(operation, ({ ref, pinned }) =>
-        pinned ? { ref, pinned, pinnedTimestamp: base } : { ref, pinned },
+      mapReferences(operation, ({ ref, pinned, isCopy }) =>
+        pinned
+          ? { ref, pinned, pinnedTimestamp: base }
+          : { ref, pinned, ...(isCopy && { isCopy }) },
       ),
     );
     const metadata = { ...this.metadata, deviceTimeMillis: Date.now() };

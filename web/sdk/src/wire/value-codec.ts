@@ -57,8 +57,13 @@ export function encodeValue(value: Value): MessageInitShape<typeof tree.ValueSch
   } else if (value instanceof Decimal) {
     return { kind: { case: "decimal", value: value.toString() } };
   }
-  const { ref, pinned, pinnedTimestamp = ZERO_TIMESTAMP } = value;
-  const reference = { node: encodeNodeId(ref), pinned, pinnedTimestamp: parseKey(pinnedTimestamp) };
+  const { ref, pinned, pinnedTimestamp = ZERO_TIMESTAMP, isCopy = false } = value;
+  const reference = {
+    node: encodeNodeId(ref),
+    pinned,
+    pinnedTimestamp: parseKey(pinnedTimestamp),
+    isCopy,
+  };
   return { kind: { case: "reference", value: reference } };
 }
 
@@ -70,10 +75,10 @@ export function decodeValue(message: tree.Value | undefined): Value {
     case "decimal":
       return Decimal.from(message.kind.value);
     case "reference": {
-      const { node, pinned, pinnedTimestamp } = message.kind.value;
+      const { node, pinned, pinnedTimestamp, isCopy } = message.kind.value;
       return pinned
         ? { ref: decodeNodeId(node), pinned, pinnedTimestamp: toTimestamp(pinnedTimestamp) }
-        : createLiveReference(decodeNodeId(node));
+        : { ...createLiveReference(decodeNodeId(node)), ...(isCopy && { isCopy }) };
     }
     case undefined:
       return null;

@@ -1,5 +1,8 @@
 package io.nomadtree.client;
 
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Value;
+
 import io.nomadtree.client.view.GuardException;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.client.view.TreeReader;
@@ -64,8 +67,15 @@ final class ChildTransfer {
     if (!node.fields().isEmpty() && !reader.getNode(copy).carriesFields()) {
       throw createNotCarried("fields", copy);
     }
-    node.fields().forEach((field, value) -> transaction.set(copy, field, value));
+    node.fields().forEach((field, value) -> transaction.set(copy, field, markAsCopy(value)));
     return copy;
+  }
+
+  /** A device cannot tell whether a target that it does not carry has ended. */
+  private static Value markAsCopy(Value value) {
+    return Values.isLiveReference(value)
+        ? Value.newBuilder().setReference(value.getReference().toBuilder().setIsCopy(true)).build()
+        : value;
   }
 
   private static NomadtreeException createNotCarried(String part, NodeId node) {

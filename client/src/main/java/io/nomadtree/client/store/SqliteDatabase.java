@@ -48,6 +48,8 @@ final class SqliteDatabase implements AutoCloseable {
       setPragma("locking_mode = EXCLUSIVE");
       setPragma("journal_mode = WAL");
       setPragma("synchronous = FULL");
+      // On macOS, a plain fsync leaves the data in the drive's volatile cache.
+      setPragma("fullfsync = ON");
       setPragma("cache_size = -" + CACHE_KIBIBYTES);
       setPragma("journal_size_limit = " + MAX_IDLE_LOG_BYTES);
     } catch (StoreException e) {

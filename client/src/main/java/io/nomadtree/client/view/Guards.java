@@ -126,7 +126,7 @@ final class Guards {
   }
 
   private void checkTarget(Value value) {
-    if (Values.isLiveReference(value)) {
+    if (Values.isLiveReference(value) && !value.getReference().getIsCopy()) {
       checkNotEnded(value.getReference().getNode());
     }
   }

@@ -26,7 +26,7 @@ final class MergeForwarding {
         Operations.mapReferences(
             operation,
             reference ->
-                reference.getPinned()
+                reference.getPinned() || reference.getIsCopy()
                     ? reference
                     : reference.toBuilder().setNode(forwardNode(reference.getNode())).build())
             .toBuilder();

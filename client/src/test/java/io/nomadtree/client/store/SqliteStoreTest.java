@@ -43,6 +43,14 @@ class SqliteStoreTest {
   }
 
   @Test
+  void syncsEachCommitThroughTheDriveCache() {
+    try (SqliteDatabase database = new SqliteDatabase(directory.resolve(SqliteStore.FILE_NAME))) {
+      assertThat(database.query("PRAGMA synchronous", row -> row.getInt(1))).containsExactly(2);
+      assertThat(database.query("PRAGMA fullfsync", row -> row.getInt(1))).containsExactly(1);
+    }
+  }
+
+  @Test
   void refusesASecondInstance() {
     SqliteStore.open(directory).close();
     try (SqliteStore store = SqliteStore.open(directory)) {

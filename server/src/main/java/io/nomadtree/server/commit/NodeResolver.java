@@ -117,7 +117,12 @@ final class NodeResolver {
     }
     NodeId target = NodeId.of(value.getReference().getNode());
     if (!value.getReference().getPinned()) {
-      return Values.ofLiveReference(forward(target, Grants.Right.READ, ""));
+      boolean staysDangling =
+          value.getReference().getIsCopy()
+              && findAlias(target) == null
+              && findEnd(target, Grants.Right.READ, "") != null;
+      return Values.ofLiveReference(
+          staysDangling ? target : forward(target, Grants.Right.READ, ""));
     }
     Failure dependency = mayRejectPinnedReferences() ? findFailedCreator(target) : null;
     if (dependency != null && (!target.isEnsured() || tree.getHistory(target).isEmpty())) {

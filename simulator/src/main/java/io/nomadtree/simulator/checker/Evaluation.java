@@ -208,12 +208,21 @@ final class Evaluation {
       }
       return value;
     }
-    ModelNode target = requireLiveOrForward(id);
+    ModelNode target =
+        value.getReference().getIsCopy() && hasEnded(id) ? tree.findNode(id) : requireLiveOrForward(id);
     return target == null
         ? value
         : Value.newBuilder()
-            .setReference(value.getReference().toBuilder().setNode(target.getId()))
+            .setReference(value.getReference().toBuilder().clearIsCopy().setNode(target.getId()))
             .build();
+  }
+
+  private boolean hasEnded(ByteString id) {
+    ModelNode node = tree.findNode(id);
+    return node != null
+        && state.getPosition(node) != null
+        && findLive(id) == null
+        && !new Forwarding(tree, state, known, id).isAlias();
   }
 
   Failure createNotLiveFailure(ByteString id) {

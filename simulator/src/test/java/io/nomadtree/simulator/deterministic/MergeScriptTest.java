@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.deterministic;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
@@ -31,6 +32,18 @@ class MergeScriptTest extends ScriptedTestBase {
     share(tx -> tx.merge(orders, bolt));
     TransactionId reopening = queueRefused(tx -> tx.ensure(acme, "orders"));
     assertDepends(queue(tx -> tx.move(bolt, tx.insert(orders, "", Map.of()))), reopening);
+  }
+
+  @Test
+  void mergeWithChildrenCopiesReferenceWhoseTargetHasEnded() {
+    NodeId terms = shareEnsured(acme, "terms");
+    share(tx -> tx.repoint(terms, "old", NodeReference.live(tx.insert(bolt, "old", Map.of()))));
+    NodeId target = rep.getDevice().read(view -> view.getNode(terms).getReference("old"));
+    share(tx -> tx.delete(target));
+    commit(rep, tx -> tx.mergeWithChildren(acme, bolt));
+    NodeId copy = NodeId.ofEnsured(bolt, "terms");
+    NodeId copiedTarget = rep.getDevice().read(view -> view.getNode(copy).getReference("old"));
+    assertThat(copiedTarget).isEqualTo(target);
   }
 
   @Test
