@@ -1,15 +1,14 @@
 package io.nomadtree.client;
 
-import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Value;
-
 import io.nomadtree.client.view.GuardException;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Value;
 import java.util.HashMap;
 import java.util.Map;
 

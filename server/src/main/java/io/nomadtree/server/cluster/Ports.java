@@ -28,10 +28,14 @@ public final class Ports {
 
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
-  private static final int FIRST_RANDOM_PORT = 2_000;
-
-  /** Any outgoing connection can take an ephemeral port. On some machines they start at 16384. */
-  private static final int LAST_RANDOM_PORT = 16_000;
+  /**
+   * Any outgoing connection can take an ephemeral port. On some machines they start at 16384. The
+   * port of a killed node looks free, so processes that test side by side get separate ranges.
+   */
+  private static final List<Integer> RANDOM_PORT_BOUNDS =
+      Stream.of(System.getProperty("nomadtree.randomPorts", "2000-16000").split("-", 2))
+          .map(Integer::valueOf)
+          .toList();
 
   private static final int MAX_PORT = 65_535;
   private static final int MAX_ATTEMPT_COUNT = 100;
@@ -50,7 +54,11 @@ public final class Ports {
   public static int findFreeBasePort(int nodeCount) throws IOException {
     List<String> hosts = Collections.nCopies(nodeCount, LOOPBACK_HOST);
     for (int attempt = 1; ; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(FIRST_RANDOM_PORT, LAST_RANDOM_PORT);
+      int basePort =
+          ThreadLocalRandom.current()
+              .nextInt(
+                  RANDOM_PORT_BOUNDS.getFirst(),
+                  RANDOM_PORT_BOUNDS.getLast() - 2 * MAX_NODES_PER_HOST);
       try {
         checkFree(assignPorts(hosts, basePort));
         return basePort;

@@ -209,7 +209,9 @@ final class Evaluation {
       return value;
     }
     ModelNode target =
-        value.getReference().getIsCopy() && hasEnded(id) ? tree.findNode(id) : requireLiveOrForward(id);
+        value.getReference().getIsCopy() && hasEnded(id)
+            ? tree.findNode(id)
+            : requireLiveOrForward(id);
     return target == null
         ? value
         : Value.newBuilder()

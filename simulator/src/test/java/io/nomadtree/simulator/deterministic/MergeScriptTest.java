@@ -1,6 +1,5 @@
 package io.nomadtree.simulator.deterministic;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
