@@ -311,7 +311,9 @@
             <executions>
               <execution>
                 <id>default-testResources</id>
-                <phase>none</phase>
+                <configuration>
+                  <skip>true</skip>
+                </configuration>
               </execution>
             </executions>
           </plugin>
@@ -320,7 +322,9 @@
             <executions>
               <execution>
                 <id>default-testCompile</id>
-                <phase>none</phase>
+                <configuration>
+                  <skip>true</skip>
+                </configuration>
               </execution>
             </executions>
           </plugin>

@@ -77,10 +77,7 @@ their sources.
 
 ## Left alone
 
-- Any subject can compute the ID that another's idempotency key will get, and upload it first. The
-  victim gets `ID_REUSED`, and nothing is lost or shown.
-- A feed page is bounded by its stored size, but each operation is shown with its path. One
-  transaction with 100,000 operations under very long paths makes a reply of gigabytes.
+- Idempotency keys that others could take, and feed replies of gigabytes: fixed in the second review.
 - A snapshot that is being sent keeps its write buffers in the heap, outside their budget.
 
 ## Not checked
@@ -91,3 +88,51 @@ their sources.
   tests of its own.
 - The `author`, `transaction` and paths of a history, and the values in the feed's effects.
 - The placement planner, membership changes inside Raft, import and export, and the console.
+
+# Second review, after commit 9282ed7
+
+This is also a model's review, by a model that wrote none of the code it read.
+
+## Faults that had only been documented
+
+| Fault | Options | Test |
+|---|---|---|
+| A feed reply exhausts the heap | Dividing an event would change the API, and refusing it would stop the feed for ever. Chosen: a page ends after 32 million characters of operations, a larger event is formatted while it is written, and every reply is written in parts. Paths count toward the pages of diffs and histories, conflicts toward those of listings, and replies reserve memory as downloads do. A device listing keeps 1,000 stores for each subject | `LargeReplyTest` reads three replies of 460 MB from a node with a heap of 384 MB; `AdmissionTest`, `DeviceListerTest` |
+| Another subject takes the ID of an idempotency key | The cluster key as a secret would apply a resend twice after it is replaced. Probing further IDs still reveals used keys. Reserved home keys leave the nonce, and so the node IDs, open. Chosen: a secret in the root shard's state, which backups hold. A new request costs one more lookup, for the ID that the previous release would have given it | `OnlineTransactionTest`, `RestoreTest`, and a request decided by 9282ed7 in `ReleasedFormatsTest` |
+| `mergeWithChildren` is invalid on a dangling reference | A device cannot tell an ended target from one that it does not carry, so dropping or pinning such references would damage valid ones. Chosen: the copy is marked, and the server stores it unchanged if its target has ended | `MergeScriptTest`, `conformance/local-view.json` |
+
+Four older findings no longer hold. A foreign home key gives a subject nothing
+([store-ownership.md](store-ownership.md)). Queued syncs time out, and stalled readers hold only download
+permits (`SyncStreamTest`). A key that does not match its certificate stops the start
+(`NettyTransportTest`).
+
+## Libraries
+
+Only the named parts were read, not whole libraries.
+
+| Library | Read | Result |
+|---|---|---|
+| sqlite-jdbc 3.54.1.0 | `DB.execute`, `executeBatch`, `ensureAutoCommit`, `SQLiteConnection.open`, `setObject`; SQLite's page on sync flags | **Two faults.** `synchronous = FULL` uses a plain fsync on macOS, so `fullfsync` is now on; the test checks the setting only. And nothing synced a new store directory's entry in its parent; that has no test, because it needs a power loss. As we assume, the driver closes a statement after most errors, and its autocommit leaves an explicit `BEGIN` alone |
+| MicroRaft 0.9 | The contracts of `RaftStore` and `RaftNodeExecutor`, `RaftNodeImpl.handle` and `tryAdvanceCommitIndex`, the handler of acks, `RaftLog.appendEntries`, `RaftNodeStatusAwareTask` | It logs and drops a handler's exceptions; our store's methods only queue work. We knowingly break two contracts: `flush` is replaced by the two rules of `RaftDriver`, and a stopped executor drops tasks |
+| Netty 4.2.21, Vert.x 5.2.3 | `AbstractChannel.close`, `ChannelOutboundBuffer.addMessage`, the response's `handleClosed` | No mismatch. A failed connect fires no `channelInactive`, so `PeerLink` closes once. A message is queued before the writability event, so the re-entrant flush keeps the order. The sources of `netty-handler` were not available |
+| RocksDB 11.8.1 | The Java API of `deleteFilesInRanges` and `getColumnFamilyOptionsFromProps`, against `RocksStore` and `RocksTuning` | No mismatch. The C++ source was not read again |
+| IndexedDB | Excerpts of MDN on `IDBTransaction`, `commit()` and durability | No mismatch. No caller passes an empty key range or a count of 0 |
+
+## Release checks
+
+- In a fresh clone with an empty Maven repository, the README's demo passed after 115 s on a busy
+  machine, and its device session and `deploy/build-release` worked.
+- The archive lacked the journal and other linked files. The build now copies whatever a page links to.
+- `systemd-analyze verify` (systemd 252) accepts the unit. It has still not run under systemd.
+- Of 73 spellings of one CSV file, the importer of 9282ed7 misread none. It rejected 24, such as other
+  date patterns and an unlisted column.
+- `release-2.zip` has a backup and a device store written by 9282ed7. The browser store's format is
+  that of its older fixture.
+
+## Left alone
+
+- The feed shows no path for an operation on a node more than 256 levels deep, and a feed with `path`
+  omits it. Only a chain through several partitions can be that deep.
+- A removed node that is started again with an empty disk can found its old shard again if it has one
+  replica; [Scaling](../docs/scaling.md#limits) warns of it.
+- One node's fields, and so one entry of a read, diff or history, have no total size limit.

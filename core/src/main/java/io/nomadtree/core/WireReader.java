@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -14,7 +13,6 @@ import java.util.Objects;
 public final class WireReader {
   private final byte[] bytes;
   private final int limit;
-  private int tagStart;
   private int number;
   private int start;
   private int position;
@@ -43,7 +41,6 @@ public final class WireReader {
     if (position >= limit) {
       return false;
     }
-    tagStart = position;
     int tag = (int) readVarint();
     number = WireFormat.getTagFieldNumber(tag);
     switch (WireFormat.getTagWireType(tag)) {
@@ -80,11 +77,6 @@ public final class WireReader {
     return scalar;
   }
 
-  /** Returns the index at which the field begins. */
-  public int getTagStart() {
-    return tagStart;
-  }
-
   /** Returns the index at which the content of a length-delimited field begins. */
   public int getStart() {
     return start;
@@ -108,10 +100,6 @@ public final class WireReader {
 
   public NodeId getNodeId() {
     return NodeId.read(bytes, start);
-  }
-
-  public boolean hasBytes(byte[] expected) {
-    return Arrays.equals(bytes, start, position, expected, 0, expected.length);
   }
 
   public WireReader openMessage() {

@@ -7,12 +7,14 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +39,7 @@ public final class SqliteStore implements DeviceStore {
   public static SqliteStore open(Path directory) {
     try {
       if (!Files.isDirectory(directory)) {
-        Files.createDirectories(directory);
-        if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-          Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        }
+        createDirectory(directory.toAbsolutePath());
       }
     } catch (IOException e) {
       throw new StoreException("cannot create store directory " + directory + ": " + e, e);
@@ -53,6 +52,25 @@ public final class SqliteStore implements DeviceStore {
       throw e;
     }
     return store;
+  }
+
+  /** SQLite syncs the directory of its files, but not that directory's entry in its parent. */
+  private static void createDirectory(Path directory) throws IOException {
+    List<Path> changedParents = new ArrayList<>();
+    for (Path path = directory;
+        path.getParent() != null && !Files.exists(path);
+        path = path.getParent()) {
+      changedParents.add(path.getParent());
+    }
+    Files.createDirectories(directory);
+    if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+      for (Path parent : changedParents) {
+        try (FileChannel channel = FileChannel.open(parent)) {
+          channel.force(true);
+        }
+      }
+    }
   }
 
   private void initialize(Path directory) {
