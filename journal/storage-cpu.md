@@ -88,7 +88,8 @@ write it after all. After packing, either would save only a quarter of the bytes
 ## Concurrent additions
 
 In one cluster profile, additions that raced with another, or only shared its hash slot, cost 0.11 ms in seeks
-on the three replicas. The replay has almost none. A ring buffer of recent versions now answers most of them.
+on the three replicas. The replay has almost none. A ring buffer of recent versions now answers most of them:
+in one profile before and one after, on a busy machine, they fell from 1.3% to 0.4% of the CPU.
 
 ## What is left
 

@@ -36,7 +36,8 @@ final class FormatFixtures {
   /**
    * Unpacks the directory of a killed one-node cluster, with part of its state only in the Raft
    * log. Version 2 is version 1 after an upgrade, a split, a backup and the creation of a feed
-   * consumer. It gets a new key, a new ID and free ports.
+   * consumer. Version 3 is version 2 after an upgrade, an insert of /packed and /sibling, the
+   * backup "backup-2" and a clean stop. It gets a new key, a new ID and free ports.
    */
   static Path extractCluster(int formatVersion, Path directory) throws IOException {
     extract("data-directory-" + formatVersion, directory);

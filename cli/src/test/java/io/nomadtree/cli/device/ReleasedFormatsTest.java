@@ -56,25 +56,26 @@ class ReleasedFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void dataDirectoryKeepsHistoryVerdictsAndDevices(int formatVersion) throws IOException {
     Path clusterDirectory =
         FormatFixtures.extractCluster(formatVersion, directory.resolve("cluster"));
     try (LocalCluster cluster =
         LocalCluster.start(clusterDirectory, LocalClusterOptions.createDefault())) {
-      assertClusterContent(cluster);
+      assertClusterContent(cluster, /* hasPackedNodes= */ formatVersion >= 3);
     }
   }
 
-  @Test
-  void backupKeepsHistoryVerdictsAndDevices() throws IOException {
-    Path backup = FormatFixtures.extract("backup-1", directory.resolve("backup"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void backupKeepsHistoryVerdictsAndDevices(int formatVersion) throws IOException {
+    Path backup = FormatFixtures.extract("backup-" + formatVersion, directory.resolve("backup"));
     Path clusterDirectory = directory.resolve("cluster");
     try (LocalCluster cluster =
         LocalCluster.start(
             clusterDirectory, RestoreTestBase.createLayout(1, 4), new ClusterOrigin(true, null))) {
       CommandResult.runCommand("restore", backup, "--cluster", clusterDirectory).assertSuccess();
-      assertClusterContent(cluster);
+      assertClusterContent(cluster, /* hasPackedNodes= */ formatVersion >= 2);
     }
   }
 
@@ -158,15 +159,27 @@ class ReleasedFormatsTest {
     }
   }
 
-  private void assertClusterContent(LocalCluster cluster) throws IOException {
+  private void assertClusterContent(LocalCluster cluster, boolean hasPackedNodes)
+      throws IOException {
     try (JsonDevice office = openDevice("office", cluster, cluster.getAdministratorToken())) {
       assertThat(expected.get("snapshots").properties())
           .hasSize(7)
           .allSatisfy(
               snapshot ->
                   assertThat(office.readAt("/", snapshot.getKey())).isEqualTo(snapshot.getValue()));
+      if (hasPackedNodes) {
+        office.execute("{'command':'subscribe','paths':['/']}");
+        office.sync();
+        assertThat(office.getField("/packed", "count")).isEqualTo("1");
+        assertThat(office.getField("/packed/é", "count")).isEqualTo("2");
+        assertThat(office.getField("/sibling", "note")).isEqualTo("\"y\"");
+      }
     }
     List<JsonNode> transactions = findTransactions(cluster, /* isUnresolvedOnly= */ false);
+    if (hasPackedNodes) {
+      assertThat(transactions.getLast().get("operations")).hasSize(3);
+      transactions = transactions.subList(0, transactions.size() - 1);
+    }
     for (String key : List.of("transaction", "operations", "verdict", "author")) {
       assertThat(transactions.stream().map(transaction -> transaction.get(key)))
           .containsExactlyElementsOf(
