@@ -158,8 +158,13 @@ final class ChangeScanner {
                 to,
                 output.getMaxBytes(),
                 timestamp -> isShared && isPageBoundary(timestamp));
+    boolean isWholeRange =
+        start.equals(new ChangeLog.Position(position.getSince() + 1, 0)) && page.next() == null;
     addWrites(
-        page, isShared ? to : position.getSince(), !isShared, task.kind() == ScanTask.Kind.LOG);
+        page,
+        isShared ? to : position.getSince(),
+        !isShared && (!isWholeRange || hasHeaderOfInsertedNode(page)),
+        task.kind() == ScanTask.Kind.LOG);
     addLogTask(task.kind(), position.getSince(), page.next());
     if (isShared && page.next() != null) {
       output.setLowestWatermark(page.next().timestamp());
