@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
@@ -67,7 +68,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     tuning = new RocksTuning(memoryBudgetBytes / 2);
     long heapBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory() / 4);
     bufferBudget = new WriteBufferBudget(heapBytes - heapBytes / 8);
-    filterPool = new KeyFilter.Pool(isFiltered, heapBytes / 8);
+    filterPool = new KeyFilter.Pool(isFiltered, heapBytes / 8, Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("key-filter").factory()));
   }
 
   @Override

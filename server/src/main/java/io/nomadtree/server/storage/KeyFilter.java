@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,11 +25,10 @@ final class KeyFilter {
   static final class Pool implements AutoCloseable {
     private final Predicate<byte[]> isFiltered;
     private final Semaphore freeBytes;
-    private final ExecutorService loader =
-        Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("key-filter").factory());
+    private final ExecutorService loader;
 
-    Pool(Predicate<byte[]> isFiltered, long maxBytes) {
+    Pool(Predicate<byte[]> isFiltered, long maxBytes, ExecutorService loader) {
+      this.loader = loader;
       this.isFiltered = isFiltered;
       freeBytes = new Semaphore(Math.clamp(maxBytes, 0, Integer.MAX_VALUE));
     }
@@ -62,6 +60,7 @@ final class KeyFilter {
   private ByteBuffer unwrittenHashes = ByteBuffer.allocate(FIRST_RECORD_BYTES);
   private boolean isComplete;
   private long hashCount;
+  private boolean isCounted;
   private @Nullable HashFilter loadingFilter;
   private volatile @Nullable HashFilter filter;
   private volatile int idlePeriodCount;
@@ -219,14 +218,24 @@ final class KeyFilter {
     }
   }
 
-  private void loadHashes() {
+  /** Reads the records only once, because a filter without memory is retried in each period. */
+  private long countHashes() {
+    synchronized (lock) {
+      if (isCounted) {
+        return hashCount;
+      }
+    }
     long[] storedCount = {0};
-    long capacity;
     forEachRecord(hashes -> storedCount[0] += hashes.remaining());
     synchronized (lock) {
+      isCounted = true;
       hashCount = storedCount[0] + unwrittenHashes.position() / Integer.BYTES;
-      capacity = Math.max(MIN_CAPACITY, 2 * hashCount);
+      return hashCount;
     }
+  }
+
+  private void loadHashes() {
+    long capacity = Math.max(MIN_CAPACITY, 2 * countHashes());
     if (!pool.freeBytes.tryAcquire(
         Math.clamp(HashFilter.computeBytes(capacity), 0, Integer.MAX_VALUE))) {
       return;

@@ -3,6 +3,11 @@ package io.nomadtree.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
@@ -61,6 +66,32 @@ class KeyFilterTest {
         putKeys(store, keyCount - 1000, keyCount);
         assertKeys(store, keyCount);
       }
+    }
+  }
+
+  @Test
+  void readsTheHashesOnceWhileItHasNoMemory() throws Exception {
+    ExecutorService loader = Executors.newSingleThreadExecutor();
+    try (FileStorageEngine engine = openEngine(directory);
+        KeyFilter.Pool pool = new KeyFilter.Pool(_ -> true, 0, loader)) {
+      KeyValueStore store = engine.openStore("state");
+      AtomicInteger cursorCount = new AtomicInteger();
+      InvocationHandler counter =
+          (_, method, arguments) -> {
+            cursorCount.incrementAndGet();
+            return method.invoke(store, arguments);
+          };
+      Class<?>[] types = {KeyValueStore.class};
+      var counted = (KeyValueStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, counter);
+      KeyFilter filter = new KeyFilter(counted, pool, new Object(), store::write, true);
+
+      for (int period = 0; period < 3; period++) {
+        assertThat(filter.provesAbsence(createKey(0))).isFalse();
+        loader.submit(() -> {}).get();
+        filter.releaseIfIdle();
+      }
+
+      assertThat(cursorCount).hasValue(1);
     }
   }
 
