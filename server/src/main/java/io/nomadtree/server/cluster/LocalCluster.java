@@ -162,12 +162,9 @@ public final class LocalCluster implements AutoCloseable {
         .orElseThrow();
   }
 
-  /** Waits until every shard has a leader that serves. */
-  public void awaitServing() throws IOException {
-    awaitStatus(ClusterStatus::isServing, List.of());
-  }
-
-  /** Waits until, in addition, every node answers and every replica votes. */
+  /**
+   * Waits until every shard has a leader that serves, every node answers and every replica votes.
+   */
   public void awaitHealthy() throws IOException {
     awaitStatus(ClusterStatus::isHealthy, List.of());
   }
@@ -225,12 +222,6 @@ public final class LocalCluster implements AutoCloseable {
   /** Lets the node hand over its leaderships and exit, if it is running. */
   public void stopNode(int nodeId) throws IOException {
     processes.stopProcesses(List.of(nodeId));
-  }
-
-  /** Stops the node gracefully if it is running, and starts it. */
-  public void restartNode(int nodeId) throws IOException {
-    stopNode(nodeId);
-    startNode(nodeId);
   }
 
   /** Freezes the node with SIGSTOP. Its connections stay open. */

@@ -74,11 +74,6 @@ public record LocalClusterOptions(
         nodeCount, shardCount, replicaCount, value, usesTls, retention, launch);
   }
 
-  public LocalClusterOptions withTls(boolean value) {
-    return new LocalClusterOptions(
-        nodeCount, shardCount, replicaCount, basePort, value, retention, launch);
-  }
-
   public LocalClusterOptions withRetention(Duration value) {
     return new LocalClusterOptions(
         nodeCount, shardCount, replicaCount, basePort, usesTls, value, launch);
@@ -90,10 +85,6 @@ public record LocalClusterOptions(
 
   public LocalClusterOptions withCpuList(String value) {
     return withLaunch(new Launch(launch.jvmOptions, value, launch.detached));
-  }
-
-  public LocalClusterOptions withDetached(boolean value) {
-    return withLaunch(new Launch(launch.jvmOptions, launch.cpuList, value));
   }
 
   private LocalClusterOptions withLaunch(Launch value) {

@@ -68,7 +68,12 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     tuning = new RocksTuning(memoryBudgetBytes / 2);
     long heapBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory() / 4);
     bufferBudget = new WriteBufferBudget(heapBytes - heapBytes / 8);
-    filterPool = new KeyFilter.Pool(isFiltered, heapBytes / 8, Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("key-filter").factory()));
+    filterPool =
+        new KeyFilter.Pool(
+            isFiltered,
+            heapBytes / 8,
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("key-filter").factory()));
   }
 
   @Override

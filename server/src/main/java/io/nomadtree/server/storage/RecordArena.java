@@ -102,18 +102,6 @@ public final class RecordArena {
     return bytes[Math.min((address & OFFSET_MASK) + 64 * lineIndex, bytes.length - 1)];
   }
 
-  boolean haveSameKey(int left, int right) {
-    int leftStart = getKeyStart(left);
-    int rightStart = getKeyStart(right);
-    return Arrays.equals(
-        getSlab(left),
-        leftStart,
-        leftStart + getKeyLength(left),
-        getSlab(right),
-        rightStart,
-        rightStart + getKeyLength(right));
-  }
-
   int getValueLength(int address) {
     return readInt(address, VALUE_LENGTH);
   }
@@ -136,7 +124,7 @@ public final class RecordArena {
 
   byte[] copyValue(int address) {
     int start = getKeyStart(address) + getKeyLength(address);
-    return Arrays.copyOfRange(getSlab(address), start, start + readInt(address, VALUE_LENGTH));
+    return Arrays.copyOfRange(getSlab(address), start, start + getValueLength(address));
   }
 
   int compareKey(int address, byte[] key) {
@@ -147,17 +135,20 @@ public final class RecordArena {
 
   /** Orders records by key, and those with one key from the newest to the oldest. */
   int compare(int left, int right) {
+    int order = compareKeys(left, right);
+    return order != 0 ? order : Integer.compare(right, left);
+  }
+
+  int compareKeys(int left, int right) {
     int leftStart = getKeyStart(left);
     int rightStart = getKeyStart(right);
-    int order =
-        Arrays.compareUnsigned(
-            getSlab(left),
-            leftStart,
-            leftStart + getKeyLength(left),
-            getSlab(right),
-            rightStart,
-            rightStart + getKeyLength(right));
-    return order != 0 ? order : Integer.compare(right, left);
+    return Arrays.compareUnsigned(
+        getSlab(left),
+        leftStart,
+        leftStart + getKeyLength(left),
+        getSlab(right),
+        rightStart,
+        rightStart + getKeyLength(right));
   }
 
   private byte[] getSlab(int address) {

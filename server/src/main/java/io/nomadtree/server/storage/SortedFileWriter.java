@@ -57,7 +57,8 @@ final class SortedFileWriter {
       SortedChain.sort(arena, addresses, start, end, 0);
       for (int newest = start, oldest; newest < end; newest = oldest + 1) {
         oldest = newest;
-        while (oldest + 1 < end && arena.haveSameKey(addresses[newest], addresses[oldest + 1])) {
+        while (oldest + 1 < end
+            && arena.compareKeys(addresses[newest], addresses[oldest + 1]) == 0) {
           oldest++;
         }
         // A file cannot be empty, so the last key is always written.

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.Path;
-import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,8 @@ class KeyFilterTest {
             return method.invoke(store, arguments);
           };
       Class<?>[] types = {KeyValueStore.class};
-      var counted = (KeyValueStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, counter);
+      var counted =
+          (KeyValueStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, counter);
       KeyFilter filter = new KeyFilter(counted, pool, new Object(), store::write, true);
 
       for (int period = 0; period < 3; period++) {

@@ -219,10 +219,9 @@ record FieldGuards(Evaluation evaluation) {
     if (!isOverwrite(version) && ModelValues.areComparable(version.before(), version.after())) {
       return false;
     }
-    // The version replaced the value, so it accounts for the whole distance from the known one.
-    // That
-    // is the distance then, or after the author's later writes: its min yields more on an absent
-    // field than on a small one.
+    // The version replaced the value, so it accounts for the whole distance from the known one:
+    // the distance then, or after the author's later writes. A min yields more on an absent field
+    // than on a small one.
     KnownView known = evaluation.getKnown();
     List<FieldHistory.Version> laterVersions =
         guard
