@@ -65,7 +65,9 @@ final class PathResolver {
         server.readPage(request.clone().setMaxNodeCount(FIRST_PAGE_NODE_COUNT).build());
     List<Node> nodes = page.getNodesList();
     if (!page.getNextPageToken().isEmpty()) {
-      if (nodes.stream().anyMatch(node -> isSpread(parent, NodeId.of(node.getId())))) {
+      // A slow cluster can end the page before the first child.
+      if (nodes.size() <= 1
+          || nodes.stream().anyMatch(node -> isSpread(parent, NodeId.of(node.getId())))) {
         return Optional.empty();
       }
       nodes = server.readSubtree(request.build());
