@@ -99,7 +99,7 @@ This is also a model's review, by a model that wrote none of the code it read.
 |---|---|---|
 | A feed reply exhausts the heap | Dividing an event would change the API, and refusing it would stop the feed for ever. Chosen: a page ends after 32 million characters of operations, a larger event is formatted while it is written, and every reply is written in parts. Paths count toward the pages of diffs and histories, conflicts toward those of listings, and replies reserve memory as downloads do. A device listing keeps 1,000 stores for each subject | `LargeReplyTest` reads three replies of 460 MB from a node with a heap of 384 MB; `AdmissionTest`, `DeviceListerTest` |
 | Another subject takes the ID of an idempotency key | The cluster key as a secret would apply a resend twice after it is replaced. Probing further IDs still reveals used keys. Reserved home keys leave the nonce, and so the node IDs, open. Chosen: a secret in the root shard's state, which backups hold. A new request costs one more lookup, for the ID that the previous release would have given it | `OnlineTransactionTest`, `RestoreTest`, and a request decided by 9282ed7 in `ReleasedFormatsTest` |
-| `mergeWithChildren` is invalid on a dangling reference | A device cannot tell an ended target from one that it does not carry, so dropping or pinning such references would damage valid ones. Chosen: the copy is marked, and the server stores it unchanged if its target has ended | `MergeScriptTest`, `conformance/local-view.json` |
+| `mergeWithChildren` is invalid on a dangling reference | A device cannot tell an ended target from one that it does not carry, so dropping or pinning such references would damage valid ones. Chosen: the copy is marked, and the server stores it unchanged if its author has seen the target end. A first version also exempted unseen deletes and merges, against the refusal rules | `MergeScriptTest`, `conformance/local-view.json` |
 
 Four older findings no longer hold. A foreign home key gives a subject nothing
 ([store-ownership.md](store-ownership.md)). Queued syncs time out, and stalled readers hold only download
@@ -128,6 +128,9 @@ Only the named parts were read, not whole libraries.
   date patterns and an unlisted column.
 - `release-2.zip` has a backup and a device store written by 9282ed7. The browser store's format is
   that of its older fixture.
+- CI ran the modules' tests one after another, and now runs eight groups side by side. The only run
+  shared 16 cores with other work at a load average of 40 to 127, and its longest group, the fault tests,
+  took 17 minutes. The goal of 10 minutes on 32 idle cores is not measured.
 
 ## Left alone
 

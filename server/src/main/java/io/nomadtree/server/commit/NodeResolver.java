@@ -117,10 +117,11 @@ final class NodeResolver {
     }
     NodeId target = NodeId.of(value.getReference().getNode());
     if (!value.getReference().getPinned()) {
-      boolean staysDangling =
-          value.getReference().getIsCopy()
-              && findAlias(target) == null
-              && findEnd(target, Grants.Right.READ, "") != null;
+      Header end =
+          value.getReference().getIsCopy() && findAlias(target) == null
+              ? findEnd(target, Grants.Right.READ, "")
+              : null;
+      boolean staysDangling = end != null && chain.isSeen(end.writer());
       return Values.ofLiveReference(
           staysDangling ? target : forward(target, Grants.Right.READ, ""));
     }

@@ -209,7 +209,7 @@ final class Evaluation {
       return value;
     }
     ModelNode target =
-        value.getReference().getIsCopy() && hasEnded(id)
+        value.getReference().getIsCopy() && hasSeenEnd(id)
             ? tree.findNode(id)
             : requireLiveOrForward(id);
     return target == null
@@ -219,11 +219,12 @@ final class Evaluation {
             .build();
   }
 
-  private boolean hasEnded(ByteString id) {
+  private boolean hasSeenEnd(ByteString id) {
     ModelNode node = tree.findNode(id);
-    return node != null
-        && state.getPosition(node) != null
-        && findLive(id) == null
+    Position position = node == null ? null : state.getPosition(node);
+    Position.Ending ending = position == null ? null : position.ending();
+    return ending != null
+        && known.hasSeen(ending.write())
         && !new Forwarding(tree, state, known, id).isAlias();
   }
 

@@ -34,6 +34,15 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void mergeWithChildrenIsRefusedByUnseenDeleteOfCopiedTarget() {
+    NodeId terms = shareEnsured(acme, "terms");
+    NodeId target = shareEnsured(bolt, "old");
+    share(tx -> tx.repoint(terms, "old", NodeReference.live(target)));
+    TransactionId delete = commit(office, tx -> tx.delete(target));
+    assertRefused(queue(tx -> tx.mergeWithChildren(acme, bolt)), GuardFailure.NODE_ENDED, delete);
+  }
+
+  @Test
   void mergeWithChildrenCopiesReferenceWhoseTargetHasEnded() {
     NodeId terms = shareEnsured(acme, "terms");
     share(tx -> tx.repoint(terms, "old", NodeReference.live(tx.insert(bolt, "old", Map.of()))));
