@@ -98,7 +98,7 @@ public final class EdgeReader {
     return list(
             parent, name, NodeHistory.LATEST, NodeHistory.LATEST, START, Integer.MAX_VALUE, true)
         .stream()
-        .max(Comparator.comparing(Edge::isPresent).thenComparingLong(Edge::timestamp))
+        .max(Comparator.comparing(Edge::isPresent).thenComparingLong(Edge::timestamp).thenComparingInt(Edge::operationIndex))
         .orElse(null);
   }
 
@@ -125,6 +125,7 @@ public final class EdgeReader {
       byte[] edgePrefix = TreeKeys.removeVersion(cursor.getKey());
       boolean isPresent = isPresentAt(edgePrefix, to, after);
       long timestamp = cursor.isWithin(edgePrefix) ? TreeKeys.getTimestamp(cursor.getKey()) : 0;
+ int operationIndex = timestamp == 0 ? 0 : TreeKeys.getOperationIndex(cursor.getKey());
       boolean wasPresent =
           (timestamp <= from && Objects.equals(before, after))
               ? isPresent
@@ -141,7 +142,7 @@ public final class EdgeReader {
         NodeId child = NodeId.read(ByteBuffer.wrap(edgePrefix).position(childOffset));
         edges.put(
             Arrays.copyOfRange(edgePrefix, parentPrefix.length, edgePrefix.length),
-            new Edge(childName, child, wasPresent, isPresent, timestamp));
+            new Edge(childName, child, wasPresent, isPresent, timestamp, operationIndex));
       }
     }
     for (NodeId child : block.getInsertedChildren(parent)) {
@@ -179,7 +180,7 @@ public final class EdgeReader {
     Header after = history.getAt(to);
     long timestamp = after == null ? 0 : after.writer().timestamp();
     return new Edge(
-        creation.name(), child, hasEdge.test(history.getAt(from)), hasEdge.test(after), timestamp);
+        creation.name(), child, hasEdge.test(history.getAt(from)), hasEdge.test(after), timestamp, after == null ? 0 : after.writer().operationIndex());
   }
 
   /** Returns up to {@code limit} links of a partition, for the children after {@code position}. */

@@ -131,10 +131,14 @@ public final class TreeKeys {
     return ~ByteBuffer.wrap(key).getLong(key.length - VERSION_BYTES);
   }
 
+  static int getOperationIndex(byte[] key) {
+    return ~ByteBuffer.wrap(key).getInt(key.length - Integer.BYTES);
+  }
+
   /** Returns whether the version in {@code key} follows {@code writer}. */
   static boolean isAfter(byte[] key, Writer writer) {
     long timestamp = getTimestamp(key);
-    int operationIndex = ~ByteBuffer.wrap(key).getInt(key.length - Integer.BYTES);
+    int operationIndex = getOperationIndex(key);
     return timestamp > writer.timestamp()
         || (timestamp == writer.timestamp() && operationIndex > writer.operationIndex());
   }

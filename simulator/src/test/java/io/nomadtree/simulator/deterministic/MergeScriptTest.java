@@ -1,5 +1,7 @@
 package io.nomadtree.simulator.deterministic;
 
+import io.nomadtree.core.Placement;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
@@ -505,5 +507,41 @@ class MergeScriptTest extends ScriptedTestBase {
               tx.readValidated(line, "backorder");
             });
     assertRefused(order, GuardFailure.PREDICATE_FALSE, merge);
+  }
+
+  @Test
+  void followsLastOfTwoHoldersThatOneTransactionRemoved() {
+    NodeId[] namesakes = new NodeId[2];
+    share(
+        tx -> {
+          namesakes[0] = tx.insert(bolt, "x", Map.of(), Placement.SPREAD);
+          namesakes[1] = tx.insert(bolt, "y", Map.of(), Placement.SPREAD);
+        });
+    Arrays.sort(namesakes);
+    commit(office, tx -> tx.merge(acme, bolt));
+    commit(
+        office,
+        tx -> {
+          tx.rename(namesakes[0], "contact");
+          tx.rename(namesakes[0], "");
+          tx.rename(namesakes[1], "contact");
+          tx.merge(namesakes[1], east);
+        });
+    assertCommitted(queue(tx -> tx.insert(contact, "note", Map.of())));
+  }
+
+  @Test
+  void namesMergeOfForwardedAddAndNotDeliveryThatLetItPass() {
+    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
+    commit(office, tx -> tx.add(bolt, "stock", 3));
+    queue(tx -> tx.add(bolt, "stock", -6));
+    TransactionId order =
+        queue(
+            tx -> {
+              NodeId line = tx.insert(east, "", Map.of());
+              tx.add(acme, "stock", -7, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+              tx.add(bolt, "stock", -4, Bounds.atLeast(0));
+            });
+    assertRefused(order, GuardFailure.BOUND_BROKEN, merge);
   }
 }
