@@ -282,7 +282,8 @@ final class FieldConflicts {
     OwnOperation add = step.operation;
     return add.kind() == OperationKind.ADD
         && chain.isKnown(add)
-        && chain.wasPending(add.link()) && !isForwardedAdd(add)
+        && chain.wasPending(add.link())
+        && !isForwardedAdd(add)
         && add.isFallback() != add.predictsFallback(step.before);
   }
 

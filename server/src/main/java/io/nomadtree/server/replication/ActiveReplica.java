@@ -57,7 +57,7 @@ final class ActiveReplica {
     this.state = state;
     this.stateMachine = stateMachine;
     membership = new Membership(placement);
-    controlEntries = new ControlEntries(context, membership, state, stateMachine);
+    controlEntries = new ControlEntries(context, log, membership, state, stateMachine);
     rejoin = new RejoinProtocol(context, log, membership);
     applier =
         new LogApplier(context.options(), log, state, stateMachine, controlEntries, background);
@@ -161,7 +161,7 @@ final class ActiveReplica {
   void advance() {
     rejoin.checkProgress();
     if (rejoin.isCaughtUp()) {
-      controlEntries.observeCaughtUp(log.getLast().getIndex());
+      controlEntries.observeCaughtUp();
     }
     if (driver == null) {
       if (!rejoin.canFollow()) {

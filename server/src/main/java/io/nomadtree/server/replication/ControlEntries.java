@@ -11,6 +11,7 @@ import io.nomadtree.server.storage.WriteBatch;
  */
 final class ControlEntries {
   private final ReplicaContext context;
+  private final ReplicaLog log;
   private final Membership membership;
   private final StateStore state;
   private final ReplicatedStateMachine stateMachine;
@@ -20,10 +21,12 @@ final class ControlEntries {
 
   ControlEntries(
       ReplicaContext context,
+      ReplicaLog log,
       Membership membership,
       StateStore state,
       ReplicatedStateMachine stateMachine) {
     this.context = context;
+    this.log = log;
     this.membership = membership;
     this.state = state;
     this.stateMachine = stateMachine;
@@ -41,8 +44,9 @@ final class ControlEntries {
     state.readFork().ifPresent(this::completeFork);
   }
 
-  void observeCaughtUp(long lastIndex) {
-    caughtUpIndex = Math.min(caughtUpIndex, lastIndex);
+  void observeCaughtUp() {
+    caughtUpIndex = Math.min(caughtUpIndex, log.getLast().getIndex());
+    log.observeCaughtUp();
   }
 
   /** Writes {@code batch}, which has the state machine's effects of {@code entry}. */
@@ -65,6 +69,7 @@ final class ControlEntries {
     if (fork.getGroupId() == context.groupId()) {
       return;
     }
+    log.observeFork(fork.getGroupId(), fork.getPosition().getIndex());
     if (fork.getPosition().equals(state.getAppliedPosition())) {
       // If the new group had existed when this replica caught up, its log would have had the entry.
       boolean isFirstReplica = caughtUpIndex < fork.getPosition().getIndex();

@@ -136,8 +136,28 @@ final class ReplicaLog {
 
   /** Returns whether the replica knows that it has lost synced writes. */
   boolean isRolledBack() {
-    return record.getVerifiedEpoch() < sharedLog.getRollbackEpoch()
+    return (record.getVerifiedEpoch() < sharedLog.getRollbackEpoch()
+            && !sharedLog.isCreatedAfterRollback(groupId))
         || record.getLostPosition().getIndex() > 0;
+  }
+
+  /** Call it whenever the replica is caught up. */
+  void observeCaughtUp() {
+    if (record.getRecoveredEpoch() < sharedLog.getRollbackEpoch()) {
+      edit()
+          .setRecoveredEpoch(sharedLog.getRollbackEpoch())
+          .setRecoveredIndex(getLast().getIndex());
+    }
+  }
+
+  /**
+   * A rollback has lost nothing of a group that was forked after this one had recovered from it.
+   */
+  void observeFork(int newGroupId, long forkIndex) {
+    if (record.getRecoveredEpoch() == sharedLog.getRollbackEpoch()
+        && record.getRecoveredIndex() < forkIndex) {
+      sharedLog.addGroupCreatedAfterRollback(newGroupId);
+    }
   }
 
   /** Returns the least log end that covers all that the replica may have acknowledged. */

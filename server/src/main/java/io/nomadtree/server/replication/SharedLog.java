@@ -12,6 +12,8 @@ import io.nomadtree.server.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,9 @@ final class SharedLog {
   private final LogStore store;
   private final long epoch;
   private final long rollbackEpoch;
+
+  /** The groups that are known to have been created after the last rollback. */
+  private final Set<Integer> laterGroupIds = ConcurrentHashMap.newKeySet();
 
   /** Guarded by {@code this}. */
   private List<PendingWrite> pendingWrites = new ArrayList<>();
@@ -82,6 +87,14 @@ final class SharedLog {
 
   long getRollbackEpoch() {
     return rollbackEpoch;
+  }
+
+  void addGroupCreatedAfterRollback(int groupId) {
+    laterGroupIds.add(groupId);
+  }
+
+  boolean isCreatedAfterRollback(int groupId) {
+    return laterGroupIds.contains(groupId);
   }
 
   /** Sees at least the writes that were reported as durable. */

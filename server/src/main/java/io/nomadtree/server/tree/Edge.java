@@ -10,7 +10,12 @@ import io.nomadtree.server.storage.KeyBuilder;
  * @param operationIndex the operation that made that change
  */
 public record Edge(
-    String name, NodeId child, boolean wasPresent, boolean isPresent, long timestamp, int operationIndex) {
+    String name,
+    NodeId child,
+    boolean wasPresent,
+    boolean isPresent,
+    long timestamp,
+    int operationIndex) {
   /** Returns a value whose byte order is the order of siblings. */
   public byte[] getPosition() {
     return new KeyBuilder(new byte[0]).addText(name).addBytes(child.toByteArray()).build();

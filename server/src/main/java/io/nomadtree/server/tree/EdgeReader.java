@@ -98,7 +98,10 @@ public final class EdgeReader {
     return list(
             parent, name, NodeHistory.LATEST, NodeHistory.LATEST, START, Integer.MAX_VALUE, true)
         .stream()
-        .max(Comparator.comparing(Edge::isPresent).thenComparingLong(Edge::timestamp).thenComparingInt(Edge::operationIndex))
+        .max(
+            Comparator.comparing(Edge::isPresent)
+                .thenComparingLong(Edge::timestamp)
+                .thenComparingInt(Edge::operationIndex))
         .orElse(null);
   }
 
@@ -125,7 +128,7 @@ public final class EdgeReader {
       byte[] edgePrefix = TreeKeys.removeVersion(cursor.getKey());
       boolean isPresent = isPresentAt(edgePrefix, to, after);
       long timestamp = cursor.isWithin(edgePrefix) ? TreeKeys.getTimestamp(cursor.getKey()) : 0;
- int operationIndex = timestamp == 0 ? 0 : TreeKeys.getOperationIndex(cursor.getKey());
+      int operationIndex = timestamp == 0 ? 0 : TreeKeys.getOperationIndex(cursor.getKey());
       boolean wasPresent =
           (timestamp <= from && Objects.equals(before, after))
               ? isPresent
@@ -180,7 +183,12 @@ public final class EdgeReader {
     Header after = history.getAt(to);
     long timestamp = after == null ? 0 : after.writer().timestamp();
     return new Edge(
-        creation.name(), child, hasEdge.test(history.getAt(from)), hasEdge.test(after), timestamp, after == null ? 0 : after.writer().operationIndex());
+        creation.name(),
+        child,
+        hasEdge.test(history.getAt(from)),
+        hasEdge.test(after),
+        timestamp,
+        after == null ? 0 : after.writer().operationIndex());
   }
 
   /** Returns up to {@code limit} links of a partition, for the children after {@code position}. */

@@ -6,6 +6,7 @@ import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
+import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;
@@ -81,6 +82,44 @@ class ForkTest {
   }
 
   @Test
+  void electsALeaderAfterARestartAlthoughEveryDiskWasRolledBackBeforeTheFork() {
+    for (SimulatedNode node : simulation.getNodes()) {
+      MemoryStorageEngine backup = node.copyDisk();
+      cluster.commitEntries(3);
+      cluster.awaitConvergence();
+      rollBack(node, backup);
+    }
+    fork();
+    simulation.getNodes().forEach(SimulatedNode::cutPower);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    cluster.awaitConvergence();
+
+    List<CheckedReplica> replicas = Stream.of(1, 2, 3).map(this::startNewReplica).toList();
+
+    simulation.runUntil(
+        "a leader",
+        SimulatedCluster.TIMEOUT_MILLIS,
+        () -> replicas.stream().anyMatch(replica -> replica.getLeaderTerm() != 0));
+    assertThat(replicas).allMatch(replica -> replica.getEntryCount() == 13);
+  }
+
+  @Test
+  void waitsForAnOverrideIfEveryDiskWasRolledBackAfterTheFork() {
+    List<MemoryStorageEngine> backups =
+        simulation.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+    fork();
+    simulation.getNodes().forEach(node -> rollBack(node, backups.get(node.getNodeId() - 1)));
+
+    List<CheckedReplica> replicas = Stream.of(1, 2, 3).map(this::startNewReplica).toList();
+    simulation.runFor(10_000);
+
+    assertThat(replicas)
+        .allSatisfy(
+            replica ->
+                assertThat(replica.getStatus().waitingFor()).contains("every replica has an old"));
+  }
+
+  @Test
   void neverStartsTheNewGroupEmpty() {
     List<CheckedReplica> replicas = Stream.of(1, 2, 3).map(this::startNewReplica).toList();
 
@@ -92,9 +131,15 @@ class ForkTest {
         .allMatch(replica -> replica.getLeaderTerm() == 0);
   }
 
+  private void rollBack(SimulatedNode node, MemoryStorageEngine backup) {
+    node.replaceDisk(backup);
+    node.start();
+    cluster.awaitConvergence();
+  }
+
   private void fork() {
     simulation.await(
-        cluster.getReplica(1).appendFork(NEW_GROUP_ID), SimulatedCluster.TIMEOUT_MILLIS);
+        cluster.awaitLeader().appendFork(NEW_GROUP_ID), SimulatedCluster.TIMEOUT_MILLIS);
     simulation.runFor(100);
   }
 

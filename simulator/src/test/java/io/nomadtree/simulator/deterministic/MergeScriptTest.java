@@ -1,7 +1,5 @@
 package io.nomadtree.simulator.deterministic;
 
-import io.nomadtree.core.Placement;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
@@ -10,10 +8,12 @@ import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.TransactionId;
+import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
