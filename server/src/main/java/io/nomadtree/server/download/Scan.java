@@ -120,7 +120,13 @@ final class Scan {
         if (task.kind() == ScanTask.Kind.FIELDS || task.kind() == ScanTask.Kind.LOG) {
           flushChunk();
         }
+        long previousByteCount = byteCount;
         entry.pages().forEach(page -> addPage(page, isNew));
+        // A second step of this size would put the resume token well past the page size.
+        if (!entry.nextTasks().isEmpty()
+            && byteCount + (byteCount - previousByteCount) > request.getPageBytes()) {
+          byteCount = Math.max(byteCount, request.getPageBytes());
+        }
         addResult(
             (long) StepOutput.OVERHEAD_BYTES * entry.nextTasks().size(),
             entry.nextTasks(),
