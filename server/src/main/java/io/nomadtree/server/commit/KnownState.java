@@ -14,8 +14,10 @@ import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -222,6 +224,30 @@ final class KnownState {
   @Nullable Failure findResetDependency(GuardFailure guard, NodeId node) {
     OwnOperation failed = findOwnEnd(node, chain::isFailed);
     return failed == null ? null : toDependency(guard, failed);
+  }
+
+  /**
+   * Returns a dependent verdict if a failed predecessor had ended an ancestor of {@code node}. The
+   * author's view then lacked the node, also where a later own operation has moved it.
+   */
+  @Nullable Failure findEndedAncestorDependency(GuardFailure guard, NodeId node) {
+    OwnOperation move =
+        chain.findLast(
+            getHeaderCell(node), own -> own.kind() == OperationKind.MOVE && chain.isKnown(own));
+    if (move == null || !chain.mayHaveFailedPredecessors()) {
+      return null;
+    }
+    Set<NodeId> visited = new HashSet<>();
+    for (NodeId current = node; !current.isRoot() && visited.add(current); ) {
+      Failure dependency =
+          findDependency(guard, current, own -> own.isEnding() && move.isAfter(own));
+      Position position = getPosition(current, own -> chain.isKnown(own) && move.isAfter(own));
+      if (dependency != null || position == null) {
+        return dependency;
+      }
+      current = position.parent;
+    }
+    return null;
   }
 
   static Failure toDependency(GuardFailure guard, OwnOperation failed) {

@@ -227,6 +227,9 @@ final class PositionOperations {
       throw Failure.createRefusal(GuardFailure.NAME_TAKEN, holder, creation);
     }
     Failure dependency = known.findResetDependency(GuardFailure.NAME_TAKEN, parent);
+    if (dependency == null) {
+      dependency = known.findEndedAncestorDependency(GuardFailure.NAME_TAKEN, holder);
+    }
     throw dependency != null
         ? dependency
         : resolver.explainWithoutCulprit(

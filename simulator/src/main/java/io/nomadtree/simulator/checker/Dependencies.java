@@ -73,8 +73,25 @@ final class Dependencies {
                 failure ->
                     couldPrevent(writes, failure)
                         || holdsOnlyWith(predecessor, failure)
+                        || hidNameHolder(predecessor, writes)
                         || followsForwardedWork(earlier, selectCreations(writes)))
         || writes.stream().anyMatch(write -> readItems.contains(write.item()));
+  }
+
+  /** Returns whether {@code predecessor} ended the holder of a name before an own move of it. */
+  private boolean hidNameHolder(TransactionEntry predecessor, List<Access> writes) {
+    ModelNode holder = evaluation.getNameHolder();
+    Set<StateItem> ended =
+        writes.stream()
+            .filter(write -> write.mode().equals(Access.Mode.END))
+            .map(Access::item)
+            .collect(Collectors.toSet());
+    return holder != null
+        && holder
+            .streamWrites(version -> version.kind() == PositionVersion.Kind.MOVE)
+            .filter(move -> known.hasSeen(move) && move.getTimestamp() > predecessor.getTimestamp())
+            .flatMap(move -> known.getLineageBefore(holder, move).stream())
+            .anyMatch(node -> ended.contains(StateItem.of(node.getId(), Aspect.EXISTENCE)));
   }
 
   /**

@@ -34,12 +34,30 @@ record KnownView(TransactionEntry transaction, long base) implements TreeView {
       version = version.previous();
     }
     Position position = version == null ? null : version.actual();
+    String ownName = null;
     for (PositionVersion seenVersion : seenVersions) {
-      if (!isOutsideEndedSubtree(node, position, seenVersion)) {
+      if (position == null && seenVersion.kind() == PositionVersion.Kind.RENAME) {
+        ownName = seenVersion.intended().name();
+      } else if (position == null
+          && seenVersion.kind() == PositionVersion.Kind.MOVE
+          && ownName != null) {
+        position = seenVersion.intended().withName(ownName);
+      } else if (!isOutsideEndedSubtree(node, position, seenVersion)) {
         position = seenVersion.applyTo(position);
       }
     }
     return position;
+  }
+
+  /** Returns the node and its ancestors directly before {@code limit}. */
+  Set<ModelNode> getLineageBefore(ModelNode node, Write limit) {
+    Set<ModelNode> lineage = new HashSet<>();
+    ModelNode step = node;
+    while (step != null && lineage.add(step)) {
+      Position position = getPositionBefore(step, limit);
+      step = position == null ? null : position.parent();
+    }
+    return lineage;
   }
 
   private boolean isEndingOfOtherSubtree(ModelNode node, Write write) {

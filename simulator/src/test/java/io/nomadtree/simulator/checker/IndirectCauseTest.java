@@ -202,6 +202,16 @@ class IndirectCauseTest {
     scenario.assertPasses();
   }
 
+  @Test
+  void knowsNameThatAuthorGaveToNodeAboveInheritedBaseBeforeMovingIt() {
+    ByteString node = office.commit(insert(ACME, "a")).getNodeId(0);
+    rep.advanceBase();
+    rep.commit(Operations.rename(node, "b"), move(node, BOLT));
+    rep.setBase(Scenario.SETUP_TIMESTAMP);
+    rep.commit(Operations.rename(node, "c"));
+    scenario.assertPasses();
+  }
+
   private void refuseSaleAfterOwnMin(Integer overwrittenStock) {
     office.commit(set(ACME, "stock", "unknown"));
     Scenario.Upload overwrite = office.commit(set(ACME, "stock", overwrittenStock));

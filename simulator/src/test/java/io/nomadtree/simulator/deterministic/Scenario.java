@@ -206,6 +206,7 @@ final class Scenario {
         devices.stream().filter(device -> device.getPrincipal().subject().equals(subject)).toList();
     affected.forEach(device -> device.getMonitor().allowRevocation());
     cluster.allowRevocation(subject);
+    devices.forEach(device -> device.allowRevocationOfFormerSubject(subject));
     UpdateDeviceRequest request =
         UpdateDeviceRequest.newBuilder()
             .setSubject(subject)

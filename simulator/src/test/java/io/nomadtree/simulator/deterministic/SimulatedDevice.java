@@ -18,6 +18,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Simulation;
@@ -26,7 +27,9 @@ import io.nomadtree.simulator.checker.Credentials;
 import io.nomadtree.simulator.checker.DeviceRecorder;
 import io.nomadtree.simulator.checker.ReadRecorder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 
@@ -37,6 +40,10 @@ final class SimulatedDevice {
   private final SyncMonitor monitor;
   private final MemoryStore store;
   private final ClientOptions options;
+
+  /** A request of a former subject can still arrive, because a restart does not recall it. */
+  private final Map<String, List<Transaction>> pendingByFormerSubject = new HashMap<>();
+
   private Principal principal;
   private Device device;
   private SyncSession session;
@@ -97,8 +104,16 @@ final class SimulatedDevice {
   }
 
   void setPrincipal(Principal newPrincipal) {
+    pendingByFormerSubject.put(principal.subject(), device.getPendingTransactions());
     principal = newPrincipal;
     monitor.getRecorder().recordCredentials(toCredentials(newPrincipal));
+  }
+
+  /** Declares that what the device sent as the former {@code subject} can meet its revocation. */
+  void allowRevocationOfFormerSubject(String subject) {
+    for (Transaction sent : pendingByFormerSubject.getOrDefault(subject, List.of())) {
+      monitor.getRecorder().allowError(ErrorCode.DEVICE_REVOKED, sent.getId());
+    }
   }
 
   /** Kills the app, also during a sync, and opens the store again. */

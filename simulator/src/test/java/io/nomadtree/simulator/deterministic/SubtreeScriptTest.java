@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
+import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
@@ -214,5 +215,16 @@ class SubtreeScriptTest extends ScriptedTestBase {
     TransactionId hiding = queue(tx -> tx.ensure(acme, "contact"));
 
     assertDepends(queue(tx -> tx.ensure(acme, "contact")), hiding);
+  }
+
+  @Test
+  void failsNameWithDeleteThatHidItsHolderBeforeOwnMove() {
+    queueRefused(tx -> tx.move(contact, east));
+    rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    TransactionId delete = queue(tx -> tx.delete(acme));
+    queue(tx -> tx.move(contact, bolt));
+    fleet.awaitSyncs(List.of(rep));
+    commit(office, tx -> tx.set(acme, "phone", "2"));
+    assertDepends(queue(tx -> tx.insert(bolt, "contact", Map.of())), delete);
   }
 }
