@@ -20,10 +20,11 @@ final class Forwarding {
   private static final int MAX_PATH_LENGTH = 12;
 
   /** A node on a forwarding path, with the names that remain. */
-  private record Step(ModelNode node, List<String> names) {}
+  private record Step(ModelNode node, List<String> names, boolean followsUnseenMerge) {}
 
   private final ModelTree tree;
   private final TreeView state;
+  private final KnownView known;
   private final ByteString id;
   private final ModelTree.@Nullable Alias alias;
   private final Set<Write> merges = new LinkedHashSet<>();
@@ -38,6 +39,7 @@ final class Forwarding {
   Forwarding(ModelTree tree, TreeView state, KnownView known, ByteString id) {
     this.tree = tree;
     this.state = state;
+    this.known = known;
     this.id = id;
     this.alias =
         tree.getAliases(id).reversed().stream()
@@ -104,7 +106,7 @@ final class Forwarding {
     visitedSteps.clear();
     // A cycle of merges makes this depth-first search too deep for recursion.
     Deque<Step> steps = new ArrayDeque<>();
-    listStartNodes().forEach(start -> steps.addLast(new Step(start, List.of())));
+    listStartNodes().forEach(start -> steps.addLast(new Step(start, List.of(), false)));
     while (!steps.isEmpty()) {
       visit(steps.removeFirst(), targets).reversed().forEach(steps::addFirst);
     }
@@ -188,11 +190,14 @@ final class Forwarding {
     if (ending != null) {
       List<String> prefix = getRelativePath(node, ending);
       if (ending.into() == null || prefix == null) {
-        obstacles.add(ending.write());
+        // After an unseen merge, the refusal names that merge.
+        if (!step.followsUnseenMerge) {
+          obstacles.add(ending.write());
+        }
       } else if (names.size() < MAX_PATH_LENGTH && visitedSteps.add(step)) {
         merges.add(ending.write());
         nextSteps.add(
-            new Step(ending.into(), Stream.concat(prefix.stream(), names.stream()).toList()));
+            new Step(ending.into(), Stream.concat(prefix.stream(), names.stream()).toList(), step.followsUnseenMerge || !known.hasSeen(ending.write())));
       }
     } else if (names.isEmpty()) {
       targets.add(node);
@@ -200,7 +205,7 @@ final class Forwarding {
     for (ModelNode child : names.isEmpty() ? List.<ModelNode>of() : listLastEndedFirst(node)) {
       addObstacles(child, node, names.getFirst());
       if (isNamed(state.getPosition(child), node, names.getFirst())) {
-        nextSteps.add(new Step(child, names.subList(1, names.size())));
+        nextSteps.add(new Step(child, names.subList(1, names.size()), step.followsUnseenMerge));
       }
     }
     return nextSteps;

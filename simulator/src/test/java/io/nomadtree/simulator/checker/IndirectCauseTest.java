@@ -138,6 +138,14 @@ class IndirectCauseTest {
   }
 
   @Test
+  void demandsUnseenMergeAsCauseAlthoughDeleteBlocksItsPath() {
+    office.commit(merge(ACME, BOLT), merge(BOLT_CONTACT, TERMS));
+    Scenario.Upload delete = office.commit(delete(TERMS));
+    rep.send(insert(ACME_CONTACT, "")).refuse(GuardFailure.NODE_ENDED, delete.getOperation(0));
+    assertViolates("did not cause that");
+  }
+
+  @Test
   void endsChildAboveBaseOfOwnDeleteInLaterView() {
     office.commit(ensure(ACME_ORDERS, "year"));
     long childTimestamp = scenario.getLastTimestamp();
