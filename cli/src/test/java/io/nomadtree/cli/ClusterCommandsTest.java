@@ -2,6 +2,7 @@ package io.nomadtree.cli;
 
 import static io.nomadtree.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -132,6 +133,9 @@ class ClusterCommandsTest {
                       || (status.hasNodeIn(5, ClusterNode.State.ACTIVE)
                           && status.isSettled()
                           && status.isHealthy()));
+      if (!joined.isAlive()) {
+        fail(new String(joined.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+      }
       assertThat(runOnCluster("status").output()).contains("https://localhost", " 5:");
     } finally {
       joined.destroyForcibly().waitFor();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Append-only memory for the records of a {@link WriteBuffer}, in a few large arrays that the
- * garbage collector neither traces nor copies. A later record has a higher address. One thread
+ * garbage collector need not trace. A later record has a higher address. One thread
  * appends; any thread reads a record whose address was safely published to it.
  *
  * <p>A record is two links to earlier records, the key length with a flag, the value length (-1 in
@@ -33,7 +33,7 @@ public final class RecordArena {
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final int FIRST_SLAB_BITS = 14;
 
-  /** An array that is this much smaller than a power of two fills whole heap regions. */
+  /** Arrays that are this much smaller than a power of two waste no space in a heap region. */
   public static final int ARRAY_HEADER_BYTES = 64;
 
   private static final VarHandle INTS =
