@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Append-only memory for the records of a {@link WriteBuffer}, in a few large arrays that the
- * garbage collector need not trace. A later record has a higher address. One thread
- * appends; any thread reads a record whose address was safely published to it.
+ * garbage collector need not trace. A later record has a higher address. One thread appends; any
+ * thread reads a record whose address was safely published to it.
  *
  * <p>A record is two links to earlier records, the key length with a flag, the value length (-1 in
  * a delete), the key and the value.

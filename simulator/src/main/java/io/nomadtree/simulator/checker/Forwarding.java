@@ -197,7 +197,10 @@ final class Forwarding {
       } else if (names.size() < MAX_PATH_LENGTH && visitedSteps.add(step)) {
         merges.add(ending.write());
         nextSteps.add(
-            new Step(ending.into(), Stream.concat(prefix.stream(), names.stream()).toList(), step.followsUnseenMerge || !known.hasSeen(ending.write())));
+            new Step(
+                ending.into(),
+                Stream.concat(prefix.stream(), names.stream()).toList(),
+                step.followsUnseenMerge || !known.hasSeen(ending.write())));
       }
     } else if (names.isEmpty()) {
       targets.add(node);
