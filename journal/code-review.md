@@ -104,3 +104,66 @@ Two comparisons with the contract changed the product:
   gives it the guard of `delete`, so it now has no effect. The checker had the same error, and also
   allowed a refusal for any merge of a deleted node; it now demands the commit.
 - **Base inheritance** was [too narrow](device-store.md#what-inherits-a-base).
+
+## The changes after 9282ed7
+
+A third model read every change to the code of the server, the SDKs, the checker and the fault tests
+after that release. It had written none of them. It looked for wrong answers, races between real
+threads, unbounded memory, and old data that no longer opens. It found no wrong answer and no loss.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Back-office replies counted in the downloads' half of the request memory, even after their rejection. A few large ones made every download on the node fail with `OVERLOADED` | A failing test | Fixed: they have their own three eighths. `AdmissionTest` |
+| An ID filter that did not fit its budget read all of its hash records every 5 s, through the block cache | A failing test | Fixed: it counts them once. `KeyFilterTest` |
+| A copied live reference committed although an unseen delete had ended its target, in the server and in the checker | Reading, against the table of guards | Fixed by its author: only a seen end is exempt. `MergeScriptTest` |
+| The simulation's store ignored `putNew`. On a real store, a wrong use brings a deleted value back | Reading | It now checks the precondition. No wrong use was found |
+| `DiskFaultTest` tore the largest log file, which with zero-filled files need not be the last | Reading | It damages the last segment that has records |
+| `FieldConflicts` had four jobs in 540 lines; four methods of the local cluster had no caller | Reading; a count of names | Split; deleted |
+
+These suspicions were wrong:
+
+- **The ID filter can hide a key.** A hash is added before its key is written, and reaches the disk in
+  the same file. A load writes the buffered hashes before it reads the records, and gets later ones directly.
+- **A snapshot's deferred cursor can see a later write.** The flusher opens it while it still holds
+  the flush lock, and a range delete takes that lock.
+- **A patched page can miss a field.** The page, the range before it and the range after it cover every
+  last change, and a header change in either range rules the page out.
+- **An early probe can be too old.** The promise concerns commits acknowledged before the sync began.
+- **A restore target can create its own idempotency secret.** It rejects the request until the restore ends.
+- **A fork can wrongly count as later than a rollback.** A replica that has caught up holds every entry
+  that was committed before, so a fork above that index is later.
+
+### Is the checker as strict as before?
+
+Several changes accept more causes, and the monitor of checked guards has new exemptions. Each follows
+from the contract, but reading cannot show how much else it admits. So both checkers judged the same
+histories of the new server.
+
+The checker and monitor of 9282ed7 passed seeds 1 to 300 with faults and 1 to 1,500 of the conflict
+scenario, at 7d130ce. No seed of the test suite depends on a looser rule.
+
+Then each failed verdict of 250 conflict seeds was falsified in up to eight ways, one at a time:
+
+| Falsification | Histories | Old checker accepts | New one | After the fix |
+|---|---|---|---|---|
+| Another committed operation as the conflict | 12,438 | 236 | 247 | 236 |
+| A dependency on another failed predecessor | 8,870 | 405 | 405 | 405 |
+| `invalid` in place of `refused` | 3,273 | 74 | 74 | 74 |
+
+The 11 additional ones were `NODE_ENDED`. The checker had begun to accept a delete on a forwarding path
+behind an unseen merge, where the contract names the merge. It rejects that again (`IndirectCauseTest`),
+and the two checkers now agree on every one of these histories. A guard often has several true causes,
+so an accepted falsification need not be wrong; those that both accept were not examined.
+
+`RestoreScenario` now follows page tokens. It compares the same nodes as before, and no promise says that
+they fit one page.
+
+### Left alone
+
+- The monitor no longer checks a guard on an ensured node's field if the view can have skipped a write to
+  it. That is looser than before, and the falsifications do not measure it.
+- The simulation has no ID filter, no tiers and no spare log files. Only tests on real files cover them.
+- The indexes and filters of flushed files are outside `storageMemoryMegabytes`.
+- Each `POST /v1/transact` with a new key also looks for the key's ID of the last release, so it needs one more shard.
+- The report's commit gap omits a gap that lasts until the end of the storm.
+- The three device stores repeat their delegations to a replica. Merging them would save no logic.
