@@ -70,5 +70,6 @@ were the cheap lookups, and the accounts of that workload are cold.
 - A leader could keep the change records that it has just applied, which saves a seek for each
   changed account (about 3% of CPU).
 - Every replica could serve scans once the leader has admitted the watermark.
+  [Shared pages](shared-pages.md) let every node serve them instead.
 - A subtree that moves within a device's scope is sent whole: 1.6 to 2.9 s for 100,000 nodes. A
   [later entry](request-cpu.md#large-inputs) fixes that within a partition.
