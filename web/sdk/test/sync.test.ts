@@ -200,6 +200,17 @@ test("keeps a commit that was forwarded below an unknown node when it ensures th
   expect(readField(rep, `${path}/bolt/orders/4711`, "phone")).toBe("2");
 });
 
+test("keeps the pinned reference of a commit that a merge forwarded", async () => {
+  const { rep, office, acme, bolt } = await createSetup();
+  await commitTransaction(office, (tx) => tx.merge(acme, bolt));
+  const account = { ref: acme, pinned: true };
+  const { result: order } = await rep.transact((tx) => tx.insert(acme, "4711", { account }));
+
+  await rep.sync({ uploadOnly: true });
+
+  expect(rep.read((reader) => reader.getNode(order).getValue("account"))).toMatchObject(account);
+});
+
 test("pauses with a clear error at a frame of a newer server, and loses nothing", async () => {
   const { rep, link, acme } = await createSetup();
   await rep.transact((tx) => tx.add(acme, "total", 5));

@@ -75,8 +75,15 @@ export function listNodes(operation: Operation): NodeId[] {
 }
 
 /** Maps every node ID, including the targets of references. */
-export function mapNodes(operation: Operation, mapId: (id: NodeId) => NodeId): Operation {
-  const mapped = mapReferences(operation, (value) => ({ ...value, ref: mapId(value.ref) }));
+export function mapNodes(
+  operation: Operation,
+  mapId: (id: NodeId) => NodeId,
+  mapPinnedId = mapId,
+): Operation {
+  const mapped = mapReferences(operation, (value) => ({
+    ...value,
+    ref: (value.pinned ? mapPinnedId : mapId)(value.ref),
+  }));
   return {
     ...mapped,
     ...("node" in mapped && { node: mapId(mapped.node) }),

@@ -38,7 +38,8 @@ export class LocalView {
     );
     transaction.operations.forEach((original, index) => {
       const redirect = (id: NodeId) => redirects.get(`${id}${index}`) ?? id;
-      const operation = redirects.size > 0 ? mapNodes(original, redirect) : original;
+      // A merge forwards no pinned reference.
+      const operation = redirects.size > 0 ? mapNodes(original, redirect, (id) => id) : original;
       if (fallbackIndexes.has(index)) {
         applyFallback(this.overlay, operation);
       } else {

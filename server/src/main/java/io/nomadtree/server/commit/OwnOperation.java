@@ -112,9 +112,19 @@ record OwnOperation(
     return writes;
   }
 
-  /** Returns the parent that the author named in an ensure. */
+  /** Returns the parent that the author named in an insert, ensure or move. */
   NodeId getRequestedParent() {
-    return NodeId.of(getOperation().getEnsure().getParent());
+    return NodeId.of(
+        switch (kind) {
+          case INSERT -> getOperation().getInsert().getParent();
+          case MOVE -> getOperation().getMove().getParent();
+          default -> getOperation().getEnsure().getParent();
+        });
+  }
+
+  /** Returns whether this is an insert or move that a merge sent to another parent. */
+  boolean isForwardedAttachment() {
+    return (kind == OperationKind.INSERT || kind == OperationKind.MOVE) && !getRequestedParent().equals(parent);
   }
 
   private Operation getOperation() {

@@ -239,26 +239,36 @@ final class SubtreeOperations {
       if (failed.kind() == OperationKind.MOVE
           && !failed.node().equals(root)
           && isMember.test(failed.node())
-          && !isBelowInView(failed.node(), root)) {
+          && !(isBelowInView(failed, root, false) && isBelowInView(failed, root, true))) {
         throw KnownState.toDependency(GuardFailure.UNSEEN_CHANGE, failed);
       }
     }
   }
 
-  /** Returns whether {@code node} was below {@code root} in the view that the author had. */
-  private boolean isBelowInView(NodeId node, NodeId root) {
+  /**
+   * Returns whether the node of the failed {@code move} was below {@code root} in the view that the
+   * author had. A pending operation that a merge forwarded has put its node under another parent
+   * there, which counts if {@code usesRequestedParents}.
+   */
+  private boolean isBelowInView(OwnOperation move, NodeId root, boolean usesRequestedParents) {
     Set<NodeId> visited = new HashSet<>();
-    NodeId current = node;
+    NodeId current = move.node();
     while (!current.equals(root)) {
       // A failed move under an uncarried descendant forms a cycle, and took the node out of the
       // view.
       if (current.isRoot() || !visited.add(current)) {
         return false;
       }
+      OwnOperation last =
+          chain.findLast(KnownState.getHeaderCell(current), own -> chain.isInView(own) && own.kind() != OperationKind.RENAME);
+      if (usesRequestedParents && last != null && last.isForwardedAttachment() && chain.wasPending(last.link())) {
+        current = last.getRequestedParent();
+        continue;
+      }
       KnownState.Position position = known.getPosition(current, chain::isInView);
       if (position == null) {
-        // If the author deleted it there, nothing that it meant to keep is lost.
-        return known.getPosition(current, own -> chain.isInView(own) && !own.isEnding()) != null;
+        // If the author went on to delete it there, nothing that it meant to keep is lost.
+        return known.getPosition(current, own -> chain.isInView(own) && !(own.isEnding() && own.isAfter(move))) != null;
       }
 
       current = position.parent();

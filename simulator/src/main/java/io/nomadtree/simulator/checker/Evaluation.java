@@ -288,8 +288,8 @@ final class Evaluation {
             && (index < verdict.getOperationIndex()
                 || (verdict.getGuardFailure() != GuardFailure.NODE_ENDED
                     && verdict.getGuardFailure() != GuardFailure.NODE_MISSING));
-    return target == null && failedLater
-        ? forwarding.listPossibleTargets().stream().findFirst().orElse(null)
+    return (target == null || forwarding.isAlias()) && failedLater
+        ? forwarding.listPossibleTargets().stream().findFirst().orElse(target)
         : target;
   }
 

@@ -37,6 +37,11 @@ final class Forwarding {
   private final Set<Step> visitedSteps = new HashSet<>();
 
   Forwarding(ModelTree tree, TreeView state, KnownView known, ByteString id) {
+    this(tree, state, known, id, null);
+  }
+
+  /** Unless {@code limit} is null, only the ensures before it count. */
+  private Forwarding(ModelTree tree, TreeView state, KnownView known, ByteString id, @Nullable Write limit) {
     this.tree = tree;
     this.state = state;
     this.known = known;
@@ -46,7 +51,7 @@ final class Forwarding {
             .filter(
                 candidate ->
                     candidate.write().getTimestamp() > known.base()
-                        && known.hasSeen(candidate.write()))
+                        && known.hasSeen(candidate.write()) && (limit == null || limit.isAfter(candidate.write())))
             .findFirst()
             .filter(last -> !last.target().getId().equals(id))
             .orElse(null);
@@ -70,7 +75,7 @@ final class Forwarding {
                     tree,
                     state,
                     new KnownView(alias.write().transaction(), 0),
-                    alias.requestedParentId())
+                    alias.requestedParentId(), alias.write())
                 .streamRequestedIds());
   }
 

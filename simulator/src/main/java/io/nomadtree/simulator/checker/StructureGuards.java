@@ -62,6 +62,9 @@ record StructureGuards(Evaluation evaluation) {
           if (isForwarded || !tree.getAliases(authorsId).isEmpty()) {
             tree.addAlias(authorsId, new ModelTree.Alias(write, ensure.getParent(), child));
           }
+          if (isForwarded && !tree.getAliases(id).isEmpty()) {
+            tree.addAlias(id, new ModelTree.Alias(write, parent.getId(), child));
+          }
         });
   }
 

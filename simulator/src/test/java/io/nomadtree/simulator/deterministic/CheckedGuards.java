@@ -58,6 +58,8 @@ final class CheckedGuards {
    */
   private long lastUncheckedRedirectTimestamp;
 
+  private long lastFailedMoveTimestamp;
+
   /**
    * Declares a checked transaction. A reference that it copied can have a target that is not in
    * view, and a commit that was forwarded to an unknown node shows it without its fields.
@@ -115,7 +117,9 @@ final class CheckedGuards {
           verdict.getGuardFailure());
     }
     for (Operation operation : transaction.getOperationsList()) {
-      if (operation.hasEnsure()) {
+      if (operation.hasMove()) {
+        lastFailedMoveTimestamp = Math.max(lastFailedMoveTimestamp, verdict.getTimestamp());
+      } else if (operation.hasEnsure()) {
         failedEnsureTimestamps.merge(
             Operations.findCreatedNode(transaction.getId(), 0, operation),
             verdict.getTimestamp(),
@@ -126,7 +130,8 @@ final class CheckedGuards {
 
   private void recordCommit(Transaction transaction, Verdict verdict) {
     if (transaction.getOperationsList().stream().anyMatch(Operation::hasMove)) {
-      moveBasesByTimestamp.put(verdict.getTimestamp(), transaction.getBase());
+      // A view that has lost a failed move is as different as one from an older base.
+      moveBasesByTimestamp.put(verdict.getTimestamp(), transaction.getBase() < lastFailedMoveTimestamp ? -1 : transaction.getBase());
     }
     for (Operation operation : transaction.getOperationsList()) {
       Field field = findField(operation);

@@ -544,4 +544,25 @@ class MergeScriptTest extends ScriptedTestBase {
             });
     assertRefused(order, GuardFailure.BOUND_BROKEN, merge);
   }
+
+  @Test
+  void showsPinnedReferenceOfForwardedInsertUnchanged() {
+    commit(office, tx -> tx.merge(acme, bolt));
+    NodeId[] order = new NodeId[1];
+    queue(tx -> order[0] = tx.insert(acme, "4711", Map.of("account", new NodeReference(acme, true))));
+    upload(rep);
+    assertCommitted(queue(tx -> tx.readValidated(order[0], "account")));
+  }
+
+  @Test
+  void refusesWorkOnIdOfForwardedEnsureAfterLaterEnsureYieldedThatId() {
+    NodeId outer = shareEnsured(acme, "b");
+    NodeId inner = NodeId.ofEnsured(outer, "b");
+    commit(office, tx -> tx.merge(outer, acme));
+    queue(tx -> tx.ensure(tx.ensure(outer, "b"), "b"));
+    upload(rep);
+    sync(office);
+    TransactionId delete = commit(office, tx -> tx.delete(inner));
+    assertRefused(queue(tx -> tx.ensure(inner, "a")), GuardFailure.NODE_ENDED, delete);
+  }
 }

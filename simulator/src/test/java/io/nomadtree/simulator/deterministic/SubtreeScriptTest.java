@@ -227,4 +227,28 @@ class SubtreeScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.set(acme, "phone", "2"));
     assertDepends(queue(tx -> tx.insert(bolt, "contact", Map.of())), delete);
   }
+
+  @Test
+  void failsDeleteWithMoveOutToNodeThatAuthorHadDeletedBefore() {
+    queue(tx -> tx.delete(bolt));
+    NodeId[] order = new NodeId[1];
+    queueDuringSync(tx -> order[0] = tx.insert(acme, "4711", Map.of()));
+    TransactionId move = queue(tx -> tx.move(order[0], bolt));
+    assertDepends(queue(tx -> tx.delete(acme)), move);
+  }
+
+  @Test
+  void failsDeleteWithMoveOutBelowNodeThatMergeForwardedIntoFailedDelete() {
+    NodeId archive = shareEnsured(bolt, "archive");
+    NodeId[] nodes = new NodeId[2];
+    share(tx -> nodes[0] = tx.insert(east, "duplicate", Map.of()));
+    commit(office, tx -> tx.merge(nodes[0], archive));
+    queue(tx -> nodes[1] = tx.insert(nodes[0], "", Map.of()));
+    queueRefused(tx -> tx.delete(archive));
+    TransactionId move = queue(tx -> {
+          tx.move(contact, nodes[1]);
+          tx.set(west, "owner", "successor");
+        });
+    assertDepends(queue(tx -> tx.delete(acme)), move);
+  }
 }
