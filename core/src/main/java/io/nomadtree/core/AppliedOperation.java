@@ -36,7 +36,9 @@ public record AppliedOperation(
       NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
       Map<NodeId, NodeId> redirects = redirectsByIndex.get(index);
       if (redirects != null) {
-        operation = Operations.mapNodes(operation, id -> redirects.getOrDefault(id, id), /* mapsPinnedReferences= */ false);
+        operation =
+            Operations.mapNodes(
+                operation, id -> redirects.getOrDefault(id, id), /* mapsPinnedReferences= */ false);
         createdNode = redirects.getOrDefault(createdNode, createdNode);
       }
       applied.add(new AppliedOperation(operation, createdNode, fallbackIndexes.contains(index)));

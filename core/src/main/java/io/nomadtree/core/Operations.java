@@ -46,12 +46,16 @@ public final class Operations {
   }
 
   /** A merge forwards no pinned reference, so a redirect does not map it. */
-  static Operation mapNodes(Operation operation, UnaryOperator<NodeId> mapping, boolean mapsPinnedReferences) {
+  static Operation mapNodes(
+      Operation operation, UnaryOperator<NodeId> mapping, boolean mapsPinnedReferences) {
     UnaryOperator<ByteString> mapId = id -> mapping.apply(NodeId.of(id)).toBytes();
     Operation.Builder result =
         mapReferences(
             operation,
-            reference -> reference.getPinned() && !mapsPinnedReferences ? reference : reference.toBuilder().setNode(mapId.apply(reference.getNode())).build())
+            reference ->
+                reference.getPinned() && !mapsPinnedReferences
+                    ? reference
+                    : reference.toBuilder().setNode(mapId.apply(reference.getNode())).build())
             .toBuilder();
     switch (operation.getKindCase()) {
       case INSERT ->

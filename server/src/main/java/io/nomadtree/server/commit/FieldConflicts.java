@@ -55,6 +55,11 @@ final class FieldConflicts {
           GuardFailure failure = FieldRules.checkGuard(operation, value);
           return failure == null || (hasOtherwise && FieldRules.allowsFallback(failure));
         };
+    // The author's view had a forwarded operation on another field, and explains nothing here.
+    Header ownMerge = resolver.getUnseenMerge();
+    if (ownMerge != null && operation.hasAdd() && !holds.test(known.getValue(cell))) {
+      return Failure.createRefusal(guard, NodeId.ROOT, ownMerge);
+    }
     Failure explanation =
         differences.explainDifference(readCurrent(cell), known.getValue(cell), guard, holds);
     if (explanation == null) {

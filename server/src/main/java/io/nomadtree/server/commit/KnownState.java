@@ -155,9 +155,11 @@ final class KnownState {
     Header atBase = tree.getLiveHeader(node, chain.getBase());
     Position position = atBase == null ? null : new Position(atBase.parent(), atBase.name());
     OwnOperation attachment = null;
+    String ownName = UNKNOWN_NAME;
     for (OwnOperation operation : chain.getOperations(getHeaderCell(node))) {
       if (included.test(operation) && operation.node().equals(node)) {
-        position = apply(position, operation);
+        ownName = operation.kind() == OperationKind.RENAME ? operation.name() : ownName;
+        position = apply(position, operation, ownName);
         attachment = operation;
       }
     }
@@ -167,13 +169,14 @@ final class KnownState {
         : position;
   }
 
-  private static @Nullable Position apply(@Nullable Position position, OwnOperation operation) {
+  private static @Nullable Position apply(
+      @Nullable Position position, OwnOperation operation, String ownName) {
     return switch (operation.kind()) {
       case INSERT, ENSURE ->
           new Position(Objects.requireNonNull(operation.parent()), operation.name());
       case MOVE -> {
         // With an inherited base, the author can move a node that was created after the base.
-        String name = position != null ? position.name : UNKNOWN_NAME;
+        String name = position != null ? position.name : ownName;
         yield position == null && operation.link().failure != null
             ? null
             : new Position(Objects.requireNonNull(operation.parent()), name);

@@ -49,6 +49,10 @@ final class NodeResolver {
     absentNodes.clear();
   }
 
+  @Nullable Header getUnseenMerge() {
+    return unseenMerge;
+  }
+
   /** Records that the current operation is an ensure that does not find {@code node}. */
   void addAbsentNode(NodeId node) {
     absentNodes.add(node);

@@ -124,7 +124,8 @@ record OwnOperation(
 
   /** Returns whether this is an insert or move that a merge sent to another parent. */
   boolean isForwardedAttachment() {
-    return (kind == OperationKind.INSERT || kind == OperationKind.MOVE) && !getRequestedParent().equals(parent);
+    return (kind == OperationKind.INSERT || kind == OperationKind.MOVE)
+        && !getRequestedParent().equals(parent);
   }
 
   private Operation getOperation() {

@@ -260,15 +260,22 @@ final class SubtreeOperations {
         return false;
       }
       OwnOperation last =
-          chain.findLast(KnownState.getHeaderCell(current), own -> chain.isInView(own) && own.kind() != OperationKind.RENAME);
-      if (usesRequestedParents && last != null && last.isForwardedAttachment() && chain.wasPending(last.link())) {
+          chain.findLast(
+              KnownState.getHeaderCell(current),
+              own -> chain.isInView(own) && own.kind() != OperationKind.RENAME);
+      if (usesRequestedParents
+          && last != null
+          && last.isForwardedAttachment()
+          && chain.wasPending(last.link())) {
         current = last.getRequestedParent();
         continue;
       }
       KnownState.Position position = known.getPosition(current, chain::isInView);
       if (position == null) {
         // If the author went on to delete it there, nothing that it meant to keep is lost.
-        return known.getPosition(current, own -> chain.isInView(own) && !(own.isEnding() && own.isAfter(move))) != null;
+        return known.getPosition(
+                current, own -> chain.isInView(own) && !(own.isEnding() && own.isAfter(move)))
+            != null;
       }
 
       current = position.parent();

@@ -70,10 +70,13 @@ final class ControlEntries {
       return;
     }
     log.observeFork(fork.getGroupId(), fork.getPosition().getIndex());
-    if (fork.getPosition().equals(state.getAppliedPosition())) {
+    if (fork.getPosition().equals(state.getAppliedPosition()) && !fork.getIsCopied()) {
       // If the new group had existed when this replica caught up, its log would have had the entry.
       boolean isFirstReplica = caughtUpIndex < fork.getPosition().getIndex();
       context.forker().fork(state, fork.getGroupId(), isFirstReplica);
+      WriteBatch batch = new WriteBatch();
+      StateStore.addFork(batch, fork.toBuilder().setIsCopied(true).build());
+      state.write(batch, fork.getPosition());
     }
     stateMachine.onForked(fork.getGroupId());
   }

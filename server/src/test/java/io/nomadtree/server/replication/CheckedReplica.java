@@ -191,4 +191,8 @@ final class CheckedReplica implements ReplicatedStateMachine {
   private static byte[] createKey(int index) {
     return ByteBuffer.allocate(5).put((byte) 1).putInt(index).array();
   }
+
+  void flushStore() {
+    store.flush();
+  }
 }

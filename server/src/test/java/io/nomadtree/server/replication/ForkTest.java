@@ -119,6 +119,21 @@ class ForkTest {
                 assertThat(replica.getStatus().waitingFor()).contains("every replica has an old"));
   }
 
+  /** A crash can leave the range deletions of the next entry without its applied position. */
+  @Test
+  void makesNoSecondCopyFromAStoreThatIsStillAtTheFork() {
+    fork();
+    SimulatedNode node = simulation.getNode(3);
+    cluster.getReplica(3).flushStore();
+    node.kill();
+    listNewStores(node).forEach(node.getDisk()::deleteStore);
+
+    node.start();
+    cluster.awaitConvergence();
+
+    assertThat(listNewStores(node)).isEmpty();
+  }
+
   @Test
   void neverStartsTheNewGroupEmpty() {
     List<CheckedReplica> replicas = Stream.of(1, 2, 3).map(this::startNewReplica).toList();
@@ -135,6 +150,12 @@ class ForkTest {
     node.replaceDisk(backup);
     node.start();
     cluster.awaitConvergence();
+  }
+
+  private static List<String> listNewStores(SimulatedNode node) {
+    return node.getDisk().listStores().stream()
+        .filter(name -> name.startsWith("group-2-"))
+        .toList();
   }
 
   private void fork() {

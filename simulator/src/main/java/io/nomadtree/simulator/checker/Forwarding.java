@@ -41,7 +41,8 @@ final class Forwarding {
   }
 
   /** Unless {@code limit} is null, only the ensures before it count. */
-  private Forwarding(ModelTree tree, TreeView state, KnownView known, ByteString id, @Nullable Write limit) {
+  private Forwarding(
+      ModelTree tree, TreeView state, KnownView known, ByteString id, @Nullable Write limit) {
     this.tree = tree;
     this.state = state;
     this.known = known;
@@ -51,7 +52,8 @@ final class Forwarding {
             .filter(
                 candidate ->
                     candidate.write().getTimestamp() > known.base()
-                        && known.hasSeen(candidate.write()) && (limit == null || limit.isAfter(candidate.write())))
+                        && known.hasSeen(candidate.write())
+                        && (limit == null || limit.isAfter(candidate.write())))
             .findFirst()
             .filter(last -> !last.target().getId().equals(id))
             .orElse(null);
@@ -75,7 +77,8 @@ final class Forwarding {
                     tree,
                     state,
                     new KnownView(alias.write().transaction(), 0),
-                    alias.requestedParentId(), alias.write())
+                    alias.requestedParentId(),
+                    alias.write())
                 .streamRequestedIds());
   }
 

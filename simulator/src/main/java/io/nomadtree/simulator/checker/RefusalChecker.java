@@ -90,16 +90,16 @@ record RefusalChecker(HistoryIndex history, ModelTree tree, Findings findings) {
   private void checkGuardAtBase(TransactionEntry entry, Evaluation evaluation) {
     Evaluation atBase = evaluation.evaluateAtBase();
     List<Failure> failures = atBase.getFailures();
-    if (usesStaleId(evaluation, atBase)) {
+    if (usesStaleId(evaluation, atBase)
+        || (failures.isEmpty() && usesNodeThatAuthorDeleted(evaluation))) {
       return;
     }
     // A guard on an uncarried value can also be false with the predecessors' effects. So can one on
-    // a name that the author's own forwarded work has taken.
+    // a name that the author's own work has taken.
     Stream<Failure> uncheckedFailures =
         evaluation.getFailures().stream()
             .filter(
-                failure ->
-                    failure.valueGuard() != null || isTakenByForwardedWork(evaluation, failure));
+                failure -> failure.valueGuard() != null || isTakenByOwnWork(evaluation, failure));
     if (failures.isEmpty()) {
       report(
           entry,
@@ -118,11 +118,20 @@ record RefusalChecker(HistoryIndex history, ModelTree tree, Findings findings) {
     }
   }
 
-  private static boolean isTakenByForwardedWork(Evaluation evaluation, Failure failure) {
+  /** An own delete from a later base can have ended a node that is elsewhere at this one. */
+  private boolean usesNodeThatAuthorDeleted(Evaluation evaluation) {
+    return evaluation.getFailures().stream()
+        .filter(failure -> failure.kind() == GuardFailure.NODE_ENDED && failure.isRequired())
+        .flatMap(failure -> Stream.ofNullable(tree.findNode(failure.items().getFirst().nodeId())))
+        .flatMap(node -> Stream.ofNullable(node.getPosition().ending()))
+        .anyMatch(ending -> ending.into() == null && evaluation.getKnown().hasSeen(ending.write()));
+  }
+
+  private static boolean isTakenByOwnWork(Evaluation evaluation, Failure failure) {
     ModelNode holder = evaluation.getNameHolder();
     return failure.kind() == GuardFailure.NAME_TAKEN
         && holder != null
-        && !holder.getCreation().merges().isEmpty()
+        && holder.getCreation().getTimestamp() > evaluation.getKnown().base()
         && holder.getCreation().streamWithMerges().allMatch(evaluation.getKnown()::hasSeen);
   }
 

@@ -220,6 +220,16 @@ class IndirectCauseTest {
     scenario.assertPasses();
   }
 
+  @Test
+  void acceptsInvalidUseOfNodeThatOwnDeleteFromLaterBaseEnded() {
+    office.commit(move(ACME_CONTACT, TERMS));
+    rep.advanceBase();
+    rep.commit(delete(TERMS));
+    rep.setBase(Scenario.SETUP_TIMESTAMP);
+    rep.send(set(ACME_CONTACT, "phone", "2")).reject(ErrorCode.GUARD_FALSE_AT_BASE);
+    scenario.assertPasses();
+  }
+
   private void refuseSaleAfterOwnMin(Integer overwrittenStock) {
     office.commit(set(ACME, "stock", "unknown"));
     Scenario.Upload overwrite = office.commit(set(ACME, "stock", overwrittenStock));

@@ -101,6 +101,16 @@ final class CheckedGuards {
     return field == null ? null : new Field(NodeId.of(field.node()), field.field());
   }
 
+  /** Takes over what {@code original} knows, for a clone of its store. */
+  void copyFrom(CheckedGuards original) {
+    gapsById.putAll(original.gapsById);
+    skippedWrites.addAll(original.skippedWrites);
+    failedEnsureTimestamps.putAll(original.failedEnsureTimestamps);
+    moveBasesByTimestamp.putAll(original.moveBasesByTimestamp);
+    lastUncheckedRedirectTimestamp = original.lastUncheckedRedirectTimestamp;
+    lastFailedMoveTimestamp = original.lastFailedMoveTimestamp;
+  }
+
   /** Call it for every verdict of the device, in queue order. */
   void checkVerdict(Transaction transaction, Verdict verdict) {
     if (verdict.getStatus() == VerdictStatus.COMMITTED) {
@@ -131,7 +141,9 @@ final class CheckedGuards {
   private void recordCommit(Transaction transaction, Verdict verdict) {
     if (transaction.getOperationsList().stream().anyMatch(Operation::hasMove)) {
       // A view that has lost a failed move is as different as one from an older base.
-      moveBasesByTimestamp.put(verdict.getTimestamp(), transaction.getBase() < lastFailedMoveTimestamp ? -1 : transaction.getBase());
+      moveBasesByTimestamp.put(
+          verdict.getTimestamp(),
+          transaction.getBase() < lastFailedMoveTimestamp ? -1 : transaction.getBase());
     }
     for (Operation operation : transaction.getOperationsList()) {
       Field field = findField(operation);
@@ -184,7 +196,7 @@ final class CheckedGuards {
               !gaps.contains(new Gap(index, true))
                   && !followsSkippedWrite(
                       transaction.getBase(), findField(transaction.getOperations(index)));
-          case CYCLE -> !hasMoveFromOlderBase(transaction.getBase());
+          case CYCLE, NAME_TAKEN -> !hasMoveFromOlderBase(transaction.getBase());
           default -> true;
         };
   }

@@ -549,7 +549,8 @@ class MergeScriptTest extends ScriptedTestBase {
   void showsPinnedReferenceOfForwardedInsertUnchanged() {
     commit(office, tx -> tx.merge(acme, bolt));
     NodeId[] order = new NodeId[1];
-    queue(tx -> order[0] = tx.insert(acme, "4711", Map.of("account", new NodeReference(acme, true))));
+    queue(
+        tx -> order[0] = tx.insert(acme, "4711", Map.of("account", new NodeReference(acme, true))));
     upload(rep);
     assertCommitted(queue(tx -> tx.readValidated(order[0], "account")));
   }
@@ -564,5 +565,22 @@ class MergeScriptTest extends ScriptedTestBase {
     sync(office);
     TransactionId delete = commit(office, tx -> tx.delete(inner));
     assertRefused(queue(tx -> tx.ensure(inner, "a")), GuardFailure.NODE_ENDED, delete);
+  }
+
+  @Test
+  void namesMergeAndNotInsertOfSurvivorThatOwnForwardedSalesEmptied() {
+    NodeId[] survivor = new NodeId[1];
+    commit(office, tx -> survivor[0] = tx.insert(east, "new", Map.of("stock", 2)));
+    TransactionId merge = commit(office, tx -> tx.merge(acme, survivor[0]));
+    queue(tx -> tx.add(acme, "stock", 1));
+    queue(
+        tx -> {
+          NodeId line = tx.insert(east, "", Map.of());
+          tx.add(acme, "stock", -3, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+        });
+    assertRefused(
+        queue(tx -> tx.add(acme, "stock", -1, Bounds.atLeast(0))),
+        GuardFailure.BOUND_BROKEN,
+        merge);
   }
 }

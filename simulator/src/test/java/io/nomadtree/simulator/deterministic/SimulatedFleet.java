@@ -52,6 +52,7 @@ final class SimulatedFleet {
     SimulatedDevice clone = addDevice(original.getPrincipal(), original.copyStore());
     original.getMonitor().allowPinLoss();
     clone.getMonitor().allowPinLoss();
+    clone.getMonitor().getCheckedGuards().copyFrom(original.getMonitor().getCheckedGuards());
     return clone;
   }
 

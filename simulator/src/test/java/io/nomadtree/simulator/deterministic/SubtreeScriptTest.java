@@ -245,10 +245,27 @@ class SubtreeScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.merge(nodes[0], archive));
     queue(tx -> nodes[1] = tx.insert(nodes[0], "", Map.of()));
     queueRefused(tx -> tx.delete(archive));
-    TransactionId move = queue(tx -> {
-          tx.move(contact, nodes[1]);
-          tx.set(west, "owner", "successor");
-        });
+    TransactionId move =
+        queue(
+            tx -> {
+              tx.move(contact, nodes[1]);
+              tx.set(west, "owner", "successor");
+            });
     assertDepends(queue(tx -> tx.delete(acme)), move);
+  }
+
+  @Test
+  void renamesNodeAboveInheritedBaseWhoseNameItsAuthorHasSet() {
+    NodeId[] nodes = new NodeId[1];
+    commit(office, tx -> nodes[0] = tx.insert(bolt, "order", Map.of()));
+    queueDuringSync(tx -> tx.set(acme, "phone", "2"));
+    queue(tx -> tx.rename(nodes[0], "order"));
+    queue(tx -> tx.move(nodes[0], east));
+    assertCommitted(
+        queue(
+            tx -> {
+              tx.set(acme, "phone", "3");
+              tx.rename(nodes[0], "4711");
+            }));
   }
 }

@@ -67,6 +67,10 @@ final class SyncMonitor {
     return recorder;
   }
 
+  CheckedGuards getCheckedGuards() {
+    return checkedGuards;
+  }
+
   void allowPinLoss() {
     canLosePin = true;
     recorder.allowError(ErrorCode.HISTORY_PRUNED);
