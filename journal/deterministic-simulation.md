@@ -247,7 +247,8 @@ The Java and the TypeScript SDK had each of these. Both have a test for each.
 
 ### Checker
 
-The author of the fixes made these, and no other model has reviewed them yet. `IndirectCauseTest` has a
+The author of the fixes made these. Another model checked those up to 032964b against falsified verdicts.
+It found one too loose, the delete on a forwarding path, which now counts only if no unseen merge precedes it. `IndirectCauseTest` has a
 case for each that fails at 9282ed7, except for the last row.
 
 | Change | Direction | Reason |
@@ -283,3 +284,52 @@ The five checks that a model's review had found too loose:
 | A redirect of such a reference exempts later views, as other stale IDs do | Looser | The view keeps the stale target |
 | A value of an ensured node is exempt if the view lacks it, or skipped an own write to the node | Looser | A commit can go to a node that the device has not downloaded. The guard was not checked, and is false on the known value |
 
+## Later rounds
+
+The mix soon failed less often than the full scenario, whose seed costs 0.15 s of a core once the JIT is
+warm, and not 0.43 s. The full scenario alone found the two bugs of splits. Each row has a test that
+fails without its fix.
+
+| Effect | Seeds | Cause in the server |
+|---|---|---|
+| **A replica without its shard's data led and answered** | 904239 | A split's trim deletes key ranges before the applied position advances. After a crash between the two, recovery saw a store at the fork's position and copied it again, on a node that had deleted its first copy. The fork's record now says that it was copied |
+| A new shard waited for an override for ever | 431459 | Its replicas counted every earlier rollback of their disks as their own. A parent now records where it recovered, and a later fork is exempt |
+| **Internal error that blocked a queue for ever** | 2 of the mix | Recorded grants needed a forwarded `ensure` below the base, which was not loaded |
+| **Wrong commit of `delete` that lost a node** that its author had moved out | 733794, 742815 | A failed move counted as "deleted there" if the destination had been deleted before it, or if only a merge had put the destination into a deleted subtree |
+| Needless refusal behind a merge | Mix | The last holder of a name was chosen by ID among those of one transaction |
+| Needless refusal of a rename above an inherited base | 916901, 1038994 | The name that the author had given before its move was not known |
+| `invalid` for a name whose holder a failed delete had hidden | 559956 | Only failed operations on the holder itself were searched |
+| `invalid` behind an `otherwise` that another one decided | Mix | The search now follows them |
+| A refusal named a write to the field that a merge had forwarded the `add` to | 1028103, mix | The view was never on that field. The merge is named |
+
+Both SDKs, and the feed, also applied a redirect to a pinned reference of the same operation.
+
+These changes to the checker and the harness came after the other model's review, and have none.
+
+| Change | Direction | Reason |
+|---|---|---|
+| An own rename of a node above an inherited base is known (545792) | Both | The known state has the author's commits |
+| A name guard can depend on a failed delete of its holder's former ancestor | Looser | Only if an own move then took the holder from there |
+| `dependsOn` is not demanded if the author's own work holds the name now (978474) | Looser | The guard is false with the predecessor too |
+| `invalid` passes for a node that an own delete from a later base ended (906798) | Looser | No unseen operation ended it |
+| Any later `ensure` that yields an ID ends its alias | Both | The ID then names that node |
+| A refusal behind an alias is judged at the alias's target first | Same | The server tries it first |
+| `CheckedGuards` exempts a cycle or a name after an own move that the view can have skipped, and a clone inherits its state (986067) | Looser | The move formed a cycle in the view once a failed one had left it |
+| A request of a device's former subject can meet that subject's revocation (355087, 524708) | Looser | The harness was wrong. No script |
+
+The other model's review did cover these: a guard can name an own `otherwise` that decided another, later
+holders of a name are ordered by operation, and a failed `ensure` gives its ID a parent.
+
+## Runs on fresh seeds
+
+Each range was run once, on machines of 8 cores. "Before" means that the code was not yet committed.
+
+| Code | Full scenario | Failed | `ConflictScenario` seeds | Failed |
+|---|---|---|---|---|
+| Before 38e0c65 | | | about 700,000 | 23 |
+| Before 3b9bbdc | 300,001 to 335,000 | 0 | about 650,000 | 7 |
+| 3b9bbdc | 340,001 to 364,000 | 1 | 660,000 | 7 |
+| Before f950fc9 | 400,001 to 456,000 | 1 | | |
+| 032964b | 500,001 to 602,000 | 3 | 440,000 | 1 |
+| 00a07e1 | 700,001 to 805,000 | 2 | 270,000 | 4 |
+| 5239327 | 900,001 to 1,050,000 | 7 | | |

@@ -112,6 +112,7 @@ final class Chain {
 
   private final List<Link> failedLinks = new ArrayList<>();
   private final Set<Link> forwardedLinks = new LinkedHashSet<>();
+  private final List<Link> prunedForwardedLinks = new ArrayList<>();
   private long lastPrunedTimestamp;
   private boolean hasForeignPredecessor;
   private int chunkLength;
@@ -249,6 +250,10 @@ final class Chain {
   /** Returns the committed transactions with redirects that the author could not know about. */
   List<Link> getUnexpectedlyForwardedLinks() {
     loadPending();
+    if (prunedForwardedLinks.stream()
+        .anyMatch(link -> link.timestamp > getBase() && wasPending(link))) {
+      throw Failure.createHistoryPruned();
+    }
     return forwardedLinks.stream().filter(link -> wasPending(link)).toList();
   }
 
@@ -340,6 +345,9 @@ final class Chain {
         failedLinks.add(link);
       } else if (link.transaction.getOperationsCount() == 0) {
         lastPrunedTimestamp = Math.max(lastPrunedTimestamp, link.timestamp);
+        if (!link.redirects.isEmpty()) {
+          prunedForwardedLinks.add(link);
+        }
       } else if (!link.redirects.isEmpty()) {
         forwardedLinks.add(link);
       }

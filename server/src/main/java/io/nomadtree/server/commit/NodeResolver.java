@@ -268,15 +268,18 @@ final class NodeResolver {
 
   /** Returns the first tombstone that forwarded an own operation away from {@code from}. */
   private Header findMerge(Chain.Link link, int index, NodeId from) {
+    // That base can be older than the pin, so operations above it can be pruned.
     long base = link.base;
-    chain.requireOperationsAfter(base);
+    chain.loadAfter(base);
     OwnOperation alias =
         findAlias(from, own -> own.isBefore(link, index) && own.link().timestamp > base);
     if (alias != null) {
       return findMerge(alias.link(), alias.index(), alias.getRequestedParent());
     }
-    Header merge = tree.findEnd(from, link.timestamp, index - 1);
+    Header merge =
+        tree.getHistory(from).isEmpty() ? null : tree.findEnd(from, link.timestamp, index - 1);
     if (merge == null) {
+      chain.requireOperationsAfter(base);
       throw tree.explainInconsistency("node " + from + " was forwarded but had not ended");
     }
     return merge;

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.retention.RetentionPolicy;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Pins, with a retention period of one second and a pin lifetime of one minute. */
@@ -47,6 +48,29 @@ class RetentionScriptTest extends ScriptedTestBase {
     TransactionId add = queueDuringSync(tx -> tx.add(NodeId.ofEnsured(acme, "totals"), "count", 1));
     runWhileOfficeWorks(80);
     assertInvalid(add, ErrorCode.HISTORY_PRUNED);
+  }
+
+  @Test
+  void followsForwardedEnsureWhoseBaseIsBelowThePin() {
+    queue(tx -> tx.add(bolt, "stock", 1));
+    queueDuringSync(tx -> tx.ensure(acme, "orders"));
+    commit(office, tx -> tx.merge(acme, bolt));
+    for (int i = 0; i < 3; i++) {
+      upload(rep);
+      runWhileOfficeWorks(10);
+    }
+    assertCommitted(queue(tx -> tx.insert(NodeId.ofEnsured(acme, "orders"), "4711", Map.of())));
+  }
+
+  @Test
+  void keepsForwardedWorkThatIsPrunedFromADelete() {
+    rep.getMonitor().allowPinLoss();
+    NodeId survivor = shareEnsured(east, "survivor");
+    commit(office, tx -> tx.merge(contact, survivor));
+    queue(tx -> tx.insert(contact, "4711", Map.of()));
+    TransactionId delete = queueDuringSync(tx -> tx.delete(survivor));
+    runWhileOfficeWorks(80);
+    assertInvalid(delete, ErrorCode.HISTORY_PRUNED);
   }
 
   @Override
