@@ -20,16 +20,19 @@ The checker needs every commit that a device can see, in its heap, and 30,000 de
 A storm needs new outboxes and a model that saw every commit, so each of the three storms has its own
 root, and all three were prepared at once.
 
-## What the runs found
+## The first campaign, at `7f6a912`
+
+It missed every goal but the import: a p99 of 3.2 s in 600 s (with machines lost unplanned) and of 16.7 s in 60 s,
+5.24 s through a power cut, 45% of linear, and 160 ms to 2.0 s while doubling.
 
 | Finding | Evidence | State |
 |---|---|---|
 | Listing children on other shards took two sequential calls each | An audit of 28,800 territories on 48 servers took 354 s | Fixed by reading ahead: 83 and 122 s |
 | A page of that listing then outlasted the client's 3 s timeout on a loaded cluster | Four importers made no progress for over 4 minutes, with 15 s of CPU in the one inspected | Fixed: a page ends after 1 s, and the importer looks such children up by path |
-| The price list's leader serves every download | In the 60 s storm it used 2.6 of 3 cores at 401 syncs/s. Verdicts kept a p99 of 573 ms, while downloads queued for its two bulk threads | Open |
+| The price list's leader serves every download | In the 60 s storm it used 2.6 of 3 cores at 401 syncs/s. Verdicts kept a p99 of 573 ms, while downloads queued for its two bulk threads | Fixed by [shared pages](shared-pages.md) |
 | First syncs walk the price list again after each repricing | 35% of that node's samples in 25 s of the 600 s storm, for 0.3% of the syncs | `ad1a50b` shares more of those pages; not measured at this size |
-| A device waits 3 s for a silent node | With 2 to 3 of 96 servers gone, 2.6% of the syncs took a second request, which is the p99 | Open. A staggered second connection would hide it |
-| New nodes lead before their code is compiled | While the cluster doubled, they used 2.7 to 3.1 of 4 cores and the old ones 1.1 to 1.8. The JIT compiler as the cause is inferred, not profiled | Open |
+| A device waits 3 s for a silent node | With 2 to 3 of 96 servers gone, 2.6% of the syncs took a second request, which is the p99 | Fixed below |
+| New nodes lead before their code is compiled | While the cluster doubled, they used 2.7 to 3.1 of 4 cores and the old ones 1.1 to 1.8. The JIT compiler as the cause is inferred, not profiled | Fixed by the [warm-up](jvm-warm-up.md), and below |
 
 Wrong guesses:
 
@@ -39,22 +42,55 @@ Wrong guesses:
 - Evaluation was expected to limit the import. In 15 s on the busiest server, compaction was 62% of the
   samples and evaluation 4%. The servers were 47% busy on average, because importers stalled.
 
+## The second campaign
+
+Many changes lie between the two, and the machines differ. So no gain below was measured by itself, and the
+evidence is what the table says.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Every call older than 50 ms asked three replicas who leads, every 50 ms | From the code. Under saturation nearly every call is that old, and with many shards few share a query | Ask only if the node or the shard has been silent for 1 s |
+| A keep-alive byte each second on up to four connections for each peer | From the code: up to 380 a second on each of 96 nodes | Within 2 s of a message, otherwise every 10 s. None at all was rejected: the first reply to a rebooted peer would be lost in the dead connection |
+| A lost node cost a device 0.5 s, and a paused one 3 s | The first campaign | `ConnectionRace` probes the next node after two round trips. Sending the request twice was rejected, because it doubles the work of an overloaded cluster. From 5 s after the power cut until the restart, the slowest sync took 300 ms |
+| Equal numbers of leaders are not equal load | Median server 72% busy, the busiest saturated | `LoadBalancer`. It made 208 transfers in three runs on 48 servers, and the median stayed at 72 to 76%, against 84% for the busiest: **no gain is shown**. It also made about 200 in the first 5 minutes of the import, and none in the storms on 96 servers |
+| A node that warms up became a voter, at times two in one shard | A rehearsal of the doubling with 1.2 GB: p99 of 279 ms in the first 15 s, against 134 to 149 | It gets replicas for balance only afterwards. The p99 during the warm-up was then 134 against 131 |
+| The simulator applied the price list for every device, because a patch between shared pages defeated its cache | 48 servers reached 406 syncs/s at 44% CPU, with 69 ms of client CPU for each sync | It applies patches last: about 25 ms, and 1,000 syncs/s |
+| One of 24 importers stood at its first row for 4 minutes | Its log. Inferred: the first page of `territories` ended before a child, so it listed all 30,000 | Such a page selects the lookup by path. The other 23 finished in 13.2 minutes |
+
+Wrong guesses and lost runs:
+
+- Twelve syncs in progress for each server were taken for saturation. Servers were 73 to 81% busy with them.
+- Three or four runs were expected to finish the JIT compilation. Without the warm-up, 3 servers gave 66, 77, 93 and 109
+  syncs/s, and the compiler had 27% of a profile around the second run. The first campaign's ratios mostly compared compilers.
+- ZGC fills whatever heap it is given. Device processes that shared a machine were killed for memory, which
+  cost two runs on 12 servers, four on 48, and a first doubling. None of those has a figure.
+- The 6,020 syncs before the full-size storms had a p99 of 4.4 s. Their single device process was up to 1 s
+  late in the last 6 s, while the servers were idle and logged nothing. The cause was not found.
+
+Not built:
+
+| Option | Why not |
+|---|---|
+| Devices prefer their home shard's leader | By the count of calls it saves about 4 of 90 messages, at every size, and needs a stored hint in both SDKs |
+| One connection for both directions of a pair | Replies would carry the ACKs, an estimated third of the packets between nodes. It is the next step for scaling, but changes the transport and the one-way cuts of the fault tests |
+| Draining a shard before a leadership transfer | At 50 syncs/s, few transfers meet an undecided attempt. The 15 s with six transfers had a p99 of 349 ms, so it would help there |
+| A rep's territories `near` each other | It would make the workload lighter |
+
 ## Why scaling is not linear
 
-| Servers | Syncs/s at `ee534e5`, 2 shards a server | At `7f6a912`, 1 shard a server | The same, middle 60% of each run |
+| Servers | `ee534e5`, 2 shards a server | `7f6a912`, 1 shard | `517689f`, 4 shards: all runs in order |
 |---|---|---|---|
-| 3 | 51, 62, 70 | 54, 74, 79 | 60, 84, 92 |
-| 12 | 117, 157, 157 | 107, 160, 204 | 143, 182, 221 |
-| 48 | 372 | 466, 534 | 508, 540 |
+| 3 | 51, 62, 70 | 54, 74, 79 | 105, 107, 110, 121, 123, 113, 118; and 127, 137, 115, 113, 133, 126, 99 |
+| 12 | 117, 157, 157 | 107, 160, 204 | Two lost, 347, 373, 402, 422, 291 |
+| 48 | 372 | 466, 534 | Four lost, 993, 981, 1,083 |
 
-The two commits ran on different machines, so their ratio is no measurement. By the middle of the
-second runs, 48 servers reach 40% of linear from 3, and 74% from 12.
+From 3 to 48 servers, a sync's CPU grows from 40 to 69 ms, which alone allows 58% of linear. Its packets grow from 39
+to 113 with nearly the same bytes (171 to 202 KB), and the CPU outside the nodes from 10 to 25 ms. On 3 servers a third
+of the calls are local, all shards share two peers, and 78% of the uploads write to three shards, against 99%.
+The compiler still had 13% of the nodes' samples on 48 servers, whose earlier runs were lost.
 
-From 3 to 48 servers, the nodes' CPU for each sync grows from 42 to 64 ms, and that of kernel and
-tunnel from 17 to 57 ms. The likely cause is messages: on 3 servers a third of the calls are local,
-and 57% of the uploads write to three shards (with 6 shards), against 97% with 96 shards. Both shares
-are then near their limits, so this cost should level off. The rest is imbalance: the median server
-falls from 84% to 72% busy.
+The rest is idle time: the median server is 74% busy instead of 78%. No server was above 85%, besides its stolen time. The
+busiest by packets sent 9,251 a second, 3.9 times the median, so the shared partitions below are close to limiting.
 
 ## Cost model: 400,000 devices, 3 TB, 100 nodes
 
@@ -64,23 +100,23 @@ the tunnel. The products are arithmetic.
 
 | Resource | Unit cost | Demand | Share of the supply |
 |---|---|---|---|
-| CPU of all nodes | 121 ms for each sync warm on 48 servers; 321 ms cold on 96 | 60 to 160 cores | 8 to 20% |
-| Disk reads | 86 for each cold sync | 430/s on each node | Small for an SSD |
-| Disk space | 4.3 bytes for each byte of CSV, until pruning | 130 GB on each node | |
+| CPU of all nodes | 69 ms for each sync warm on 48 servers; 157 ms cold on 96 | 35 to 79 cores | 4 to 10% |
+| Disk reads | 84 for each cold sync | 420/s on each node | Small for an SSD |
+| Disk space | 4.2 bytes for each byte of CSV, until pruning | 126 GB on each node | |
 | Shards | A split at 8 GiB | 500 to 1,000; 15 to 30 replicas on each node | Of 4,095 |
-| Network to devices | 23 KB up and 49 KB down for each sync | 36 MB/s in all | Small |
+| Network | 227 KB sent by the nodes for each sync | 1.1 MB/s on each node | Small |
 | A warehouse's stock; a key account | Bounded by their 1,000 and 500 reps | 2 and 1 syncs/s each | Small |
-| **CPU of the price list's leader** | 6.5 ms for each sync, 4.0 of them in the node | 3.3 cores | **41% of one node** |
-| Import | 534 core-seconds for each GB, 362 of them in the nodes | 445 core-hours | At least 33 minutes, and more with deeper compaction |
-| Replacing a node | 14 to 18 MB/s for each replica | 8 GiB replicas in parallel | About 10 minutes after the timeout |
+| **CPU of the leader of a partition in every scope** | 1.2 to 1.8 ms for each sync, above the median node; 6.5 ms in the first campaign | 0.9 cores, and 0.8 as any node | **21% of one node** |
+| Import | At most 891 core-seconds for each GB, counting idle cores | 740 core-hours | At most 56 minutes, but for deeper compaction |
+| Replacing a node | 14 to 18 MB/s for each replica, in the first campaign | 8 GiB replicas in parallel | About 10 minutes after the timeout |
 
-**The first bottleneck is the price list's leader.** It is the only term that more nodes do not
-divide. It saturates 8 cores at about 1,200 syncs/s, when the other nodes are at 20 to 50%. The 60 s
-storm, in which it had 3 cores, is that failure. A full repricing gets there much sooner: if a
-download then has 1 MB, the leader must send 4 Gbit/s. The design already names the remedy, which is
-not built: the compressed pages are immutable, so any node can cache and serve them, and the leader
-only has to name them.
+**The first bottleneck is the leaders of the partitions that every device reads.** It is no longer the price list's bytes,
+which any node serves. It is one scan, and a share of a probe, for each sync. In the 60 s storm the four busiest servers
+were exactly the leaders of the run's root, `territories`, `stock` and `prices`; the first three hold only names that
+never change. More nodes do not divide this term. It saturates 8 cores at about 2,400 syncs/s, when the other nodes are at 47%,
+or sooner if the node's single peer event loop fills first, which was not measured. The remedy is for each node to
+send its concurrent scans of such a shard as one call, as it does with probes.
 
-Second are the requests that probe every shard: a first sync, a changed scope, and a read without a
-timestamp. With 1,000 shards, 1,000 such syncs in a storm make up to a million probes, each a Raft
-round, which is about as many as all other syncs together need.
+Second are the costs that grow with the shards: their heartbeats, and the requests that probe every shard (a first
+sync, a changed scope, and a read without a timestamp). With 1,000 shards, 1,000 such syncs in a storm make up to a
+million probes, each a Raft round. No run had more than 192 shards.
