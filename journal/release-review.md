@@ -134,8 +134,8 @@ Only the named parts were read, not whole libraries.
 
 ## Left alone
 
-- The feed shows no path for an operation on a node more than 256 levels deep, and a feed with `path`
-  omits it. Only a chain through several partitions can be that deep.
+- The feed shows no path for an operation on a node more than 256 levels deep, because the paths of
+  such a chain take quadratic space. A feed with `path` used to omit the operation; that is fixed.
 - A removed node that is started again with an empty disk can found its old shard again if it has one
   replica; [Scaling](../docs/scaling.md#limits) warns of it.
 - One node's fields, and so one entry of a read, diff or history, have no total size limit.

@@ -44,7 +44,7 @@ are twice the budget.
 One limit was not CPU at all: without `TCP_NODELAY` in the client, an idle machine stalled at 500 syncs/s.
 The figures for `e065259` include that handicap.
 
-## The profile now
+## The profile at `d418adb`
 
 An idle machine at `d418adb` with a larger heap and three shards: 1,061 to 1,113 syncs/s at 9.2 ms. These
 are the largest parts.
@@ -63,13 +63,43 @@ are the largest parts.
 
 No part is more than a fifth of the whole. Storage alone, with apply, is at the budget of 2.5 ms, so further
 tuning cannot reach three times PostgreSQL either; it might reach parity. The goal needs fewer bytes and
-fewer copies of the work; [storage-cpu.md](storage-cpu.md) continues with the bytes. Not built:
+fewer copies of the work; [storage-cpu.md](storage-cpu.md) continues with the bytes. We named three designs:
 
 - An order's nodes are stored three times on each replica: in its block, in the change index and in the
   stored transaction. One copy would remove about half of the flushed and compacted bytes.
 - Each replica sorts, compresses and compacts the same data. A leader could send its files instead.
 - Three sequential consensus rounds set the latency, and with 32 connections they limit the rate too.
   Participants could log their writes in parallel with a staged decision.
+
+## What came of those designs
+
+| Design | Outcome | Where |
+|---|---|---|
+| Fewer stored bytes | Packed nodes, tiered compaction and an ID filter: storage from 4.0 to 2.75 ms | [storage-cpu.md](storage-cpu.md) |
+| Leaders send their files | Not built | The same |
+| Fewer rounds | Not built, because it adds CPU. Streaming Raft entries gained 5 to 9% | [commit-latency.md](commit-latency.md) |
+| A warm-up, and other JVM options | Built | [jvm-warm-up.md](jvm-warm-up.md) |
+
+Together they raised the steady rate from 931 to 1,237 syncs/s, at 8.0 ms for each sync. These are the shares of
+one profile after the warm-up, at about `26389ca`, before the new JVM options. The machine was so busy that a sync
+took 18 ms, which inflates the first row.
+
+| Part | Share |
+|---|---|
+| Sockets, Netty, waking threads and fsyncs | 29% |
+| Stores and the tree: reads, apply, flushes, compaction | 20% |
+| Parsing, locks, evaluation and encoding | 16% |
+| Garbage collection | 11% |
+| Downloads, with compression | 5% |
+| Raft and RPC | 5% |
+| HTTP and tokens | 5% |
+| JIT compiler | 4% |
+| Other | 5% |
+
+No class of ours has more than 7%, with the native code below it. The floor of this design is well above the budget of 2.5 ms: one flush and one merge on three replicas cost
+1.2 ms, and the commit logic about as much. PostgreSQL's standbys replay pages, and it runs one commit on one
+process. We see no path to three times its rate that keeps three sharded replicas of a versioned tree, and we
+expect further tuning to end near parity.
 
 ## Wrong guess
 

@@ -7,7 +7,9 @@ import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +76,27 @@ class ChangeFeedTest extends OfficeTestBase {
         .containsExactly("move ~/west/acme null", "move null ~/west/bolt");
     assertThat(events.toString()).doesNotContain("hidden", "east", admin.getId("~/east"));
     assertFails(() -> west.get("/v1/feed?from=%s", start), "NOT_AUTHORIZED");
+  }
+
+  @Test
+  void reportsAnOperationUnderPathThatIsTooDeepToShow() {
+    Device rep = openDevice(west);
+    List<NodeId> nodes = new ArrayList<>();
+    rep.transact(
+        chains -> {
+          for (int i = 0; i < 300; i++) {
+            NodeId parent = i % 100 == 0 ? chains.resolve(topPath + "/west") : nodes.getLast();
+            nodes.add(chains.insert(parent, "n" + i, Map.of(), Placement.SPREAD));
+          }
+        });
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(formatMove(nodes.get(200).toString(), nodes.get(199).toString()));
+    String movedAt = admin.commit(formatMove(nodes.get(100).toString(), nodes.get(99).toString()));
+    admin.commit(formatSet(nodes.getLast().toString(), "a", 1));
+
+    JsonNode effects = west.get("/v1/feed?from=%s&path=~/west", movedAt).at("/events/0/effects");
+
+    assertThat(west.summarize(effects, "/op", "/path", "/field")).containsExactly("set null a");
   }
 
   @Test

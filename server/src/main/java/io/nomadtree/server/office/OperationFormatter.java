@@ -12,8 +12,10 @@ import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.tree.Header;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * after it. It withholds whatever lies outside one subtree. Not thread-safe.
  */
 final class OperationFormatter {
+  /** A chain through partitions has no depth limit, and its paths would take quadratic space. */
+  private static final int MAX_FORMATTED_DEPTH = 2 * Limits.MAX_DEPTH;
+
   private record Position(NodeId parent, String name) {}
+
+  private record Location(NodePath path, int depth, boolean isVisible) {}
 
   private final NodePositions positions;
   private final long timestampBefore;
@@ -31,11 +38,15 @@ final class OperationFormatter {
   /** The positions that the operations so far have changed. */
   private final Map<NodeId, Position> newPositions = new HashMap<>();
 
+  /** A cache, until a position changes. */
+  private Map<NodeId, Location> locations = Map.of();
+
   /** {@code positions} has the nodes of {@link #addNodes}, up to {@code timestampBefore}. */
   OperationFormatter(NodePositions positions, long timestampBefore, List<String> subtree) {
     this.positions = positions;
     this.timestampBefore = timestampBefore;
     this.subtree = subtree;
+    clearLocations();
   }
 
   /** Adds the nodes whose positions {@code operation} of {@code transaction} needs. */
@@ -54,13 +65,15 @@ final class OperationFormatter {
    */
   @Nullable ObjectNode formatFailedOperation(
       int index, Operation operation, @Nullable NodeId createdNode) {
-    ObjectNode json = formatOperation(index, operation, createdNode);
     if (subtree.isEmpty() || !(operation.hasMove() || operation.hasRename())) {
-      return json;
+      return formatOperation(index, operation, createdNode);
     }
     NodeId node = NodeId.of(getNode(operation));
+    boolean wasVisible = findVisibleLocation(node) != null;
+    ObjectNode json = formatOperation(index, operation, createdNode);
     newPositions.remove(node);
-    return json != null && json.hasNonNull("previousPath") ? json : null;
+    clearLocations();
+    return wasVisible ? json : null;
   }
 
   /** Returns null if the node is outside the subtree both before and after the operation. */
@@ -73,23 +86,23 @@ final class OperationFormatter {
     }
     NodeId node = createdNode != null ? createdNode : NodeId.of(getNode(operation));
     boolean changesPosition = operation.hasMove() || operation.hasRename();
-    String previousPath = changesPosition ? formatPath(node) : null;
+    Location previous = changesPosition ? findVisibleLocation(node) : null;
     updatePosition(node, operation);
-    String path = formatPath(node);
-    json.put("path", path);
+    Location location = findVisibleLocation(node);
+    json.put("path", formatPath(location));
     if (changesPosition) {
-      json.put("previousPath", previousPath);
+      json.put("previousPath", formatPath(previous));
     } else if (operation.hasMerge()) {
-      json.put("intoPath", formatPath(NodeId.of(getDestination(operation))));
+      json.put("intoPath", formatPath(findVisibleLocation(NodeId.of(getDestination(operation)))));
     }
     if (subtree.isEmpty()) {
       return json;
     }
     json.remove("otherwise");
-    if (path == null) {
+    if (location == null) {
       json.remove(List.of("parent", "name"));
     }
-    return path == null && previousPath == null ? null : json;
+    return location == null && previous == null ? null : json;
   }
 
   private void updatePosition(NodeId node, Operation operation) {
@@ -112,23 +125,42 @@ final class OperationFormatter {
         };
     if (position != null) {
       newPositions.put(node, position);
+      if (previous != null && !previous.equals(position)) {
+        clearLocations();
+      }
     }
+  }
+
+  private static @Nullable String formatPath(@Nullable Location location) {
+    return location == null || location.depth > MAX_FORMATTED_DEPTH ? null : location.path.format();
   }
 
   /** Returns null if the path is unknown or outside the subtree. */
-  private @Nullable String formatPath(NodeId node) {
-    NodePath path = findPath(node, 0);
-    return path != null && path.isWithin(subtree) ? path.format() : null;
+  private @Nullable Location findVisibleLocation(NodeId node) {
+    // The moves of a failed transaction can form a cycle.
+    SequencedMap<NodeId, String> steps = new LinkedHashMap<>();
+    NodeId current = node;
+    Location location;
+    while ((location = locations.get(current)) == null) {
+      Position position = findPosition(current);
+      if (position == null || steps.put(current, position.name) != null) {
+        return null;
+      }
+      current = position.parent;
+    }
+    for (Map.Entry<NodeId, String> step : steps.reversed().entrySet()) {
+      NodePath path = new NodePath(location.path, step.getKey(), step.getValue());
+      boolean isVisible =
+          location.depth < subtree.size() ? path.isWithin(subtree) : location.isVisible;
+      location = new Location(path, location.depth + 1, isVisible);
+      locations.put(step.getKey(), location);
+    }
+    return location.isVisible ? location : null;
   }
 
-  /** The depth is bounded because the moves of a failed transaction can form a cycle. */
-  private @Nullable NodePath findPath(NodeId node, int depth) {
-    if (node.isRoot()) {
-      return NodePath.ROOT;
-    }
-    Position position = depth > 2 * Limits.MAX_DEPTH ? null : findPosition(node);
-    NodePath parent = position == null ? null : findPath(position.parent, depth + 1);
-    return position == null || parent == null ? null : new NodePath(parent, node, position.name);
+  private void clearLocations() {
+    locations = new HashMap<>();
+    locations.put(NodeId.ROOT, new Location(NodePath.ROOT, 0, subtree.isEmpty()));
   }
 
   private @Nullable Position findPosition(NodeId node) {
