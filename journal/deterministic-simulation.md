@@ -212,7 +212,7 @@ the replication, and narrows each seed to a few kinds of operation on a small tr
 | Mix | Seeds | Failed |
 |---|---|---|
 | Every kind of operation, merges and `ensure` favored | 30,000 | 4 |
-| Two to nine kinds, mostly one field, one to three top nodes; after the first fixes | about 450,000 | 50 |
+| Two to nine kinds, mostly one field, one to three top nodes; after the first fixes | at most 500,000; half of the machines were stopped early | 50 |
 
 A failure was reduced by replaying its recorded steps without one step or operation at a time, which
 left 3 to 12 transactions. That script is not committed. Its first version kept operations on nodes that
@@ -220,7 +220,8 @@ had left the view, and so reduced several seeds to failures of another kind.
 
 ### Server
 
-Each has a script, and each script was run against 9282ed7 and fails there.
+Each has a script, and each script was run against 9282ed7 and fails there. The causes of the two
+races were read from reduced seeds.
 
 | Effect | Seeds | Cause |
 |---|---|---|
@@ -296,6 +297,8 @@ fails without its fix.
 | A new shard waited for an override for ever | 431459 | Its replicas counted every earlier rollback of their disks as their own. A parent now records where it recovered, and a later fork is exempt |
 | **Internal error that blocked a queue for ever** | 2 of the mix | Recorded grants needed a forwarded `ensure` below the base, which was not loaded |
 | **Wrong commit of `delete` that lost a node** that its author had moved out | 733794, 742815 | A failed move counted as "deleted there" if the destination had been deleted before it, or if only a merge had put the destination into a deleted subtree |
+| **Wrong commit of `delete` after a lost pin**, which ended its author's forwarded work | 1276353 | A pruned predecessor's redirects were skipped. It is now `HISTORY_PRUNED` |
+| `HISTORY_PRUNED` with a live pin | 1226997 | Operations above a committed predecessor's older base were demanded although not needed |
 | Needless refusal behind a merge | Mix | The last holder of a name was chosen by ID among those of one transaction |
 | Needless refusal of a rename above an inherited base | 916901, 1038994 | The name that the author had given before its move was not known |
 | `invalid` for a name whose holder a failed delete had hidden | 559956 | Only failed operations on the holder itself were searched |
@@ -310,11 +313,12 @@ These changes to the checker and the harness came after the other model's review
 |---|---|---|
 | An own rename of a node above an inherited base is known (545792) | Both | The known state has the author's commits |
 | A name guard can depend on a failed delete of its holder's former ancestor | Looser | Only if an own move then took the holder from there |
-| `dependsOn` is not demanded if the author's own work holds the name now (978474) | Looser | The guard is false with the predecessor too |
+| `dependsOn` is not demanded if the author's own work, or an `ensure` that it has seen, holds the name now (978474, 1588849) | Looser | The guard is false with the predecessor too |
 | `invalid` passes for a node that an own delete from a later base ended (906798) | Looser | No unseen operation ended it |
 | Any later `ensure` that yields an ID ends its alias | Both | The ID then names that node |
 | A refusal behind an alias is judged at the alias's target first | Same | The server tries it first |
 | `CheckedGuards` exempts a cycle or a name after an own move that the view can have skipped, and a clone inherits its state (986067) | Looser | The move formed a cycle in the view once a failed one had left it |
+| `CheckedGuards` counts a write to an ensured node as skipped in every unchecked transaction, not only in a retry (1518209) | Looser | It can name a node that is not in the view. No script |
 | A request of a device's former subject can meet that subject's revocation (355087, 524708) | Looser | The harness was wrong. No script |
 
 The other model's review did cover these: a guard can name an own `otherwise` that decided another, later
@@ -326,10 +330,26 @@ Each range was run once, on machines of 8 cores. "Before" means that the code wa
 
 | Code | Full scenario | Failed | `ConflictScenario` seeds | Failed |
 |---|---|---|---|---|
-| Before 38e0c65 | | | about 700,000 | 23 |
-| Before 3b9bbdc | 300,001 to 335,000 | 0 | about 650,000 | 7 |
+| Before 38e0c65 | | | at most 800,000, stopped early | 23 |
+| Before 3b9bbdc | 300,001 to 335,000 | 0 | 520,000, and part of 130,000 | 7 |
 | 3b9bbdc | 340,001 to 364,000 | 1 | 660,000 | 7 |
 | Before f950fc9 | 400,001 to 456,000 | 1 | | |
 | 032964b | 500,001 to 602,000 | 3 | 440,000 | 1 |
 | 00a07e1 | 700,001 to 805,000 | 2 | 270,000 | 4 |
 | 5239327 | 900,001 to 1,050,000 | 7 | | |
+| e3b2683 | 1,100,001 to 1,400,000 | 3 | | |
+| c829fe6 | 1,500,001 to 1,704,000 | 3 | | |
+
+The rate fell from about one in 15,000 to about one in 80,000. No fresh range of 100,000 was run without
+a failure, so the goal is missed. Each round still found a new kind, so more remain. Two failures of the run
+at 5239327 came from a change to the checker in the round before, and showed a real needless refusal.
+
+## Open
+
+| Seed at its commit | Disagreement |
+|---|---|
+| 1507357 | A refusal names the merge that forwarded an `add` with `otherwise`. It should depend on a failed write to the field that the `add` named. The server's view has only the field that it was forwarded to |
+| 1115934 | Below the horizon, after a lost pin, a refusal names a `repoint` to the same value. Probably the version before it was pruned; not confirmed |
+
+In both, the transaction had to fail, and only the reason is wrong. The last commit, which changes only
+the checker and `CheckedGuards`, had no long run.

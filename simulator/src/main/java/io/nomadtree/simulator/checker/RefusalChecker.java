@@ -95,11 +95,12 @@ record RefusalChecker(HistoryIndex history, ModelTree tree, Findings findings) {
       return;
     }
     // A guard on an uncarried value can also be false with the predecessors' effects. So can one on
-    // a name that the author's own work has taken.
+    // a name that the author's own work, or an ensure that it has seen, has taken.
     Stream<Failure> uncheckedFailures =
         evaluation.getFailures().stream()
             .filter(
-                failure -> failure.valueGuard() != null || isTakenByOwnWork(evaluation, failure));
+                failure ->
+                    failure.valueGuard() != null || isTakenByKnownHolder(evaluation, failure));
     if (failures.isEmpty()) {
       report(
           entry,
@@ -127,11 +128,12 @@ record RefusalChecker(HistoryIndex history, ModelTree tree, Findings findings) {
         .anyMatch(ending -> ending.into() == null && evaluation.getKnown().hasSeen(ending.write()));
   }
 
-  private static boolean isTakenByOwnWork(Evaluation evaluation, Failure failure) {
+  private static boolean isTakenByKnownHolder(Evaluation evaluation, Failure failure) {
     ModelNode holder = evaluation.getNameHolder();
     return failure.kind() == GuardFailure.NAME_TAKEN
         && holder != null
-        && holder.getCreation().getTimestamp() > evaluation.getKnown().base()
+        && (Identifiers.isEnsured(holder.getId())
+            || holder.getCreation().getTimestamp() > evaluation.getKnown().base())
         && holder.getCreation().streamWithMerges().allMatch(evaluation.getKnown()::hasSeen);
   }
 

@@ -230,6 +230,17 @@ class IndirectCauseTest {
     scenario.assertPasses();
   }
 
+  @Test
+  void demandsNoDependencyForNameOfEnsuredNodeAtTheBase() {
+    office.commit(Operations.rename(BOLT_CONTACT, "orders"));
+    rep.advanceBase();
+    office.commit(Operations.rename(BOLT_CONTACT, "b"));
+    rep.commit(move(BOLT_CONTACT, ACME));
+    scenario.refuseAfter(office, rep, delete(BOLT_CONTACT));
+    rep.send(insert(ACME, "orders")).reject(ErrorCode.GUARD_FALSE_AT_BASE);
+    scenario.assertPasses();
+  }
+
   private void refuseSaleAfterOwnMin(Integer overwrittenStock) {
     office.commit(set(ACME, "stock", "unknown"));
     Scenario.Upload overwrite = office.commit(set(ACME, "stock", overwrittenStock));

@@ -41,9 +41,9 @@ final class CheckedGuards {
   private final Map<TransactionId, Set<Gap>> gapsById = new HashMap<>();
 
   /**
-   * A view skips a write to an ensured node that it lacks: in a retry, after a download that ended
-   * the node or the failure of the ensure, or if a merge forwarded it there. The write still
-   * commits if another device has ensured the node.
+   * A view skips a write to an ensured node that it lacks: in a transaction that it did not check,
+   * after a download that ended the node or the failure of the ensure, or if a merge forwarded it
+   * there. The write still commits if another device has ensured the node.
    */
   private final Set<SkippedWrite> skippedWrites = new HashSet<>();
 
@@ -149,7 +149,7 @@ final class CheckedGuards {
       Field field = findField(operation);
       if (field != null && field.node.isEnsured()) {
         boolean isSkipped =
-            transaction.getOperations(0).hasResolve()
+            !gapsById.containsKey(transaction.getId())
                 || followsFailedEnsure(transaction, field.node);
         addSkippedWrite(field, isSkipped ? 0 : transaction.getBase() + 1, verdict);
       }
