@@ -131,6 +131,10 @@ class ClusterCommandsTest {
               status ->
                   !joined.isAlive()
                       || (status.hasNodeIn(5, ClusterNode.State.ACTIVE)
+                          // The other nodes' answers alone can be healthy before node 5 listens.
+                          && status.listGroups().stream()
+                              .flatMap(shard -> shard.replicas().stream())
+                              .anyMatch(replica -> replica.nodeId() == 5)
                           && status.isSettled()
                           && status.isHealthy()));
       if (!joined.isAlive()) {
