@@ -155,13 +155,27 @@ behind an unseen merge, where the contract names the merge. It rejects that agai
 and the two checkers now agree on every one of these histories. A guard often has several true causes,
 so an accepted falsification need not be wrong; those that both accept were not examined.
 
+The comparison was repeated at 5bafae5, after the last changes to the checker. Of the same 24,581
+histories, the new checker accepts one that the old one rejects. In it, a merge depends on the failed
+predecessor that was to insert its target, which is a true dependency. The rarest new clauses came from
+far more seeds than these, and were judged by reading alone.
+
+The model also read the two fixes of forks (00a07e1 and e3b2683) and found no fault. The flag `is_copied`
+is durable before a trim, because a range delete flushes first. A store that 9282ed7 left in the middle of
+a trim lacks the flag, and is not protected.
+
+`ClusterCommandsTest` now waits until the joined node reports a replica. Its assertion is unchanged.
+The upgrade runs of [the promise review](promise-review.md) changed to the released SDK. That is the
+right client for the released server, but the model read only the description of that change, not the harness.
+
 `RestoreScenario` now follows page tokens. It compares the same nodes as before, and no promise says that
 they fit one page.
 
 ### Left alone
 
 - The monitor no longer checks a guard on an ensured node's field if the view can have skipped a write to
-  it. That is looser than before, and the falsifications do not measure it.
+  it, nor a taken name or a cycle after an own move from an older view. That is looser than before, and the
+  falsifications do not measure it.
 - The simulation has no ID filter, no tiers and no spare log files. Only tests on real files cover them.
 - The indexes and filters of flushed files are outside `storageMemoryMegabytes`.
 - Each `POST /v1/transact` with a new key also looks for the key's ID of the last release, so it needs one more shard.
