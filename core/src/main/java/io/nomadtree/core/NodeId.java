@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The stable identity of a node. The order equals the unsigned order of the 20-byte encoding.
  *
  * @param placementKey selects the partition, and thereby the shard
- * @param group the nonce of the inserting transaction, or a hash for an ensured node
+ * @param group the nonce of the inserting transaction's first attempt, or a hash for an ensured
+ *     node
  * @param ordinal the index of the insert in its transaction, or -1 for an ensured node
  */
 public record NodeId(long placementKey, long group, int ordinal) implements Comparable<NodeId> {
@@ -25,6 +26,9 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
 
   /** Returns the ID of the node that {@code insert} creates. */
   public static NodeId ofInserted(TransactionId transaction, int operationIndex, Insert insert) {
+    if (!insert.getId().isEmpty()) {
+      return of(insert.getId());
+    }
     long placementKey =
         insert.hasPlacementKey() ? insert.getPlacementKey() : of(insert.getParent()).placementKey;
     return new NodeId(placementKey, transaction.getNonce(), operationIndex);

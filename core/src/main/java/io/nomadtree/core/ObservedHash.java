@@ -1,0 +1,88 @@
+package io.nomadtree.core;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Value;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Computes an {@code observed_hash}: the first 16 bytes of the SHA-256 of a canonical encoding.
+ * Values that {@link Values#areEqual} have the same encoding.
+ */
+public final class ObservedHash {
+  private static final int BYTE_COUNT = 16;
+
+  private final MessageDigest digest = Hashes.createSha256();
+
+  ObservedHash() {}
+
+  /** Returns the hash that stands for a long text. */
+  public static ByteString ofValue(Value value) {
+    return new ObservedHash().addValue(value).finish();
+  }
+
+  /** Returns the hash of {@code expectChildren}. */
+  public static ByteString ofChildren(Collection<NodeId> children) {
+    List<NodeId> sorted = new ArrayList<>(children);
+    Collections.sort(sorted);
+    ObservedHash hash = new ObservedHash();
+    sorted.forEach(hash::addNode);
+    return hash.finish();
+  }
+
+  ObservedHash addNode(NodeId node) {
+    digest.update(node.toByteArray());
+    return this;
+  }
+
+  ObservedHash addFlag(boolean flag) {
+    digest.update((byte) (flag ? 1 : 0));
+    return this;
+  }
+
+  ObservedHash addText(String text) {
+    return addBytes(ByteString.copyFromUtf8(text));
+  }
+
+  /** Adds the count, and then the fields in the order of their names' UTF-8 bytes. */
+  ObservedHash addFields(Map<String, Value> fields) {
+    Map<ByteString, Value> sorted = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    fields.forEach((name, value) -> sorted.put(ByteString.copyFromUtf8(name), value));
+    addCount(sorted.size());
+    sorted.forEach((name, value) -> addBytes(name).addValue(value));
+    return this;
+  }
+
+  private ObservedHash addValue(Value value) {
+    digest.update((byte) value.getKindCase().getNumber());
+    return switch (value.getKindCase()) {
+      case TEXT -> addBytes(value.getTextBytes());
+      case BOOLEAN -> addFlag(value.getBoolean());
+      case DECIMAL -> addText(Values.toNumber(value).stripTrailingZeros().toPlainString());
+      case REFERENCE ->
+          addNode(NodeId.of(value.getReference().getNode()))
+              .addFlag(value.getReference().getPinned());
+      case KIND_NOT_SET -> this;
+    };
+  }
+
+  private ObservedHash addBytes(ByteString bytes) {
+    addCount(bytes.size());
+    digest.update(bytes.asReadOnlyByteBuffer());
+    return this;
+  }
+
+  private void addCount(int count) {
+    digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(count).array());
+  }
+
+  ByteString finish() {
+    return ByteString.copyFrom(digest.digest(), 0, BYTE_COUNT);
+  }
+}
