@@ -64,6 +64,7 @@ final class DeviceLoader {
                   device.getName(), List.copyOf(recentGrants), event.getDownload()));
       case READ -> addRead(event.getRead(), event.getUncertaintyNanos());
       case EXPECTED_ERROR -> device.addExpectedError(event.getExpectedError());
+      case VIEW, EPOCH -> {}
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "an event of device " + device.getName() + " has an unknown kind");

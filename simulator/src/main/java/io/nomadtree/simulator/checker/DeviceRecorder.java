@@ -5,6 +5,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -31,6 +32,36 @@ public final class DeviceRecorder {
     history.append(createEvent().setCredentials(credentials));
   }
 
+  /**
+   * Records the local view on which {@code transaction} was made, which may be a retry. It is
+   * optional, because it is as large as the replica.
+   *
+   * @param nodes all nodes that the view displayed directly before the first operation
+   * @param scope the scope of the replica at that moment
+   */
+  public void recordView(TransactionId transaction, List<Node> nodes, List<Subscription> scope) {
+    history.append(
+        createEvent()
+            .setView(
+                ViewEvent.newBuilder()
+                    .setTransaction(transaction)
+                    .addAllNodes(nodes)
+                    .addAllScope(scope)));
+  }
+
+  /**
+   * Records the epoch of an end frame that has a watermark, before its download and replica. Only a
+   * history with a restore needs it.
+   */
+  public void recordEpoch(SyncEnd end) {
+    history.append(
+        createEvent()
+            .setEpoch(
+                EpochEvent.newBuilder()
+                    .setEpoch(end.getEpoch())
+                    .addAllOrigins(end.getEpochOriginsList())));
+  }
+
   /** Records the start of a sync, which may take several requests or never complete. */
   public void recordSyncStart(List<Subscription> subscriptions) {
     history.append(
@@ -42,7 +73,10 @@ public final class DeviceRecorder {
     UploadEvent.Builder upload =
         UploadEvent.newBuilder()
             .setHomeKey(request.getHomeKey())
-            .setOldestBase(request.getOldestBase());
+            .setOldestBase(request.getOldestBase())
+            .setEpoch(request.getEpoch())
+            .addAllFailedNonces(request.getFailedNoncesList())
+            .addAllEpochOrigins(request.getEpochOriginsList());
     for (Transaction transaction : request.getTransactionsList()) {
       upload.addTransactions(
           SentTransaction.newBuilder()
