@@ -165,7 +165,8 @@ public final class Device implements AutoCloseable {
 
   /** Queues the dismissal of one of {@code refusals}, which can come from the server. */
   public SavedTransaction dismiss(TransactionId id, List<TransactionRecord> refusals) {
-    String businessKey = Resolutions.getRefusal(id, refusals).getMetadata().getBusinessKey();
+    String businessKey =
+        Resolutions.getRefusal(id, refusals).getTransaction().getMetadata().getBusinessKey();
     return transact(
         transaction -> {
           transaction.setMetadata(Resolutions.DISMISSAL_LABEL, businessKey);

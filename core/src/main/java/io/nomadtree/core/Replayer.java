@@ -1,0 +1,221 @@
+package io.nomadtree.core;
+
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the retries of a failed transaction and of its dependents, and tries each operation on the
+ * draft's view. A draft for which it returns conflicts must be discarded. Not thread-safe.
+ */
+public final class Replayer {
+  /** A new transaction without operations. */
+  public interface Draft extends Amendments.Appender {
+    /** Returns the base with the draft's operations applied. */
+    Observations.View getView();
+
+    void setFirstAttempt(TransactionId id);
+
+    /**
+     * Adds an operation and applies it to the view. One with {@code is_replayed} is added as it is,
+     * whatever its guard. Any other is observed, pinned and checked as in a first attempt.
+     */
+    @Override
+    @Nullable NodeId append(Operation operation);
+
+    /**
+     * Returns why {@code operation} fails whatever its author observed, such as a taken name. The
+     * result is null if it holds, or if only the commit can tell.
+     */
+    @Nullable Failure findFailure(Operation operation);
+  }
+
+  public record Failure(GuardFailure failure, String message) {}
+
+  /** The ordinals of a first attempt's inserts are below this. */
+  private static final int MIN_ADDED_ORDINAL = 1 << 20;
+
+  private final Map<NodeId, NodeId> newIds;
+  private final Random random;
+
+  /**
+   * Starts the retries of one transaction and its dependents.
+   *
+   * @param redirects the nodes to use in place of those that the originals name
+   */
+  public Replayer(Map<NodeId, NodeId> redirects, Random random) {
+    newIds = new HashMap<>(redirects);
+    this.random = random;
+  }
+
+  /** Makes a person's retry, which is consent for an edit that the refusal named. */
+  public List<RetryConflict> replayAmended(
+      TransactionRecord refusal, Amendments amendments, Draft draft) {
+    return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
+  }
+
+  /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
+  public List<RetryConflict> replayUnchanged(Transaction original, Draft draft) {
+    return new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft)
+        .run();
+  }
+
+  private final class Attempt {
+    private final Transaction original;
+    private final Verdict verdict;
+    private final Amendments amendments;
+    private final Draft draft;
+    private final TransactionId firstAttempt;
+    private final ReplayTrial trial;
+    private final List<RetryConflict> conflicts = new ArrayList<>();
+
+    /** The node that the current operation of the original created, until the retry creates it. */
+    private @Nullable NodeId formerId;
+
+    Attempt(Transaction original, Verdict verdict, Amendments amendments, Draft draft) {
+      this.original = original;
+      this.verdict = verdict;
+      this.amendments = amendments;
+      this.draft = draft;
+      firstAttempt = Resolutions.getFirstAttempt(original);
+      trial = new ReplayTrial(draft.getView());
+    }
+
+    List<RetryConflict> run() {
+      draft.setFirstAttempt(firstAttempt);
+      if (!original.hasFirstAttempt()) {
+        draft.append(Resolutions.createResolve(firstAttempt, false));
+      }
+      for (int index = 0; index < original.getOperationsCount(); index++) {
+        Operation operation = original.getOperations(index);
+        formerId = Operations.findCreatedNode(original.getId(), index, operation);
+        Consumer<Amendments.Appender> replacement = amendments.replacements.get(index);
+        if (replacement != null) {
+          replacement.accept(this::appendAmendment);
+        } else {
+          replayOperation(index, mapNodes(operation).toBuilder().setIsReplayed(true).build());
+        }
+      }
+      formerId = null;
+      amendments.additions.forEach(addition -> addition.accept(this::appendAmendment));
+      return conflicts;
+    }
+
+    /** A failing operation is applied too, so that later ones are tried as after a consent. */
+    private void replayOperation(int index, Operation operation) {
+      Failure failure = draft.findFailure(operation);
+      ReplayTrial.Comparison comparison = trial.compareOperation(operation);
+      if (failure != null) {
+        conflicts.add(
+            new RetryConflict(
+                index,
+                operation,
+                failure.failure(),
+                failure.message(),
+                RetryConflict.Current.NONE,
+                null));
+      } else if (comparison != null) {
+        String token = createConsentToken(index, operation);
+        if (amendments.consentedIndexes.contains(index)
+            || amendments.consentTokens.contains(token)
+            || isNamedEdit(index, comparison)) {
+          appendOperation(operation.toBuilder().clearIsReplayed().build());
+          return;
+        }
+        // A replay that the server has failed depends on more than the view displays.
+        if (!comparison.passes()
+            || (isNamed(index, comparison) && original.getOperations(index).getIsReplayed())) {
+          conflicts.add(
+              new RetryConflict(
+                  index,
+                  operation,
+                  comparison.failure(),
+                  describeFailure(comparison.failure()),
+                  comparison.current(),
+                  token));
+        }
+      }
+      appendOperation(operation);
+    }
+
+    /** Returns whether the verdict says that the operation failed by what its author observed. */
+    private boolean isNamed(int index, ReplayTrial.Comparison comparison) {
+      return verdict.getOperationIndex() == index
+          && verdict.getGuardFailure() == comparison.failure()
+          && !verdict.hasDependsOn()
+          && !Resolutions.isBaseLost(verdict);
+    }
+
+    private boolean isNamedEdit(int index, ReplayTrial.Comparison comparison) {
+      return isNamed(index, comparison)
+          && verdict.getStatus() == VerdictStatus.REFUSED
+          && (comparison.failure() == GuardFailure.VALUE_CHANGED
+              || comparison.failure() == GuardFailure.POSITION_CHANGED);
+    }
+
+    private String createConsentToken(int index, Operation operation) {
+      Operation.Builder displayed = Observations.observe(operation, draft.getView()).toBuilder();
+      // These lists change with the watermark although the view displays the same.
+      if (displayed.hasDelete()) {
+        displayed.getDeleteBuilder().clearObservedNodes();
+      } else if (displayed.hasMerge()) {
+        displayed.getMergeBuilder().clearObservedNodes();
+      }
+      byte[] hash = Hashes.createSha256().digest(displayed.build().toByteArray());
+      return index + "-" + Hex.formatLong(ByteBuffer.wrap(hash).getLong());
+    }
+
+    private @Nullable NodeId appendAmendment(Operation operation) {
+      return appendOperation(mapNodes(operation).toBuilder().clearIsReplayed().build());
+    }
+
+    /** The first node that replaces an operation takes the ID of that operation's node. */
+    private @Nullable NodeId appendOperation(Operation requested) {
+      Operation operation = requested;
+      if (requested.hasInsert()) {
+        Insert insert = requested.getInsert();
+        NodeId id = formerId != null && !formerId.isEnsured() ? formerId : createAddedId(insert);
+        operation = requested.toBuilder().setInsert(insert.toBuilder().setId(id.toBytes())).build();
+      }
+      NodeId createdNode = draft.append(operation);
+      trial.recordOperation(operation, createdNode);
+      if (formerId != null && createdNode != null) {
+        newIds.putIfAbsent(formerId, createdNode);
+        formerId = null;
+      }
+      return createdNode;
+    }
+
+    private NodeId createAddedId(Insert insert) {
+      int ordinal = MIN_ADDED_ORDINAL + random.nextInt(Integer.MAX_VALUE - MIN_ADDED_ORDINAL);
+      return NodeId.ofInserted(firstAttempt, ordinal, insert.toBuilder().clearId().build());
+    }
+
+    private Operation mapNodes(Operation operation) {
+      return Operations.mapNodes(operation, id -> newIds.getOrDefault(id, id));
+    }
+  }
+
+  private static String describeFailure(GuardFailure failure) {
+    return switch (failure) {
+      case VALUE_CHANGED -> "it would overwrite a value that its author did not observe";
+      case POSITION_CHANGED ->
+          "it would overwrite a parent or name that its author did not observe";
+      case CHILDREN_CHANGED -> "it would validate children that its author did not observe";
+      default -> "it would discard data, or end a referenced node, that its author did not observe";
+    };
+  }
+}
