@@ -51,7 +51,8 @@ final class HttpErrors {
           PREDECESSOR_UNKNOWN,
           GUARD_FALSE_AT_BASE,
           EPOCH_CHANGED,
-          FAILED_BEFORE_RESTORE ->
+          FAILED_BEFORE_RESTORE,
+          BASE_LOST ->
           409;
       case HISTORY_PRUNED, CURSOR_INVALID -> 410;
       case LIMIT_EXCEEDED -> 413;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.commit.KnownState.Position;
@@ -14,9 +15,11 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Authorizes operations by the grants that were recorded for the transaction's base, on the tree at
- * that base, or else by the token's grants on the current tree. The first needs no locks on
- * ancestors, and is the usual case.
+ * Authorizes operations by the token's grants, on the tree at a pinned base or on the current tree.
+ * The first needs no locks on ancestors, and is the usual case.
+ *
+ * <p>A grant that the pin recorded and the token no longer has is <i>withdrawn</i>. At that base it
+ * still authorizes operations that add data, and edits of the author's own pending nodes.
  */
 final class Authorizer {
 
@@ -30,7 +33,14 @@ final class Authorizer {
   /** The token's grants on cached ancestors. It decides only how a commit is labelled. */
   private final PathGrants approximateCurrent;
 
-  private @Nullable PathGrants recorded;
+  private PinnedGrants pinned = PinnedGrants.NONE;
+
+  /** The token's grants on the tree at the base. Null if no pin covers the base. */
+  private @Nullable PathGrants currentAtBase;
+
+  /** The recorded grants on the tree at the base. Null also if they equal the token's. */
+  private @Nullable PathGrants recordedAtBase;
+
   private long base = -1;
   private int structureVersion;
   private boolean usedRecordedGrants;
@@ -47,12 +57,19 @@ final class Authorizer {
         new PathGrants(upload.grants(), node -> getLastPosition(node, getAncestorHistory(node, 0)));
   }
 
+  @SuppressWarnings("ReferenceEquality") // PinnedGrants returns the token's instance if it can.
   void begin(long transactionBase) {
     usedRecordedGrants = false;
     if (transactionBase != base) {
       base = transactionBase;
-      Grants grants = upload.getRecordedGrants(base);
-      recorded = grants == null ? null : new PathGrants(grants, this::getPositionAtBase);
+      pinned = upload.getPinnedGrants(base);
+      Grants recorded = pinned.grants();
+      currentAtBase =
+          recorded == null ? null : new PathGrants(upload.grants(), this::getPositionAtBase);
+      recordedAtBase =
+          recorded == null || recorded == upload.grants()
+              ? null
+              : new PathGrants(recorded, this::getPositionAtBase);
     }
   }
 
@@ -65,9 +82,13 @@ final class Authorizer {
     if (!allows(node, childName, right)) {
       String target =
           childName.isEmpty() ? "node " + node : "child \"" + childName + "\" of node " + node;
-      throw Failure.createInvalid(
-          ErrorCode.NOT_AUTHORIZED,
-          "the token has no " + right.name().toLowerCase(Locale.ROOT) + " grant on " + target);
+      String problem =
+          "the token has no " + right.name().toLowerCase(Locale.ROOT) + " grant on " + target;
+      throw pinned.hasEnded()
+          ? Failure.createInvalid(
+              ErrorCode.HISTORY_PRUNED,
+              problem + ", and the grants recorded for the base ended with the device's pin")
+          : Failure.createInvalid(ErrorCode.NOT_AUTHORIZED, problem);
     }
   }
 
@@ -77,15 +98,53 @@ final class Authorizer {
     }
     clearStaleMemos();
 
-    if (recorded != null && recorded.allows(node, childName, right)) {
+    if ((currentAtBase != null && currentAtBase.allows(node, childName, right))
+        || isAllowedByWithdrawnGrant(node, childName, right)) {
       usedRecordedGrants |= !approximateCurrent.allows(node, childName, right);
       return true;
     }
     // A merge can have forwarded the authorized insert of this transaction out of the grants.
-    return lockedCurrent.allows(node, childName, right)
-        || (!node.isEnsured()
-            && node.group() == chain.getCurrent().transaction.getId().getNonce()
-            && tree.isNew(node));
+    return lockedCurrent.allows(node, childName, right) || isInsertedByCurrentTransaction(node);
+  }
+
+  private boolean isAllowedByWithdrawnGrant(NodeId node, String childName, Grants.Right right) {
+    if (recordedAtBase == null || !recordedAtBase.allows(node, childName, right)) {
+      return false;
+    }
+    NodeId edited = right == Grants.Right.WRITE ? findEditedNode() : null;
+    return edited == null || isOwnPendingNode(edited);
+  }
+
+  /** Returns the node that the current operation overwrites, moves or ends, or null. */
+  private @Nullable NodeId findEditedNode() {
+    Operation operation = chain.getCurrent().transaction.getOperations(chain.getOperationIndex());
+    return switch (operation.getKindCase()) {
+      case SET -> NodeId.of(operation.getSet().getNode());
+      case REPOINT -> NodeId.of(operation.getRepoint().getNode());
+      case MOVE -> NodeId.of(operation.getMove().getNode());
+      case RENAME -> NodeId.of(operation.getRename().getNode());
+      case DELETE -> NodeId.of(operation.getDelete().getNode());
+      case MERGE -> NodeId.of(operation.getMerge().getNode());
+      case INSERT, ENSURE, ADD, MAX, MIN, EXPECT, EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> null;
+    };
+  }
+
+  /** Returns whether the author's chain opened the node's validity interval, above the base. */
+  private boolean isOwnPendingNode(NodeId node) {
+    NodeHistory history = tree.getHistory(node);
+    if (history.isEmpty()) {
+      return false;
+    }
+    Writer creator = history.getLatest().creator();
+    return creator.timestamp() > base && findProvenLink(creator) != null;
+  }
+
+  /** The group in the ID does not tell: that of a retry's node is the first attempt's nonce. */
+  private boolean isInsertedByCurrentTransaction(NodeId node) {
+    NodeHistory history = node.isEnsured() ? null : tree.peekHistory(node);
+    return history != null
+        && !history.isEmpty()
+        && history.getLatest().creator().timestamp() == chain.getCurrent().timestamp;
   }
 
   /**
@@ -105,8 +164,8 @@ final class Authorizer {
   }
 
   private boolean wasReadable(NodeId node, long timestamp) {
-    return recorded != null
-        && new PathGrants(recorded.getRoot(), step -> getPositionAt(step, timestamp))
+    return pinned.grants() != null
+        && new PathGrants(pinned.grants(), step -> getPositionAt(step, timestamp))
             .allows(node, "", Grants.Right.READ);
   }
 
@@ -150,7 +209,11 @@ final class Authorizer {
         link.redirects.isEmpty()
             ? creation.parent()
             : toRequestedParent(
-                link, link.transaction.getOperations(node.ordinal()).getInsert().getParent());
+                link,
+                link.transaction
+                    .getOperations(creation.writer().operationIndex())
+                    .getInsert()
+                    .getParent());
     return new Position(parent, creation.name());
   }
 

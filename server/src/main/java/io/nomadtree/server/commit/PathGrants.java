@@ -23,10 +23,6 @@ final class PathGrants {
     this.positions = positions;
   }
 
-  Grants getRoot() {
-    return root;
-  }
-
   /** Call it when a position can have changed. */
   void clearMemo() {
     memo = new CellMap<>();

@@ -86,6 +86,7 @@ public final class TransactionFinder {
         .setTransaction(TransactionStore.parseTransaction(stored))
         .setVerdict(stored.getVerdict())
         .setAuthor(stored.getAuthor())
+        .setFirstAuthor(stored.getFirstAuthor())
         .setUsedRecordedGrants(stored.getUsedRecordedGrants());
   }
 

@@ -1,6 +1,5 @@
 package io.nomadtree.server.commit;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
@@ -17,7 +16,6 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -92,24 +90,10 @@ record UploadContext(
         && transaction.getEpoch() != epochs.getCurrent();
   }
 
-  /** Returns the grants that the device held at {@code base}, or null if the pin is above it. */
-  @Nullable Grants getRecordedGrants(long base) {
-    if (device == null || base < device.getPin() || base < state.getCounters().getHorizon()) {
-      return null;
-    }
-    // Without a commit between two syncs, several sets of grants cover the same watermark.
-    List<RecordedGrants> recorded = device.getGrantsList();
-    // Concatenated messages parse as their union.
-    ByteString union = ByteString.EMPTY;
-    for (int i = 0; i < recorded.size(); i++) {
-      if (recorded.get(i).getSince() <= base
-          && (i + 1 == recorded.size() || base <= recorded.get(i + 1).getSince())) {
-        union = union.concat(recorded.get(i).getGrants());
-      }
-    }
-    return union.equals(request.getGrants())
-        ? grants
-        : Grants.of(Messages.parse(GrantSet.parser(), union));
+  /** Returns what the device's pin recorded for {@code base}. */
+  PinnedGrants getPinnedGrants(long base) {
+    return PinnedGrants.find(
+        device, base, state.getCounters().getHorizon(), request.getGrants(), grants);
   }
 
   /** Returns the device record to store once all transactions have verdicts, or null. */
@@ -123,6 +107,7 @@ record UploadContext(
     updated.setPin(Math.max(pin, request.getOldestBase()));
     if (request.getNeedsPin()
         && (device == null
+            || device.getGrantsList().getLast().getIsEnded()
             || !device.getGrantsList().getLast().getGrants().equals(request.getGrants()))) {
       updated.addGrants(RecordedGrants.newBuilder().setSince(clock).setGrants(request.getGrants()));
     }

@@ -1,0 +1,137 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.UpdateDeviceRequest;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.retention.RetentionPolicy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a device can still commit after its grant was withdrawn, or its pin has ended. */
+class WithdrawnGrantScriptTest extends ScriptedTestBase {
+  @Override
+  RetentionPolicy getRetention() {
+    return new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1));
+  }
+
+  @BeforeEach
+  void restrictRep() {
+    restrictRepToWest();
+  }
+
+  @Test
+  void deniesDeleteInUploadOnlySync() {
+    withdrawWest();
+    TransactionId delete = queue(tx -> tx.delete(acme));
+    upload(rep);
+
+    assertInvalid(delete, ErrorCode.NOT_AUTHORIZED);
+    sync(office);
+    assertThat(office.getDevice().<NodeId>read(view -> view.getNode("/west/acme").id()))
+        .isEqualTo(acme);
+  }
+
+  @Test
+  void deniesEveryOperationThatOverwritesMovesOrEndsOtherData() {
+    NodeId order = NodeId.ofEnsured(acme, "order");
+    share(tx -> tx.ensure(acme, "order"));
+    List<Consumer<TransactionBuilder>> edits =
+        List.of(
+            tx -> tx.set(acme, "phone", "2"),
+            tx -> tx.set(tx.ensure(acme, "order"), "status", "paid"),
+            tx -> tx.rename(acme, "other"),
+            tx -> tx.move(contact, west),
+            tx -> tx.delete(order),
+            tx -> tx.merge(contact, tx.insert(west, "own", Map.of())));
+    List<TransactionId> ids = edits.stream().map(this::queue).toList();
+    withdrawWest();
+
+    ids.forEach(id -> assertInvalid(id, ErrorCode.NOT_AUTHORIZED));
+  }
+
+  @Test
+  void commitsOrderAndEditsOfItsPendingNodes() {
+    TransactionId order =
+        queue(
+            tx -> {
+              NodeId node = tx.insert(tx.ensure(acme, "orders"), "1", Map.of("note", "a"));
+              tx.insert(node, "line", Map.of());
+              tx.add(acme, "stock", -1);
+              tx.max(acme, "lastOrder", 1);
+              tx.expectChildren(contact);
+            });
+    TransactionId edit =
+        queue(
+            tx -> {
+              NodeId node = tx.resolve("/west/acme/orders/1");
+              tx.set(node, "note", "b");
+              tx.delete(tx.resolve("/west/acme/orders/1/line"));
+              tx.rename(node, "2");
+              tx.move(node, contact);
+            });
+    withdrawWest();
+
+    assertCommitted(order);
+    assertCommitted(edit);
+  }
+
+  @Test
+  void deniesEditOfOwnInsertAtOrBelowBase() {
+    commit(rep, tx -> tx.insert(acme, "1", Map.of("note", "a")));
+    TransactionId edit = queue(tx -> tx.set(tx.resolve("/west/acme/1"), "note", "b"));
+    withdrawWest();
+
+    assertInvalid(edit, ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void commitsEditOfReassignedAccountWhileTokenKeepsGrant() {
+    TransactionId edit = queue(tx -> tx.set(acme, "phone", "2"));
+    commit(office, tx -> tx.move(acme, east));
+
+    assertCommitted(edit);
+  }
+
+  @Test
+  void reportsPrunedHistoryForReassignedAccountAfterPinExpired() {
+    rep.getMonitor().allowPinLoss();
+    TransactionId order = queue(tx -> tx.insert(acme, "1", Map.of()));
+    commit(office, tx -> tx.move(acme, east));
+    for (int i = 0; i < 80; i++) {
+      commit(office, tx -> tx.add(bolt, "stock", 1));
+      simulation.runFor(1000);
+    }
+
+    assertInvalid(order, ErrorCode.HISTORY_PRUNED);
+  }
+
+  @Test
+  void reportsPrunedHistoryForReassignedAccountInEachUploadAfterRetirement() {
+    rep.getMonitor().allowPinLoss();
+    TransactionId first = queue(tx -> tx.insert(acme, "1", Map.of()));
+    commit(office, tx -> tx.move(acme, east));
+    UpdateDeviceRequest request =
+        UpdateDeviceRequest.newBuilder()
+            .setSubject("west-rep")
+            .setAction(UpdateDeviceRequest.Action.RETIRE)
+            .build();
+    cluster.call((node, operator) -> node.updateDevice(operator, request));
+    TransactionId second = queueDuringSync(tx -> tx.insert(acme, "2", Map.of()));
+
+    assertInvalid(first, ErrorCode.HISTORY_PRUNED);
+    assertInvalid(second, ErrorCode.HISTORY_PRUNED);
+  }
+
+  private void withdrawWest() {
+    rep.setPrincipal(new Principal("west-rep", false, List.of("/east"), List.of(), List.of()));
+  }
+}
