@@ -15,6 +15,7 @@ import io.nomadtree.client.sync.TransferLimits;
 import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.RetryConflict;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,7 @@ public final class Device implements AutoCloseable {
   /** Opens a device that owns {@code store} and the connection of {@code options}. */
   public static Device open(DeviceStore store, ClientOptions options) {
     try {
-      return new Device(new LocalState(store), options);
+      return new Device(new LocalState(store, options), options);
     } catch (RuntimeException e) {
       store.close();
       throw e;
@@ -89,7 +91,12 @@ public final class Device implements AutoCloseable {
    * in the local view. If {@code body} throws, nothing changes.
    */
   public SavedTransaction transact(Consumer<TransactionBuilder> body) {
-    return saveTransactions(List.of(body)).get(0);
+    Predicate<TransactionDraft> draftBody =
+        draft -> {
+          body.accept(new TransactionBuilder(draft, options.random(), draft));
+          return true;
+        };
+    return local.saveTransactions(batch -> batch.addTransaction(draftBody)).get(0);
   }
 
   /** Runs {@code query} on a local view that does not change meanwhile. */
@@ -148,14 +155,27 @@ public final class Device implements AutoCloseable {
     return local.findVerdict(id);
   }
 
-  /** Returns the refused and invalid transactions that nobody has retried or dismissed. */
+  /**
+   * Returns the latest attempt of each piece of work that is refused or invalid, and that has no
+   * pending or committed retry or dismissal.
+   */
   public List<TransactionRecord> getRefusals() {
     return local.getRefusals();
   }
 
-  /** Queues a copy of each transaction of {@code retry}, or none if a guard is false locally. */
+  /** Returns the operations that would fail in {@code retry}, and queues nothing. */
+  public List<RetryConflict> previewRetry(Retry retry) {
+    return local.runBatch(batch -> retry.listConflicts(batch, options.random()));
+  }
+
+  /**
+   * Queues the transaction of {@code retry}, and then those of its dependents that hold on the
+   * local view. The other dependents stay in {@link #getRefusals}.
+   *
+   * @throws RetryConflictException if {@link #previewRetry} is not empty
+   */
   public List<SavedTransaction> retry(Retry retry) {
-    return saveTransactions(retry.createBodies());
+    return local.saveTransactions(batch -> retry.addTransactions(batch, options.random()));
   }
 
   /** Queues the dismissal of one of {@link #getRefusals}. Its dependents stay listed. */
@@ -165,12 +185,12 @@ public final class Device implements AutoCloseable {
 
   /** Queues the dismissal of one of {@code refusals}, which can come from the server. */
   public SavedTransaction dismiss(TransactionId id, List<TransactionRecord> refusals) {
-    String businessKey =
-        Resolutions.getRefusal(id, refusals).getTransaction().getMetadata().getBusinessKey();
+    Transaction refusal = Resolutions.getRefusal(id, refusals).getTransaction();
     return transact(
         transaction -> {
-          transaction.setMetadata(Resolutions.DISMISSAL_LABEL, businessKey);
-          transaction.append(Resolutions.createResolve(id, true));
+          transaction.setMetadata(
+              Resolutions.DISMISSAL_LABEL, refusal.getMetadata().getBusinessKey());
+          transaction.append(Resolutions.createDismissal(refusal));
         });
   }
 
@@ -225,17 +245,5 @@ public final class Device implements AutoCloseable {
 
   private SyncSession createSyncSession(Failover failover, SyncSession.Mode mode) {
     return new SyncSession(new SyncState(local), failover, transferLimits, mode);
-  }
-
-  private List<SavedTransaction> saveTransactions(List<Consumer<TransactionBuilder>> bodies) {
-    List<Consumer<TransactionDraft>> draftBodies = new ArrayList<>();
-    for (Consumer<TransactionBuilder> body : bodies) {
-      draftBodies.add(
-          draft -> {
-            draft.getMetadata().setDeviceTimeMillis(options.clock().getUnixMillis());
-            body.accept(new TransactionBuilder(draft, options.random()));
-          });
-    }
-    return local.saveTransactions(draftBodies, options.random());
   }
 }

@@ -1,9 +1,12 @@
 package io.nomadtree.client;
 
+import io.nomadtree.client.state.TransactionBatch;
+import io.nomadtree.client.view.TransactionDraft;
+import io.nomadtree.core.Amendments;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Operations;
+import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.protocol.Operation;
+import io.nomadtree.core.RetryConflict;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
@@ -12,35 +15,42 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * A plan to make a refused or invalid transaction again, with the transactions that fell with it.
- * {@link Device#retry} runs it on the current base.
+ * A plan to replay a refused or invalid transaction, with the transactions that fell with it.
+ * {@link Device#previewRetry} tries it, and {@link Device#retry} queues it.
  *
- * <p>Each copy starts with a {@code resolve} of its original, and keeps the {@code resolve}
- * operations of an original that was itself a retry. So at most one copy of an order commits,
- * whoever retries it. Nodes that the originals inserted or ensured get new IDs, and later
- * operations follow them. Operation indexes refer to the first original. Not thread-safe.
+ * <p>A replayed operation overwrites or discards only what its author observed. Anything else needs
+ * {@link #consent}, except for an edit that the refusal named. Inserted nodes keep their IDs. Each
+ * attempt resolves the first one, so at most one commits, whoever retries it. Operation indexes
+ * refer to the first of {@link #getOriginals}. Not thread-safe.
  */
 public final class Retry {
+  /** A change to the amendments, given the means to run a callback of the application. */
+  private interface Amendment {
+    void addTo(Amendments amendments, Function<Amendments.Appender, TransactionBuilder> builders);
+  }
+
+  private final TransactionRecord refusal;
   private final List<Transaction> originals;
   private final Map<NodeId, NodeId> redirects = new HashMap<>();
-  private final Map<Integer, Consumer<TransactionBuilder>> replacements = new HashMap<>();
-  private Consumer<TransactionBuilder> appendedOperations = transaction -> {};
+  private final List<Amendment> changes = new ArrayList<>();
 
-  private Retry(List<Transaction> originals) {
+  private Retry(TransactionRecord refusal, List<Transaction> originals) {
+    this.refusal = refusal;
     this.originals = originals;
   }
 
   /**
-   * Plans the retry of {@code id} and its dependents.
+   * Plans the retry of the latest attempt of {@code id}, and of its dependents.
    *
    * @param refusals from {@link Device#getRefusals}, or from {@link ServerClient#findTransactions}
    */
   public static Retry of(TransactionId id, Collection<TransactionRecord> refusals) {
-    return new Retry(Resolutions.listOriginals(id, refusals));
+    return new Retry(Resolutions.getRefusal(id, refusals), Resolutions.listOriginals(id, refusals));
   }
 
   /** Returns the transaction and then its dependents, in queue order. */
@@ -54,10 +64,16 @@ public final class Retry {
     return this;
   }
 
-  /** Replaces an operation with others, which may name the original's nodes by their former IDs. */
+  /**
+   * Replaces an operation with ordinary ones. If it is an insert, the first node that they insert
+   * takes its ID. {@code operations} runs in each preview and in the retry.
+   */
   public Retry replaceOperation(int index, Consumer<TransactionBuilder> operations) {
-    Resolutions.checkAmendable(originals.get(0), index);
-    replacements.put(index, operations);
+    Amendments.checkIndex(refusal.getTransaction(), index);
+    changes.add(
+        (amendments, builders) ->
+            amendments.replaceOperation(
+                index, appender -> operations.accept(builders.apply(appender))));
     return this;
   }
 
@@ -65,57 +81,74 @@ public final class Retry {
     return replaceOperation(index, transaction -> {});
   }
 
-  /** Adds operations at the end of the first copy. */
+  /** Adds ordinary operations at the end of the first transaction. */
   public Retry append(Consumer<TransactionBuilder> operations) {
-    appendedOperations = appendedOperations.andThen(operations);
+    changes.add(
+        (amendments, builders) ->
+            amendments.appendOperations(appender -> operations.accept(builders.apply(appender))));
     return this;
   }
 
-  /** Returns the bodies of the copies, which must run once and in order. */
-  List<Consumer<TransactionBuilder>> createBodies() {
-    Copier copier = new Copier(redirects);
-    List<Consumer<TransactionBuilder>> bodies = new ArrayList<>();
-    bodies.add(
-        copy -> {
-          copier.copyTransaction(originals.get(0), replacements, copy);
-          copier.runMapped(appendedOperations, null, copy);
-        });
-    for (Transaction dependent : originals.subList(1, originals.size())) {
-      bodies.add(copy -> copier.copyTransaction(dependent, Map.of(), copy));
+  /**
+   * Lets an operation overwrite or discard what {@code conflict} lists. If the view displays
+   * something else by the time of the retry, the operation is a conflict again.
+   */
+  public Retry consent(RetryConflict conflict) {
+    String consentToken = conflict.consentToken();
+    if (consentToken == null) {
+      throw new IllegalArgumentException(
+          "operation "
+              + conflict.operationIndex()
+              + " fails with any consent, because "
+              + conflict.message());
     }
-    return bodies;
+    return consent(consentToken);
   }
 
-  /** Copies transactions, and tracks the new ID of each node that they create. */
-  private static final class Copier {
-    private final Map<NodeId, NodeId> newIds;
+  /** As {@link #consent(RetryConflict)}, with its {@link RetryConflict#consentToken}. */
+  public Retry consent(String consentToken) {
+    changes.add((amendments, builders) -> amendments.addConsent(consentToken));
+    return this;
+  }
 
-    Copier(Map<NodeId, NodeId> redirects) {
-      newIds = new HashMap<>(redirects);
-    }
+  /** Returns the conflicts of the first transaction, and adds nothing to {@code batch}. */
+  List<RetryConflict> listConflicts(TransactionBatch batch, Random random) {
+    List<RetryConflict> conflicts = new ArrayList<>();
+    batch.addTransaction(
+        draft -> {
+          conflicts.addAll(replayFirst(new Replayer(redirects, random), draft, random));
+          return false;
+        });
+    return conflicts;
+  }
 
-    void copyTransaction(
-        Transaction original,
-        Map<Integer, Consumer<TransactionBuilder>> replacements,
-        TransactionBuilder copy) {
-      copy.setMetadata(original.getMetadata().getLabel(), original.getMetadata().getBusinessKey());
-      copy.append(Resolutions.createResolve(original.getId(), false));
-      for (int index = 0; index < original.getOperationsCount(); index++) {
-        Operation operation = original.getOperations(index);
-        runMapped(
-            replacements.getOrDefault(index, builder -> builder.append(operation)),
-            Operations.findCreatedNode(original.getId(), index, operation),
-            copy);
-      }
+  /** Adds the first transaction or throws, and then each dependent that has no conflict. */
+  void addTransactions(TransactionBatch batch, Random random) {
+    Replayer replayer = new Replayer(redirects, random);
+    batch.addTransaction(
+        draft -> {
+          List<RetryConflict> conflicts = replayFirst(replayer, draft, random);
+          if (!conflicts.isEmpty()) {
+            throw new RetryConflictException(conflicts);
+          }
+          return true;
+        });
+    for (Transaction dependent : originals.subList(1, originals.size())) {
+      batch.addTransaction(
+          draft -> {
+            draft.copyMetadata(dependent);
+            return replayer.replayUnchanged(dependent, draft).isEmpty();
+          });
     }
+  }
 
-    /**
-     * Runs {@code body} with mapped IDs. The first node that it creates replaces {@code formerId}.
-     */
-    void runMapped(
-        Consumer<TransactionBuilder> body, @Nullable NodeId formerId, TransactionBuilder copy) {
-      body.accept(
-          copy.withAppender(Resolutions.createMappingAppender(copy::append, newIds, formerId)));
+  private List<RetryConflict> replayFirst(
+      Replayer replayer, TransactionDraft draft, Random random) {
+    Amendments amendments = new Amendments(refusal.getTransaction());
+    for (Amendment change : changes) {
+      change.addTo(amendments, appender -> new TransactionBuilder(draft, random, appender));
     }
+    draft.copyMetadata(refusal.getTransaction());
+    return replayer.replayAmended(refusal, amendments, draft);
   }
 }

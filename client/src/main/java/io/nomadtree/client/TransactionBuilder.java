@@ -3,6 +3,7 @@ package io.nomadtree.client;
 import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.client.view.TreeReader;
+import io.nomadtree.core.Amendments;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Values;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionBuilder {
   private final TransactionDraft draft;
   private final Random random;
-  private final Function<Operation, @Nullable NodeId> appender;
+  private final Amendments.Appender appender;
 
-  TransactionBuilder(TransactionDraft draft, Random random) {
-    this(draft, random, draft::append);
-  }
-
-  private TransactionBuilder(
-      TransactionDraft draft, Random random, Function<Operation, @Nullable NodeId> appender) {
+  TransactionBuilder(TransactionDraft draft, Random random, Amendments.Appender appender) {
     this.draft = draft;
     this.random = random;
     this.appender = appender;
@@ -187,31 +182,33 @@ public final class TransactionBuilder {
 
   /** Ends {@code node} with its subtree, and forwards later work on it to {@code into}. */
   public void merge(NodeId node, NodeId into) {
-    Merge.Builder merge = Merge.newBuilder().setNode(node.toBytes()).setInto(into.toBytes());
-    append(Operation.newBuilder().setMerge(merge).build());
+    appendMerge(node, into, /* withChildren= */ false);
   }
 
   /**
-   * Moves the children of {@code node} under {@code into}, and merges {@code node}. Children with
-   * the same name are combined in the same way. Where both sides have a node, the fields of {@code
-   * into}'s side survive. The device must carry the children of every node that ends.
+   * Merges {@code node}, and moves the children that it has at the commit under {@code into}.
+   * Children with the same name are combined in the same way. Where both sides have a node, the
+   * fields of {@code into}'s side survive.
    */
   public void mergeWithChildren(NodeId node, NodeId into) {
-    draft.runAtomically(
-        () -> {
-          new ChildTransfer(this, node).transferChildren(node, into);
-          merge(node, into);
-        });
+    appendMerge(node, into, /* withChildren= */ true);
   }
 
-  /** Adds an operation in its wire form, and returns the node that an insert or ensure yields. */
+  /**
+   * Adds an operation in its wire form, with what the view displays as its observed fields. Returns
+   * the node that an insert or ensure yields.
+   */
   public @Nullable NodeId append(Operation operation) {
-    return appender.apply(operation);
+    Operation.Builder ordinary = operation.toBuilder().clearIsReplayed();
+    if (operation.hasInsert()) {
+      ordinary.getInsertBuilder().clearId();
+    }
+    return appender.append(ordinary.build());
   }
 
-  /** Returns a builder for the same transaction whose operations go to {@code newAppender}. */
-  TransactionBuilder withAppender(Function<Operation, @Nullable NodeId> newAppender) {
-    return new TransactionBuilder(draft, random, newAppender);
+  private void appendMerge(NodeId node, NodeId into, boolean withChildren) {
+    Merge.Builder merge = Merge.newBuilder().setNode(node.toBytes()).setInto(into.toBytes());
+    append(Operation.newBuilder().setMerge(merge.setWithChildren(withChildren)).build());
   }
 
   private void appendExpect(

@@ -237,7 +237,7 @@ class LocalTransactionTest extends DeviceTestBase {
   }
 
   @Test
-  void mergeHelperMovesAndCombinesChildren() {
+  void mergeWithChildrenMovesAndCombinesChildren() {
     downloadTree();
     device.transact(
         tx -> {
@@ -249,33 +249,40 @@ class LocalTransactionTest extends DeviceTestBase {
         });
     NodeId formerOrders = findNode("/west/duplicate/orders").id();
 
-    device.transact(tx -> tx.mergeWithChildren(tx.resolve("/west/duplicate"), ACME));
-    device.transact(tx -> tx.insert(formerOrders, "3", Map.of()));
+    SavedTransaction merge =
+        device.transact(tx -> tx.mergeWithChildren(tx.resolve("/west/duplicate"), ACME));
+    restartDevice();
 
+    assertThat(merge.transaction().getOperationsCount()).isEqualTo(1);
+    assertGuardFails(GuardFailure.NODE_ENDED, tx -> tx.insert(formerOrders, "3", Map.of()));
     assertThat(getChildNames(WEST)).containsExactly("acme");
     assertThat(getChildNames(ACME)).containsExactly("", "notes", "orders");
-    assertThat(getChildNames(NodeId.ofEnsured(ACME, "orders"))).containsExactly("1", "2", "3");
+    assertThat(getChildNames(NodeId.ofEnsured(ACME, "orders"))).containsExactly("1", "2");
     assertThat(findNode("/west/acme/notes").getBoolean("pinned")).isTrue();
   }
 
   @Test
-  void mergeHelperRefusesToEndChildrenThatAreNotCarried() {
+  void mergeWithChildrenNeedsNoCarriedChildren() {
     syncWith(
         createChunk(
             createNode(WEST, NodeId.ROOT, "west", Map.of()),
             createNode(EAST, NodeId.ROOT, "east", Map.of())),
         createEnd(BASE, 1, Subscription.newBuilder().setPath("/").setDepth(1).build()));
 
-    assertThatThrownBy(() -> device.transact(tx -> tx.mergeWithChildren(WEST, EAST)))
-        .hasMessageContaining("would lose data");
+    device.transact(tx -> tx.mergeWithChildren(WEST, EAST));
+
+    assertThat(getChildNames(NodeId.ROOT)).containsExactly("east");
   }
 
   @Test
-  void mergeHelperNeverMovesChildrenUnderTheDuplicate() {
+  void childTakesTheNameThatTheDuplicateGivesUp() {
     downloadTree();
     device.transact(tx -> tx.insert(tx.insert(ACME, "acme", Map.of()), "order", Map.of()));
 
-    assertGuardFails(GuardFailure.NAME_TAKEN, tx -> tx.mergeWithChildren(ACME, WEST));
+    device.transact(tx -> tx.mergeWithChildren(ACME, WEST));
+
+    assertThat(findNode(ACME)).isNull();
+    assertThat(findNode("/west/acme/order")).isNotNull();
   }
 
   private void assertGuardFails(GuardFailure expected, Consumer<TransactionBuilder> body) {

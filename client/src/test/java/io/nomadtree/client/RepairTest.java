@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.client.state.SavedTransaction;
-import io.nomadtree.client.view.GuardException;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.SyncFrame;
@@ -78,7 +78,7 @@ class RepairTest extends DeviceTestBase {
   }
 
   @Test
-  void retryOfAFailedRetryAlsoResolvesTheOriginal() {
+  void allAttemptsAreOneRefusal() {
     List<SavedTransaction> copies = device.retry(Retry.of(order, device.getRefusals()));
     TransactionId firstRetry = copies.get(0).id();
     syncWith(
@@ -86,11 +86,51 @@ class RepairTest extends DeviceTestBase {
             createRefusal(firstRetry, 120),
             createRefusal(copies.get(1).id(), 121).setDependsOn(firstRetry)),
         createEnd(121));
-    Retry retry = Retry.of(firstRetry, device.getRefusals());
-
+    assertThat(getRefusalIds()).containsExactly(firstRetry, copies.get(1).id());
+    Retry retry = Retry.of(order, device.getRefusals());
     assertThatThrownBy(() -> retry.skipOperation(0)).hasMessageContaining("committing twice");
-    assertThat(getResolvedIds(device.retry(retry).get(0))).containsExactly(firstRetry, order);
+
+    List<SavedTransaction> secondCopies = device.retry(retry);
+
+    assertThat(secondCopies)
+        .map(RepairTest::getResolvedIds)
+        .containsExactly(List.of(order), List.of(dependent));
+    assertThat(secondCopies.get(0).transaction().getFirstAttempt()).isEqualTo(order);
+    assertThat(secondCopies.get(0).insertedNodes()).containsExactly(line);
     assertThat(getRefusalIds()).isEmpty();
+  }
+
+  @Test
+  void dropsAllAttemptsIfSomeoneElseResolvedTheFirst() {
+    List<SavedTransaction> copies = device.retry(Retry.of(order, device.getRefusals()));
+
+    syncWith(
+        createVerdicts(
+            createRefusal(copies.get(0).id(), 120).setGuardFailure(GuardFailure.ALREADY_RESOLVED),
+            createCommit(copies.get(1).id(), 121)),
+        createEnd(121));
+
+    assertThat(getRefusalIds()).isEmpty();
+  }
+
+  @Test
+  void replacementKeepsTheNodeIdAndAnAddedInsertGetsANewOne() {
+    Retry retry =
+        Retry.of(order, device.getRefusals())
+            .replaceOperation(1, tx -> tx.insert(ACME, "4712", Map.of()))
+            .append(
+                tx -> {
+                  NodeId added = tx.insert(line, "extra", Map.of());
+                  tx.expectEquals(ACME, "phone", "2", new Fallback(added, "status", "hold"));
+                });
+
+    List<NodeId> inserted = device.retry(retry).get(0).insertedNodes();
+
+    assertThat(inserted.get(0)).isEqualTo(line);
+    assertThat(inserted.get(1).group()).isEqualTo(order.getNonce());
+    assertThat(inserted.get(1).ordinal()).isGreaterThanOrEqualTo(1 << 20);
+    assertThat(findNode("/west/acme/4712/extra").getText("status")).isEqualTo("hold");
+    assertThat(findNode(line).getText("note")).isEqualTo("urgent");
   }
 
   @Test
@@ -104,12 +144,11 @@ class RepairTest extends DeviceTestBase {
   }
 
   @Test
-  void queuesNothingIfADependentFailsLocally() {
+  void leavesOutADependentThatFailsLocally() {
     Retry retry = Retry.of(order, device.getRefusals()).append(tx -> tx.delete(line));
 
-    assertThatThrownBy(() -> device.retry(retry)).isInstanceOf(GuardException.class);
-    assertThat(device.getPendingTransactions()).isEmpty();
-    assertThat(getChildNames(ACME)).isEmpty();
+    assertThat(device.retry(retry)).map(RepairTest::getResolvedIds).containsExactly(List.of(order));
+    assertThat(getRefusalIds()).containsExactly(dependent);
   }
 
   @Test

@@ -39,6 +39,10 @@ final class ScriptedServer implements Connection, Clock {
     addReply((request, frameConsumer) -> List.of(frames).forEach(frameConsumer));
   }
 
+  void clearReplies() {
+    replies.clear();
+  }
+
   SyncRequest getLastRequest() {
     return requests.get(requests.size() - 1);
   }

@@ -34,7 +34,7 @@ public final class Amendments {
 
   /** Replaces an operation with those that {@code operations} appends, which can be none. */
   public void replaceOperation(int index, Consumer<Appender> operations) {
-    checkIndex(index);
+    checkIndex(original, index);
     replacements.put(index, operations);
   }
 
@@ -44,7 +44,7 @@ public final class Amendments {
 
   /** Makes an operation again. The draft's view must be the snapshot that the person was shown. */
   public void addConsent(int index) {
-    checkIndex(index);
+    checkIndex(original, index);
     consentedIndexes.add(index);
   }
 
@@ -53,7 +53,8 @@ public final class Amendments {
     consentTokens.add(consentToken);
   }
 
-  private void checkIndex(int index) {
+  /** Throws {@code MALFORMED} unless a retry may change the operation at {@code index}. */
+  public static void checkIndex(Transaction original, int index) {
     if (index < 0 || index >= original.getOperationsCount()) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED,

@@ -215,16 +215,30 @@ public final class TransactionFormat {
     for (int i = 0; i < otherwise.size(); i++) {
       SetField set = otherwise.get(i);
       checkSetField(set);
-      NodeId node = NodeId.of(set.getNode());
-      int ordinal = node.ordinal();
       require(
-          ordinal >= 0
-              && ordinal < index
-              && operations.get(ordinal).hasInsert()
-              && node.equals(NodeId.ofInserted(id, ordinal, operations.get(ordinal).getInsert())),
+          isInsertedBefore(set.getNode(), id, operations, index),
           "otherwise can only set fields of nodes that its transaction inserted earlier");
       require(!Values.isLiveReference(set.getValue()), "otherwise cannot set a live reference");
     }
+  }
+
+  private static boolean isInsertedBefore(
+      ByteString nodeBytes, TransactionId id, List<Operation> operations, int index) {
+    NodeId node = NodeId.of(nodeBytes);
+    int ordinal = node.ordinal();
+    if (ordinal >= 0
+        && ordinal < index
+        && operations.get(ordinal).hasInsert()
+        && node.equals(NodeId.ofInserted(id, ordinal, operations.get(ordinal).getInsert()))) {
+      return true;
+    }
+    // In a retry, the ordinal is not the index.
+    for (int i = index - 1; i >= 0; i--) {
+      if (operations.get(i).getInsert().getId().equals(nodeBytes)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void checkSetField(SetField set) {

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.RetryConflictException;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.json.Json;
+import io.nomadtree.server.json.RetryConflictJson;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,6 +70,13 @@ public final class DeviceProcess {
     } catch (IOException | NumberFormatException e) {
       return formatError(
           ErrorCode.MALFORMED.name(), "the request is not valid JSON: " + Json.describeFailure(e));
+    } catch (RetryConflictException e) {
+      ObjectNode reply = createError(e.getCode().name(), Failures.describe(e));
+      reply
+          .withObjectProperty("error")
+          .putArray("conflicts")
+          .addAll(RetryConflictJson.formatAll(e.getConflicts()));
+      return Json.format(reply);
     } catch (RuntimeException e) {
       String code =
           switch (e) {
@@ -81,8 +90,12 @@ public final class DeviceProcess {
   }
 
   private static String formatError(String code, String message) {
+    return Json.format(createError(code, message));
+  }
+
+  private static ObjectNode createError(String code, String message) {
     ObjectNode reply = Json.createObject();
     reply.putObject("error").put("code", code).put("message", message);
-    return Json.format(reply);
+    return reply;
   }
 }

@@ -9,6 +9,7 @@ import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.state.SavedTransaction;
 import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Subscription;
@@ -17,6 +18,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.OperationParser;
+import io.nomadtree.server.json.RetryConflictJson;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
 import java.time.Duration;
@@ -50,6 +52,7 @@ final class DeviceRequests {
       case "pending" -> listPending(request);
       case "verdict" -> findVerdict(request);
       case "refusals" -> listRefusals(request);
+      case "previewRetry" -> previewRetry(request);
       case "retry" -> retry(request);
       case "dismiss" -> dismiss(request);
       case "resetCache" -> resetCache(request);
@@ -57,7 +60,7 @@ final class DeviceRequests {
           throw Arguments.createMalformed(
               "unknown command \""
                   + command
-                  + "\"; expected subscribe, transact, sync, read, readPage, locate, pending, verdict, refusals, retry, dismiss or resetCache");
+                  + "\"; expected subscribe, transact, sync, read, readPage, locate, pending, verdict, refusals, previewRetry, retry, dismiss or resetCache");
     };
   }
 
@@ -145,8 +148,24 @@ final class DeviceRequests {
     return reply;
   }
 
+  private ObjectNode previewRetry(Arguments request) {
+    List<RetryConflict> conflicts = device.previewRetry(parseRetry(request, new LinkedHashMap<>()));
+    ObjectNode reply = Json.createObject();
+    reply.putArray("conflicts").addAll(RetryConflictJson.formatAll(conflicts));
+    return reply;
+  }
+
   private ObjectNode retry(Arguments request) {
-    request.allowKeys("command", "transaction", "redirects", "amendments", "append");
+    Map<String, NodeId> labels = new LinkedHashMap<>();
+    List<SavedTransaction> copies = device.retry(parseRetry(request, labels));
+    ObjectNode reply = formatSaved(copies.getFirst(), labels);
+    ArrayNode dependents = reply.putArray("dependents");
+    copies.stream().skip(1).forEach(copy -> dependents.add(TransactionIds.format(copy.id())));
+    return reply;
+  }
+
+  private Retry parseRetry(Arguments request, Map<String, NodeId> labels) {
+    request.allowKeys("command", "transaction", "redirects", "amendments", "append", "consent");
     Retry retry = Retry.of(getTransactionId(request), device.getRefusals());
     request
         .getOptionalMap("redirects")
@@ -155,7 +174,6 @@ final class DeviceRequests {
                 retry.redirect(
                     resolveNode(from),
                     resolveNode(Arguments.toText(to, "the redirect of " + from))));
-    Map<String, NodeId> labels = new LinkedHashMap<>();
     for (JsonNode json : request.getOptionalList("amendments")) {
       Arguments amendment = new Arguments(json, "an entry of \"amendments\"");
       amendment.allowKeys("operationIndex", "operations");
@@ -163,12 +181,10 @@ final class DeviceRequests {
           Arguments.toCount(amendment.getValue("operationIndex"), "\"operationIndex\""),
           createBody(amendment.getList("operations"), labels));
     }
-    retry.append(createBody(request.getOptionalList("append"), labels));
-    List<SavedTransaction> copies = device.retry(retry);
-    ObjectNode reply = formatSaved(copies.getFirst(), labels);
-    ArrayNode dependents = reply.putArray("dependents");
-    copies.stream().skip(1).forEach(copy -> dependents.add(TransactionIds.format(copy.id())));
-    return reply;
+    for (JsonNode token : request.getOptionalList("consent")) {
+      retry.consent(Arguments.toText(token, "an entry of \"consent\""));
+    }
+    return retry.append(createBody(request.getOptionalList("append"), labels));
   }
 
   private ObjectNode dismiss(Arguments request) {

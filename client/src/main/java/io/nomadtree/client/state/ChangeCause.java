@@ -8,5 +8,7 @@ public enum ChangeCause {
   VERDICTS_RECEIVED,
   /** The replica moved to a new watermark. */
   DOWNLOAD_APPLIED,
-  CACHE_RESET
+  CACHE_RESET,
+  /** A sync queued retries of work that failed with {@code BASE_LOST}, and uploads them next. */
+  RETRY_QUEUED
 }

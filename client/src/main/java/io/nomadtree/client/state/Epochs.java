@@ -23,22 +23,34 @@ final class Epochs {
     if (state.getServerEpoch() != 0) {
       return state.getServerEpoch();
     }
-    int epoch = state.getEpoch();
-    for (OutboxEntry entry : outbox.getUncovered()) {
-      epoch = Outbox.getVerdict(entry).getEpoch();
-    }
-    return epoch;
+    return getVerdictEpoch(outbox, state.getEpoch());
+  }
+
+  /** Returns the epoch of the watermark, or before the first download of the last verdict, or 0. */
+  static int getViewEpoch(DeviceState state, Outbox outbox) {
+    return state.getEpoch() != 0 ? state.getEpoch() : getVerdictEpoch(outbox, 0);
   }
 
   /** Sets the epoch of {@code request}, and the timestamps that are valid in it. */
   static void setPosition(SyncRequest.Builder request, DeviceState state, Outbox outbox) {
     int epoch = getServerEpoch(state, outbox);
     long watermark = keepIfValid(state.getWatermark(), state.getEpoch(), epoch);
-    // A new transaction can inherit the base of any pending one, also of one in this request.
+    // The pin covers each effective base. That of a transaction saved during this request can be
+    // the effective base of any pending one, also of one in this request.
     long oldestBase = state.getResendSequence() == 0 ? watermark : 0;
     for (OutboxEntry entry : outbox.getPending()) {
       Transaction pending = entry.transaction();
       oldestBase = Math.min(oldestBase, keepIfValid(pending.getBase(), pending.getEpoch(), epoch));
+    }
+    for (OutboxEntry entry : outbox.listFailedPredecessors()) {
+      Transaction failed = entry.transaction();
+      Verdict verdict = Outbox.getVerdict(entry);
+      oldestBase =
+          Math.min(
+              oldestBase,
+              verdict.hasEffectiveBase()
+                  ? keepIfValid(verdict.getEffectiveBase(), verdict.getEpoch(), epoch)
+                  : keepIfValid(failed.getBase(), failed.getEpoch(), epoch));
     }
     long minimumWatermark = watermark;
     for (OutboxEntry entry : outbox.getUncovered()) {
@@ -59,6 +71,14 @@ final class Epochs {
     List<EpochOrigin> origins = new ArrayList<>(end.getEpochOriginsList());
     origins.removeAll(state.getEpochOriginsList());
     return origins;
+  }
+
+  private static int getVerdictEpoch(Outbox outbox, int defaultEpoch) {
+    int epoch = defaultEpoch;
+    for (OutboxEntry entry : outbox.getUncovered()) {
+      epoch = Outbox.getVerdict(entry).getEpoch();
+    }
+    return epoch;
   }
 
   private static long keepIfValid(long timestamp, int epoch, int serverEpoch) {

@@ -1,11 +1,12 @@
 package io.nomadtree.client.state;
 
+import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.view.LocalView;
-import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeReader;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
@@ -13,8 +14,10 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -34,6 +37,7 @@ public final class LocalState implements AutoCloseable {
 
   final DeviceStore store;
   final Outbox outbox;
+  final ClientOptions options;
   private final ReentrantLock lock = new ReentrantLock();
 
   /** Built on first use, so that a sync with many verdict frames replays the outbox once. */
@@ -41,8 +45,9 @@ public final class LocalState implements AutoCloseable {
 
   private boolean isClosed;
 
-  public LocalState(DeviceStore store) {
+  public LocalState(DeviceStore store, ClientOptions options) {
     this.store = store;
+    this.options = options;
     outbox = new Outbox(store);
   }
 
@@ -54,14 +59,36 @@ public final class LocalState implements AutoCloseable {
     return runLocked(() -> query.apply(getView()));
   }
 
-  /** Saves one transaction for each of {@code bodies}, or none. */
-  public List<SavedTransaction> saveTransactions(
-      List<Consumer<TransactionDraft>> bodies, Random random) {
+  /** Saves the transactions that {@code body} adds, or none if it throws. */
+  public List<SavedTransaction> saveTransactions(Consumer<TransactionBatch> body) {
+    return saveTransactions(body, ChangeCause.TRANSACTION_SAVED);
+  }
+
+  List<SavedTransaction> saveTransactions(Consumer<TransactionBatch> body, ChangeCause cause) {
     List<SavedTransaction> saved =
-        runExclusive(
-            () -> new TransactionBatch(store.readState(), outbox, getView(), random).save(bodies));
-    changeListeners.publish(ChangeCause.TRANSACTION_SAVED);
+        runBatch(
+            batch -> {
+              body.accept(batch);
+              return batch.save();
+            });
+    if (!saved.isEmpty()) {
+      changeListeners.publish(cause);
+    }
     return saved;
+  }
+
+  /** Runs {@code action}, and removes from the view whatever it has added and not saved. */
+  public <T> T runBatch(Function<TransactionBatch, T> action) {
+    return runExclusive(
+        () -> {
+          LocalView currentView = getView();
+          try {
+            return action.apply(
+                new TransactionBatch(store.readState(), outbox, currentView, options));
+          } finally {
+            currentView.discardChanges();
+          }
+        });
   }
 
   public void setSubscriptions(List<Subscription> subscriptions) {
@@ -101,15 +128,17 @@ public final class LocalState implements AutoCloseable {
     return runLocked(
         () -> {
           Set<TransactionId> resolvedIds = outbox.getPendingResolutions();
-          return outbox.getUnresolved().stream()
-              .filter(entry -> !resolvedIds.contains(entry.transaction().getId()))
-              .map(
-                  entry ->
-                      TransactionRecord.newBuilder()
-                          .setTransaction(entry.transaction())
-                          .setVerdict(Outbox.getVerdict(entry))
-                          .build())
-              .collect(Collectors.toList());
+          Map<TransactionId, TransactionRecord> latestAttempts = new LinkedHashMap<>();
+          for (OutboxEntry entry : outbox.getUnresolved()) {
+            latestAttempts.put(
+                Resolutions.getFirstAttempt(entry.transaction()),
+                TransactionRecord.newBuilder()
+                    .setTransaction(entry.transaction())
+                    .setVerdict(Outbox.getVerdict(entry))
+                    .build());
+          }
+          latestAttempts.keySet().removeAll(resolvedIds);
+          return new ArrayList<>(latestAttempts.values());
         });
   }
 

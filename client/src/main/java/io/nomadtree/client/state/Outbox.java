@@ -3,7 +3,9 @@ package io.nomadtree.client.state;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
@@ -28,7 +30,7 @@ import java.util.stream.Collectors;
  * thread-safe.
  */
 final class Outbox {
-  private static final long RETENTION = Timestamps.fromDurationMillis(TimeUnit.DAYS.toMillis(30));
+  static final long RETENTION = Timestamps.fromDurationMillis(TimeUnit.DAYS.toMillis(30));
   private static final int MAX_UPLOAD_COUNT = 2000;
 
   private final DeviceStore store;
@@ -88,6 +90,20 @@ final class Outbox {
     return unresolved.values();
   }
 
+  /** Returns the entries that have failed since a pending transaction was made on their effects. */
+  List<OutboxEntry> listFailedPredecessors() {
+    List<OutboxEntry> failed = new ArrayList<>();
+    long firstSequence = getFirstPredecessorSequence();
+    int count = (int) (getLastDecidedSequence() + 1 - firstSequence);
+    for (OutboxEntry entry :
+        count == 0 ? List.<OutboxEntry>of() : store.readEntries(firstSequence, count)) {
+      if (entry.verdict() != null && entry.verdict().getStatus() != VerdictStatus.COMMITTED) {
+        failed.add(entry);
+      }
+    }
+    return failed;
+  }
+
   /** Returns the transactions that a pending retry or dismissal resolves. */
   Set<TransactionId> getPendingResolutions() {
     Set<TransactionId> ids = new HashSet<>();
@@ -142,6 +158,9 @@ final class Outbox {
         resolvedIds.addAll(getResolvedIds(entry.transaction()));
       } else {
         newUnresolved.put(entry.sequence(), entry);
+        if (isSupersededRetry(entry)) {
+          resolvedIds.add(entry.transaction().getFirstAttempt());
+        }
       }
       if (state.getResendSequence() != 0) {
         oldestTimestamp = 0;
@@ -149,7 +168,7 @@ final class Outbox {
             entry.sequence() < getLastDecidedSequence() ? entry.sequence() + 1 : 0);
       }
     }
-    newUnresolved.values().removeIf(entry -> resolvedIds.contains(entry.transaction().getId()));
+    removeResolved(newUnresolved.values(), resolvedIds);
     state.clearUnresolvedSequences().addAllUnresolvedSequences(newUnresolved.keySet());
     store.writeEntries(state.build(), decided);
     unresolved = newUnresolved;
@@ -159,6 +178,25 @@ final class Outbox {
         uncovered.put(entry.sequence(), entry);
       }
     }
+  }
+
+  /** Returns whether a retry failed because someone else had resolved its first attempt. */
+  private static boolean isSupersededRetry(OutboxEntry entry) {
+    return entry.transaction().hasFirstAttempt()
+        && getVerdict(entry).getOperationIndex() == 0
+        && getVerdict(entry).getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
+  }
+
+  /** Removes all attempts of the work that one of {@code resolvedIds} is an attempt of. */
+  private static void removeResolved(
+      Collection<OutboxEntry> entries, Set<TransactionId> resolvedIds) {
+    for (OutboxEntry entry : entries) {
+      if (resolvedIds.contains(entry.transaction().getId())) {
+        resolvedIds.add(Resolutions.getFirstAttempt(entry.transaction()));
+      }
+    }
+    entries.removeIf(
+        entry -> resolvedIds.contains(Resolutions.getFirstAttempt(entry.transaction())));
   }
 
   /** Returns the {@code resend_sequence} that uploads every retained entry again, or 0 if none. */
@@ -191,9 +229,10 @@ final class Outbox {
     }
     List<Long> expiredSequences = new ArrayList<>();
     long sequence = 1;
-    while (state.getResendSequence() == 0 && sequence < state.getCoveredSequence()) {
+    long endSequence = Math.min(state.getCoveredSequence(), getFirstPredecessorSequence());
+    while (state.getResendSequence() == 0 && sequence < endSequence) {
       List<OutboxEntry> next = store.readEntries(sequence, 1);
-      if (next.isEmpty() || next.get(0).sequence() >= state.getCoveredSequence()) {
+      if (next.isEmpty() || next.get(0).sequence() >= endSequence) {
         break;
       }
       long timestamp = getVerdict(next.get(0)).getTimestamp();
@@ -219,6 +258,16 @@ final class Outbox {
         .filter(Operation::hasResolve)
         .map(operation -> operation.getResolve().getTransaction())
         .collect(Collectors.toList());
+  }
+
+  /**
+   * Returns the sequence number of the oldest entry that was pending when a pending one was made.
+   */
+  private long getFirstPredecessorSequence() {
+    return pending.isEmpty()
+        ? lastSequence + 1
+        : pending.firstKey()
+            - pending.firstEntry().getValue().transaction().getPendingPredecessorCount();
   }
 
   private long getLastDecidedSequence() {

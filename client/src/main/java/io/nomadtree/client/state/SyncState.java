@@ -10,11 +10,14 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * What a sync reads from and writes to a {@link LocalState}. Each method is atomic and durable.
@@ -114,6 +117,29 @@ public final class SyncState {
     newVerdicts.forEach(local.verdictListeners::publish);
     local.changeListeners.publish(ChangeCause.VERDICTS_RECEIVED);
     return newVerdicts;
+  }
+
+  /**
+   * Queues the retries of work that failed with {@code BASE_LOST}, and returns whether any is due.
+   *
+   * @param recentVerdicts those that the current sync has received
+   */
+  public boolean queueAutomaticRetries(List<Verdict> recentVerdicts) {
+    Set<TransactionId> recentIds = new HashSet<>();
+    recentVerdicts.forEach(verdict -> recentIds.add(verdict.getTransaction()));
+    AutomaticRetries retries =
+        new AutomaticRetries(getState().getWatermark(), recentIds, local.options.random());
+    if (local.runLocked(() -> retries.listCandidates(outbox)).isEmpty()) {
+      return false;
+    }
+    return !local
+        .saveTransactions(
+            batch ->
+                retries
+                    .listCandidates(outbox)
+                    .forEach(attempts -> retries.addRetry(attempts, batch)),
+            ChangeCause.RETRY_QUEUED)
+        .isEmpty();
   }
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */

@@ -1,7 +1,7 @@
 package io.nomadtree.client.state;
 
+import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.store.DeviceState;
-import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.view.GuardException;
 import io.nomadtree.client.view.LocalView;
 import io.nomadtree.client.view.TransactionDraft;
@@ -12,56 +12,67 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Builds consecutive transactions on the view, and queues them with one durable write. */
-final class TransactionBatch {
+/**
+ * Builds consecutive transactions on the view, and queues them with one durable write. Internal to
+ * the SDK; not thread-safe.
+ */
+public final class TransactionBatch {
   private final DeviceState state;
   private final Outbox outbox;
   private final LocalView view;
-  private final Random random;
+  private final ClientOptions options;
   private final long storeSecret;
   private final List<SavedTransaction> built = new ArrayList<>();
 
-  TransactionBatch(DeviceState state, Outbox outbox, LocalView view, Random random) {
+  TransactionBatch(DeviceState state, Outbox outbox, LocalView view, ClientOptions options) {
+    this.options = options;
     this.state =
-        state.getHomeKey() != 0 ? state : state.toBuilder().setHomeKey(drawNonZero(random)).build();
+        state.getHomeKey() != 0 ? state : state.toBuilder().setHomeKey(drawNonZero()).build();
     this.outbox = outbox;
     this.view = view;
-    this.random = random;
-    storeSecret = outbox.getStoreSecret() != 0 ? outbox.getStoreSecret() : drawNonZero(random);
+    storeSecret = outbox.getStoreSecret() != 0 ? outbox.getStoreSecret() : drawNonZero();
   }
 
-  /** If a body or the write throws, neither the view nor the outbox changes. */
-  List<SavedTransaction> save(List<Consumer<TransactionDraft>> bodies) {
-    try {
-      bodies.forEach(body -> built.add(buildTransaction(body)));
-      List<Transaction> transactions =
-          built.stream().map(SavedTransaction::transaction).collect(Collectors.toList());
-      checkNotResolved(transactions);
-      outbox.append(state, transactions);
-      view.keepChanges();
-      return built;
-    } finally {
-      view.discardChanges();
-    }
-  }
-
-  private SavedTransaction buildTransaction(Consumer<TransactionDraft> body) {
+  /**
+   * Adds the transaction that {@code body} makes. If it returns false or throws, nothing changes.
+   */
+  public void addTransaction(Predicate<TransactionDraft> body) {
     TransactionDraft draft =
-        view.createDraft(TransactionIds.create(state.getHomeKey(), drawNonZero(random)));
+        view.createDraft(TransactionIds.create(state.getHomeKey(), drawNonZero()));
+    boolean isAdded = false;
     try {
-      body.accept(draft);
+      draft.getMetadata().setDeviceTimeMillis(options.clock().getUnixMillis());
+      if (body.test(draft)) {
+        built.add(new SavedTransaction(completeTransaction(draft), draft.getFallbackIndexes()));
+        isAdded = true;
+      }
     } finally {
       draft.close();
+      if (!isAdded) {
+        draft.rollBack();
+      }
     }
-    Transaction unqueued = draft.finish();
+  }
+
+  /** Queues the added transactions, and keeps their effects in the view. */
+  List<SavedTransaction> save() {
+    if (!built.isEmpty()) {
+      outbox.append(
+          state, built.stream().map(SavedTransaction::transaction).collect(Collectors.toList()));
+      view.keepChanges();
+    }
+    return built;
+  }
+
+  private Transaction completeTransaction(TransactionDraft draft) {
     Transaction transaction =
-        unqueued.toBuilder()
-            .setEpoch(getEpoch(unqueued.getBase()))
+        draft
+            .finish()
+            .setEpoch(Epochs.getViewEpoch(state, outbox))
             .setPredecessorNonce(
                 built.isEmpty()
                     ? outbox.getLastNonce()
@@ -70,24 +81,12 @@ final class TransactionBatch {
             .setPendingPredecessorCount(outbox.getPending().size() + built.size())
             .build();
     TransactionFormat.checkEnvelope(transaction);
-    return new SavedTransaction(transaction, draft.getFallbackIndexes());
+    checkNotResolved(transaction);
+    return transaction;
   }
 
-  /** An inherited base keeps the epoch of the transaction that it comes from. */
-  private int getEpoch(long base) {
-    if (base != state.getWatermark()) {
-      for (OutboxEntry entry : outbox.getPending()) {
-        if (entry.transaction().getBase() == base) {
-          return entry.transaction().getEpoch();
-        }
-      }
-    }
-    return state.getEpoch();
-  }
-
-  private void checkNotResolved(List<Transaction> transactions) {
-    List<TransactionId> ids = new ArrayList<>();
-    transactions.forEach(transaction -> ids.addAll(Outbox.getResolvedIds(transaction)));
+  private void checkNotResolved(Transaction transaction) {
+    List<TransactionId> ids = Outbox.getResolvedIds(transaction);
     Set<TransactionId> resolvedIds = ids.isEmpty() ? Set.of() : outbox.getPendingResolutions();
     for (TransactionId id : ids) {
       if (resolvedIds.contains(id)) {
@@ -99,10 +98,10 @@ final class TransactionBatch {
     }
   }
 
-  private static long drawNonZero(Random random) {
+  private long drawNonZero() {
     long value = 0;
     while (value == 0) {
-      value = random.nextLong();
+      value = options.random().nextLong();
     }
     return value;
   }

@@ -58,6 +58,7 @@ public final class SyncSession {
 
   private boolean isLastUpload;
   private boolean hasStartedResend;
+  private boolean hasQueuedRetries;
   private boolean isComplete;
 
   public SyncSession(SyncState state, Failover failover, TransferLimits limits, Mode mode) {
@@ -123,6 +124,13 @@ public final class SyncSession {
         current.hasEnded()
             && isLastUpload
             && (mode == Mode.UPLOAD_ONLY || isReplicaCurrent(current.request));
+    if (isComplete && mode == Mode.UPLOAD_AND_DOWNLOAD && !hasQueuedRetries) {
+      hasQueuedRetries = true;
+      if (state.queueAutomaticRetries(verdicts)) {
+        requiredSequence = state.getLastSequence();
+        isComplete = false;
+      }
+    }
     if (isComplete) {
       limits.reset();
     }

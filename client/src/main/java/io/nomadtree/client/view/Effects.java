@@ -2,9 +2,11 @@ package io.nomadtree.client.view;
 
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.FieldRules.FieldOperation;
+import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.SetField;
@@ -19,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Effects {
   private final Overlay overlay;
+  private final DisplayedTree tree;
 
-  Effects(Overlay overlay) {
+  Effects(Overlay overlay, DisplayedTree tree) {
     this.overlay = overlay;
+    this.tree = tree;
   }
 
   /**
@@ -31,6 +35,9 @@ final class Effects {
    * @param commitTimestamp 0 while the transaction is pending
    */
   void applyOperation(Operation operation, @Nullable NodeId createdNode, long commitTimestamp) {
+    if (createdNode != null) {
+      overlay.markPositioned(createdNode);
+    }
     FieldOperation fieldOperation = FieldRules.getFieldOperation(operation);
     if (fieldOperation != null) {
       writeField(fieldOperation);
@@ -45,9 +52,12 @@ final class Effects {
     } else if (operation.hasRename()) {
       renameNode(NodeId.of(operation.getRename().getNode()), operation.getRename().getName());
     } else if (operation.hasDelete()) {
-      endNode(NodeId.of(operation.getDelete().getNode()), null);
+      endNode(NodeId.of(operation.getDelete().getNode()));
+    } else if (operation.getMerge().getWithChildren()) {
+      Merge merge = operation.getMerge();
+      mergeWithChildren(NodeId.of(merge.getNode()), NodeId.of(merge.getInto()), commitTimestamp);
     } else if (operation.hasMerge()) {
-      endNode(NodeId.of(operation.getMerge().getNode()), NodeId.of(operation.getMerge().getInto()));
+      endNode(NodeId.of(operation.getMerge().getNode()));
     }
   }
 
@@ -80,7 +90,8 @@ final class Effects {
 
   private void insertNode(Insert insert, NodeId id, long commitTimestamp) {
     NodeId parent = NodeId.of(insert.getParent());
-    if (canAttach(id, parent)) {
+    // A download has the node already if another attempt of the same work has committed.
+    if (overlay.findNode(id) == null && canAttach(id, parent)) {
       ViewNode node = overlay.createNode(id, parent, insert.getName(), commitTimestamp, Scope.ALL);
       insert.getFieldsList().forEach(field -> node.fields.put(field.getName(), field.getValue()));
     }
@@ -90,14 +101,50 @@ final class Effects {
     if (overlay.findLiveNode(id) != null || !canAttach(id, parent)) {
       return;
     }
-    ViewNode parentNode = overlay.findNode(parent);
-    boolean isKnownNew =
-        overlay.isEnded(id) || (parentNode != null && parentNode.scope.getChild(name) != null);
+    boolean isKnownNew = isKnownNew(parent, name, id);
     overlay.createNode(
         id, parent, name, isKnownNew ? commitTimestamp : 0, isKnownNew ? Scope.ALL : Scope.STUB);
   }
 
+  /** Returns whether the server cannot have an ensured node that the view lacks. */
+  private boolean isKnownNew(NodeId parent, String name, NodeId id) {
+    ViewNode parentNode = overlay.findNode(parent);
+    return overlay.isEnded(id) || (parentNode != null && parentNode.scope.getChild(name) != null);
+  }
+
+  private void mergeWithChildren(NodeId id, NodeId into, long commitTimestamp) {
+    if (!tree.isLive(id) || !canAttach(id, into)) {
+      return;
+    }
+    MergePlan plan = MergePlan.create(tree, id, into);
+    for (MergePlan.Pair pair : plan.pairs()) {
+      if (pair.isCopy()) {
+        copyNode(pair, commitTimestamp);
+      }
+    }
+    for (MergePlan.ChildMove move : plan.moves()) {
+      ViewNode child = tree.getNode(move.child());
+      overlay.setPosition(child, move.parent(), child.getName());
+    }
+    endNode(id);
+  }
+
+  /** The view knows as much of a copy as of its source, unless a namesake can be hidden. */
+  private void copyNode(MergePlan.Pair pair, long commitTimestamp) {
+    ViewNode source = tree.getNode(pair.source());
+    boolean isKnownNew = isKnownNew(pair.destinationParent(), source.getName(), pair.destination());
+    ViewNode copy =
+        overlay.createNode(
+            pair.destination(),
+            pair.destinationParent(),
+            source.getName(),
+            isKnownNew ? commitTimestamp : 0,
+            isKnownNew ? source.scope : Scope.STUB);
+    copy.fields.putAll(source.fields);
+  }
+
   private void moveNode(NodeId id, NodeId parent) {
+    overlay.markPositioned(id);
     ViewNode node = overlay.findLiveNode(id);
     if (node != null && canAttach(id, parent)) {
       overlay.setPosition(node, parent, node.getName());
@@ -111,10 +158,10 @@ final class Effects {
     }
   }
 
-  private void endNode(NodeId id, @Nullable NodeId mergedInto) {
+  private void endNode(NodeId id) {
     ViewNode node = overlay.findLiveNode(id);
     if (node != null) {
-      overlay.endNode(node, mergedInto);
+      overlay.endNode(node);
     }
   }
 

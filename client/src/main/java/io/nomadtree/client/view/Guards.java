@@ -55,7 +55,7 @@ final class Guards {
       case EXPECT_CHILDREN -> {
         NodeId id = checkNotEnded(operation.getExpectChildren().getNode());
         ViewNode node = overlay.findNode(id);
-        if (node == null || !node.scope.carriesAllChildren()) {
+        if (!operation.getIsReplayed() && (node == null || !node.scope.carriesAllChildren())) {
           throw LocalView.createNotCarried("the children of node " + id);
         }
       }
@@ -72,7 +72,7 @@ final class Guards {
     }
   }
 
-  /** Returns whether the view shows that the {@code otherwise} list of {@code operation} runs. */
+  /** Returns whether the {@code otherwise} list of {@code operation} would run on the view. */
   boolean runsFallback(Operation operation) {
     FieldOperation fieldOperation = FieldRules.getFieldOperation(operation);
     if (fieldOperation == null || fieldOperation.otherwise().isEmpty()) {

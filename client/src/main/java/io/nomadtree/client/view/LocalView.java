@@ -33,15 +33,15 @@ public final class LocalView implements TreeReader {
   final long watermark;
   final Overlay overlay;
   final Guards guards;
-  final BaseInheritance inheritance;
+  final DisplayedTree tree;
   private final Effects effects;
 
   public LocalView(Replica replica, Scope scope, long watermark) {
     this.watermark = watermark;
     overlay = new Overlay(new ReplicaNodes(replica, scope));
     guards = new Guards(overlay);
-    inheritance = new BaseInheritance(overlay, watermark);
-    effects = new Effects(overlay);
+    tree = new DisplayedTree(overlay);
+    effects = new Effects(overlay, tree);
   }
 
   /** Shows a committed transaction as the server applied it. */
@@ -55,12 +55,12 @@ public final class LocalView implements TreeReader {
     }
   }
 
-  /** Shows a pending transaction, with the fallbacks that the view calls for. */
+  /** Shows a pending transaction, with the fallbacks that it predicts. */
   public void applyPending(Transaction transaction) {
     for (int index = 0; index < transaction.getOperationsCount(); index++) {
       Operation operation = transaction.getOperations(index);
       NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
-      applyPending(operation, createdNode, transaction.getBase());
+      applyPending(operation, createdNode);
     }
   }
 
@@ -131,14 +131,22 @@ public final class LocalView implements TreeReader {
   }
 
   /** Returns whether the fallback ran. */
-  boolean applyPending(Operation operation, @Nullable NodeId createdNode, long base) {
-    inheritance.recordOperation(operation, createdNode, base);
-    if (guards.runsFallback(operation)) {
+  boolean applyPending(Operation operation, @Nullable NodeId createdNode) {
+    if (showsFallback(operation)) {
       effects.applyFallback(operation);
       return true;
     }
     effects.applyOperation(operation, createdNode, 0);
     return false;
+  }
+
+  /** An operation that version 0.1 queued has no prediction, and the server assumes none. */
+  private boolean showsFallback(Operation operation) {
+    if (operation.getAdd().hasPredictsFallback() || operation.getExpect().hasPredictsFallback()) {
+      return operation.getAdd().getPredictsFallback()
+          || operation.getExpect().getPredictsFallback();
+    }
+    return guards.runsFallback(operation);
   }
 
   ViewNode getLiveNode(NodeId id) {

@@ -36,6 +36,7 @@ final class Overlay {
 
   private final ReplicaNodes replica;
   private final Map<NodeId, ViewNode> changedNodes = new HashMap<>();
+  private final Set<NodeId> positionedNodes = new HashSet<>();
   private final List<Runnable> undoLog = new ArrayList<>();
 
   // Both indexes keep former positions too, so each hit is compared with the node's position.
@@ -149,15 +150,21 @@ final class Overlay {
     putEntry(markChanged(target).fields, field, value);
   }
 
-  void endNode(ViewNode target, @Nullable NodeId mergedInto) {
+  void endNode(ViewNode target) {
     ViewNode node = markChanged(target);
     node.isEnded = true;
-    node.mergedInto = mergedInto;
-    undoLog.add(
-        () -> {
-          node.isEnded = false;
-          node.mergedInto = null;
-        });
+    undoLog.add(() -> node.isEnded = false);
+  }
+
+  /** Records that a local operation inserts, ensures or moves the node, with or without effect. */
+  void markPositioned(NodeId id) {
+    if (positionedNodes.add(id)) {
+      undoLog.add(() -> positionedNodes.remove(id));
+    }
+  }
+
+  boolean isPositioned(NodeId id) {
+    return positionedNodes.contains(id);
   }
 
   int getSavepoint() {

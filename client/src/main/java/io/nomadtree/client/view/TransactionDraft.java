@@ -1,7 +1,10 @@
 package io.nomadtree.client.view;
 
+import io.nomadtree.core.FallbackRestriction;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.Replayer;
 import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
@@ -13,36 +16,50 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction under construction. Each operation is checked against the view and then applied to
- * it, so later operations see earlier ones. Internal to the SDK; not thread-safe.
+ * A transaction under construction. Each operation is checked against the view, records what the
+ * view displays, and is then applied to it, so later operations see earlier ones. Internal to the
+ * SDK; not thread-safe.
  */
-public final class TransactionDraft {
+public final class TransactionDraft implements Replayer.Draft {
   private final LocalView view;
-  private final TransactionId id;
-  private final MergeForwarding forwarding;
   private final int savepoint;
+  private final Transaction.Builder transaction;
   private final List<Operation> operations = new ArrayList<>();
   private final List<Integer> fallbackIndexes = new ArrayList<>();
-  private final Metadata.Builder metadata = Metadata.newBuilder();
-  private long base;
+  private final FallbackRestriction restriction = new FallbackRestriction();
   private boolean isClosed;
 
   TransactionDraft(LocalView view, TransactionId id) {
     this.view = view;
-    this.id = id;
-    forwarding = new MergeForwarding(view.overlay);
     savepoint = view.overlay.getSavepoint();
-    base = view.watermark;
+    transaction = Transaction.newBuilder().setId(id).setBase(view.watermark);
   }
 
   public Metadata.Builder getMetadata() {
     checkOpen();
-    return metadata;
+    return transaction.getMetadataBuilder();
+  }
+
+  /** Sets the label and business key of {@code original}, for its retry. */
+  public void copyMetadata(Transaction original) {
+    getMetadata()
+        .setLabel(original.getMetadata().getLabel())
+        .setBusinessKey(original.getMetadata().getBusinessKey());
   }
 
   public TreeReader getReader() {
     checkOpen();
     return view;
+  }
+
+  @Override
+  public Observations.View getView() {
+    return view.tree;
+  }
+
+  @Override
+  public void setFirstAttempt(TransactionId id) {
+    transaction.setFirstAttempt(id);
   }
 
   public NodeId resolvePath(String path) {
@@ -65,37 +82,34 @@ public final class TransactionDraft {
    *
    * @return the node that an insert or ensure yields, otherwise null
    */
+  @Override
   public @Nullable NodeId append(Operation requested) {
     checkOpen();
-    int index = operations.size();
-    Operation operation = forwarding.forwardOperation(requested);
-    operations.add(operation);
-    try {
-      TransactionFormat.checkOperation(id, operations, index);
-      view.guards.checkOperation(operation);
-    } catch (RuntimeException e) {
-      operations.remove(index);
-      throw e;
+    checkFormat(requested);
+    Operation operation = requested;
+    if (!requested.getIsReplayed()) {
+      view.guards.checkOperation(requested);
+      restriction.checkOperation(requested, view.tree);
+      operation =
+          Observations.observe(Operations.pinReferences(requested, view.watermark), view.tree);
     }
-    base = Math.min(base, view.inheritance.getBase(operation));
-    NodeId createdNode = Operations.findCreatedNode(id, index, operation);
-    if (view.applyPending(operation, createdNode, view.watermark)) {
+    int index = operations.size();
+    operations.add(operation);
+    restriction.recordOperation(operation);
+    NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
+    if (view.applyPending(operation, createdNode)) {
       fallbackIndexes.add(index);
     }
     return createdNode;
   }
 
-  /** Runs {@code action}. If it throws, the operations that it added are removed. */
-  public void runAtomically(Runnable action) {
-    int operationCount = operations.size();
-    int actionSavepoint = view.overlay.getSavepoint();
+  @Override
+  public Replayer.@Nullable Failure findFailure(Operation operation) {
     try {
-      action.run();
-    } catch (RuntimeException e) {
-      view.overlay.rollBack(actionSavepoint);
-      operations.subList(operationCount, operations.size()).clear();
-      fallbackIndexes.removeIf(index -> index >= operationCount);
-      throw e;
+      view.guards.checkOperation(operation);
+      return null;
+    } catch (GuardException e) {
+      return new Replayer.Failure(e.getFailure(), String.valueOf(e.getMessage()));
     }
   }
 
@@ -109,17 +123,24 @@ public final class TransactionDraft {
     isClosed = true;
   }
 
-  /** Returns the transaction without its epoch and its position in the queue. */
-  public Transaction finish() {
-    Transaction.Builder builder =
-        Transaction.newBuilder().setId(id).setBase(base).setMetadata(metadata);
-    operations.forEach(
-        operation -> builder.addOperations(Operations.pinReferences(operation, base)));
-    Transaction transaction = builder.build();
-    // The base is known only now, and both pinned references and inheritance depend on it.
+  /** Removes the effects of the operations from the view. */
+  public void rollBack() {
     view.overlay.rollBack(savepoint);
-    view.applyPending(transaction);
-    return transaction;
+  }
+
+  /** Returns the transaction without its epoch and its position in the queue. */
+  public Transaction.Builder finish() {
+    return transaction.addAllOperations(operations);
+  }
+
+  private void checkFormat(Operation operation) {
+    int index = operations.size();
+    operations.add(operation);
+    try {
+      TransactionFormat.checkOperation(transaction.getId(), operations, index);
+    } finally {
+      operations.remove(index);
+    }
   }
 
   private void checkOpen() {

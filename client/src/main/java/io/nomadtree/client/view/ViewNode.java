@@ -36,7 +36,6 @@ final class ViewNode {
   @Nullable Position position;
 
   boolean isEnded;
-  @Nullable NodeId mergedInto;
 
   ViewNode(NodeId id, int incarnation, long validFrom, Scope scope) {
     this.id = id;

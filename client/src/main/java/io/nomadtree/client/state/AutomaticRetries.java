@@ -1,0 +1,110 @@
+package io.nomadtree.client.state;
+
+import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.client.view.TransactionDraft;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Observations;
+import io.nomadtree.core.Operations;
+import io.nomadtree.core.Replayer;
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Retries the work that failed with {@code BASE_LOST}, since another device's resend can supply
+ * what it needs. The retries consent to nothing. Work whose replay fails on the view costs no
+ * attempt. Work that names a node which the view lacks can only be tried on the server, so its
+ * intervals double. All times are the server's.
+ */
+final class AutomaticRetries {
+  private static final int MAX_ATTEMPT_COUNT = 64;
+  private static final int UNDELAYED_ATTEMPT_COUNT = 8;
+
+  private final long watermark;
+  private final Set<TransactionId> recentIds;
+  private final Random random;
+
+  /**
+   * Plans the retries of one sync.
+   *
+   * @param recentIds the transactions whose verdicts the sync has received
+   */
+  AutomaticRetries(long watermark, Set<TransactionId> recentIds, Random random) {
+    this.watermark = watermark;
+    this.recentIds = recentIds;
+    this.random = random;
+  }
+
+  /** Returns the attempts of each piece of work that may be retried, from its loss on. */
+  List<List<OutboxEntry>> listCandidates(Outbox outbox) {
+    Map<TransactionId, List<OutboxEntry>> attemptsByWork = new LinkedHashMap<>();
+    for (OutboxEntry entry : outbox.getUnresolved()) {
+      TransactionId firstAttempt = Resolutions.getFirstAttempt(entry.transaction());
+      if (attemptsByWork.containsKey(firstAttempt)
+          || Resolutions.isBaseLost(Outbox.getVerdict(entry))) {
+        attemptsByWork.computeIfAbsent(firstAttempt, key -> new ArrayList<>()).add(entry);
+      }
+    }
+    if (!attemptsByWork.isEmpty()) {
+      attemptsByWork.keySet().removeAll(outbox.getPendingResolutions());
+    }
+    List<List<OutboxEntry>> candidates = new ArrayList<>(attemptsByWork.values());
+    candidates.removeIf(
+        attempts ->
+            attempts.size() >= MAX_ATTEMPT_COUNT
+                || watermark - getTimestamp(attempts.get(0)) > Outbox.RETENTION);
+    return candidates;
+  }
+
+  /** Adds the next attempt of one of {@link #listCandidates} to {@code batch}, if it is due. */
+  void addRetry(List<OutboxEntry> attempts, TransactionBatch batch) {
+    try {
+      batch.addTransaction(draft -> replayIfDue(attempts, draft));
+    } catch (NomadtreeException e) {
+      // The replay is past a limit. The work stays a refusal, for a person to amend.
+    }
+  }
+
+  private boolean replayIfDue(List<OutboxEntry> attempts, TransactionDraft draft) {
+    OutboxEntry latest = attempts.get(attempts.size() - 1);
+    long latestTimestamp = getTimestamp(latest);
+    boolean hasDelayElapsed =
+        !recentIds.contains(latest.transaction().getId())
+            && (attempts.size() < UNDELAYED_ATTEMPT_COUNT
+                || watermark - latestTimestamp >= latestTimestamp - getTimestamp(attempts.get(0)));
+    if (!hasDelayElapsed && !carriesAllNodes(latest.transaction(), draft.getView())) {
+      return false;
+    }
+    draft.copyMetadata(latest.transaction());
+    return new Replayer(Map.of(), random).replayUnchanged(latest.transaction(), draft).isEmpty();
+  }
+
+  private static boolean carriesAllNodes(Transaction transaction, Observations.View view) {
+    Set<NodeId> createdNodes = new HashSet<>();
+    for (int index = 0; index < transaction.getOperationsCount(); index++) {
+      for (NodeId node : Operations.listNodes(transaction.getOperations(index))) {
+        if (!createdNodes.contains(node) && !view.isLive(node)) {
+          return false;
+        }
+      }
+      NodeId createdNode =
+          Operations.findCreatedNode(transaction.getId(), index, transaction.getOperations(index));
+      if (createdNode != null) {
+        createdNodes.add(createdNode);
+      }
+    }
+    return true;
+  }
+
+  private static long getTimestamp(OutboxEntry entry) {
+    return Outbox.getVerdict(entry).getTimestamp();
+  }
+}
