@@ -166,7 +166,7 @@ export class Failover {
 
   async #getToken(): Promise<string> {
     const { token } = this.endpoint.options;
-    return typeof token === "function" ? token() : token;
+    return (typeof token === "function" ? await token() : token).trim();
   }
 }
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  *
  * @param urls supplies the base URLs of the nodes; called before each request
  * @param tokens supplies the bearer token; called before each request, and once more if the server
- *     rejects the token
+ *     rejects the token. Surrounding white space, such as a file's newline, is ignored
  * @param random the source of transaction nonces, placement keys and jitter. Two stores must never
  *     draw the same nonces, so only a simulation should replace the default {@link SecureRandom}
  */
@@ -29,6 +29,11 @@ public record ClientOptions(
 
   public static ClientOptions of(Supplier<List<String>> urls, Supplier<String> tokens) {
     return new ClientOptions(urls, tokens, new OkHttpConnection(), Clock.SYSTEM, SECURE_RANDOM);
+  }
+
+  /** Returns the current token without surrounding white space. */
+  public String getToken() {
+    return tokens.get().strip();
   }
 
   public ClientOptions withConnection(Connection newConnection) {

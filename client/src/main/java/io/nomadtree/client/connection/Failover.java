@@ -80,7 +80,7 @@ public final class Failover {
     call =
         new Call(
             urls.get(Math.floorMod(index, urlCount)),
-            options.tokens().get(),
+            options.getToken(),
             remainingMillis,
             idleTimeoutMillis,
             timeoutCount == 0 && urlCount > 1 ? FIRST_CONNECT_TIMEOUT_MILLIS : idleTimeoutMillis,
@@ -139,7 +139,7 @@ public final class Failover {
 
   private boolean tryRenewToken() {
     boolean isRenewed =
-        !hasRenewedToken && call != null && !options.tokens().get().equals(call.token());
+        !hasRenewedToken && call != null && !options.getToken().equals(call.token());
     hasRenewedToken = true;
     return isRenewed;
   }
