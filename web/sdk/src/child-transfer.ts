@@ -42,7 +42,8 @@ function copyEnsuredNode(transaction: TransactionBuilder, node: TreeNode, destin
   if (!node.carriesFields) {
     throw createNotCarried("fields", node.id);
   }
-  const copy = transaction.ensure(destination, node.name);
+  // The merge forwards later work by the name's bytes.
+  const copy = transaction.ensureExactName(destination, node.name);
   if (node.fields.size > 0 && !transaction.snapshot.getNode(copy).carriesFields) {
     throw createNotCarried("fields", copy);
   }

@@ -6,6 +6,7 @@ import {
   type Timestamp,
   type TransactionId,
 } from "./model/ids.js";
+import { addSpellings } from "./model/node-names.js";
 import { Scope, type Subscription } from "./model/scope.js";
 import type { Refusal, Transaction, Verdict } from "./model/transaction.js";
 import { getRefused, planRetry, type Amendments } from "./retry.js";
@@ -54,7 +55,9 @@ export class Device {
   async subscribe(entries: readonly (string | Subscription)[]): Promise<void> {
     const parsed = entries.map((entry) => (typeof entry === "string" ? { path: entry } : entry));
     Scope.from(parsed);
-    const subscriptions = parsed.map(({ path, depth, excludedPaths = [] }) =>
+    const expanded = addSpellings(parsed);
+    Scope.from(expanded);
+    const subscriptions = expanded.map(({ path, depth, excludedPaths = [] }) =>
       create(SubscriptionSchema, { path, depth, excludedPaths: [...excludedPaths] }),
     );
     await this.#local.runExclusive(async () => {

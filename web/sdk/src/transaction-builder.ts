@@ -1,6 +1,7 @@
 import { transferChildren } from "./child-transfer.js";
 import { Decimal, type DecimalInput } from "./model/decimal.js";
 import { drawPlacementKey, type NodeId, type Placement } from "./model/ids.js";
+import { normalizeName } from "./model/node-names.js";
 import type { FieldWrite, Operation } from "./model/operation.js";
 import { toValue, type Reference, type Value, type ValueInput } from "./model/values.js";
 import type { TransactionDraft } from "./view/transaction-draft.js";
@@ -92,7 +93,7 @@ export class TransactionBuilder {
     return this.#create({
       op: "insert",
       parent,
-      name,
+      name: this.#draft.reader.selectChildName(parent, name),
       fields: Object.fromEntries(presentFields),
       placementKey,
     });
@@ -100,6 +101,11 @@ export class TransactionBuilder {
 
   /** Gets or creates the child called `name`. Concurrent calls yield the same node. */
   ensure(parent: NodeId, name: string): NodeId {
+    return this.ensureExactName(parent, this.#draft.reader.selectChildName(parent, name));
+  }
+
+  /** @internal Like `ensure`, without Unicode normalization. */
+  ensureExactName(parent: NodeId, name: string): NodeId {
     return this.#create({ op: "ensure", parent, name });
   }
 
@@ -118,7 +124,7 @@ export class TransactionBuilder {
 
   /** An empty `name` removes the name. */
   rename(node: NodeId, name: string): void {
-    this.append({ op: "rename", node, name });
+    this.append({ op: "rename", node, name: normalizeName(name) });
   }
 
   /**

@@ -1,5 +1,6 @@
 import { NomadtreeError } from "../model/errors.js";
 import { parseNodeId, ROOT_ID, ZERO_TIMESTAMP, type NodeId } from "../model/ids.js";
+import { selectSpelling } from "../model/node-names.js";
 import { formatPath, parsePath } from "../model/paths.js";
 import { compareText } from "../model/values.js";
 import type { Overlay } from "./overlay.js";
@@ -64,6 +65,14 @@ export class OverlayReader implements TreeReader {
     return node;
   }
 
+  /** Returns `name` in NFC, unless a child of `parent` has exactly that spelling. */
+  selectChildName(parent: NodeId, name: string): string {
+    return selectSpelling(
+      name,
+      (spelling) => this.overlay.findChild(parent, spelling) !== undefined,
+    );
+  }
+
   checkOpen(): void {
     if (this.#isClosed) {
       throw new Error("a reader or transaction is used after its callback returned");
@@ -82,7 +91,7 @@ export class OverlayReader implements TreeReader {
     let id = isPath ? ROOT_ID : parseNodeId(address);
     let missingNames: string[] | undefined;
     for (const [level, name] of names.entries()) {
-      const child = this.overlay.findChild(id, name);
+      const child = this.overlay.findChild(id, this.selectChildName(id, name));
       if (!child) {
         missingNames = names.slice(0, level + 1);
         break;

@@ -62,7 +62,7 @@ final class ChildTransfer {
     if (!node.carriesFields()) {
       throw createNotCarried("fields", node.id());
     }
-    NodeId copy = transaction.ensure(destination, node.name());
+    NodeId copy = transaction.ensureExactName(destination, node.name());
     if (!node.fields().isEmpty() && !reader.getNode(copy).carriesFields()) {
       throw createNotCarried("fields", copy);
     }

@@ -14,6 +14,7 @@ import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.client.sync.TransferLimits;
 import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeReader;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
@@ -77,7 +78,7 @@ public final class Device implements AutoCloseable {
 
   /** Replaces the subscriptions, which can be cut by depth or excluded paths. */
   public void subscribe(List<Subscription> subscriptions) {
-    local.setSubscriptions(subscriptions);
+    local.setSubscriptions(NodeNames.addSpellings(subscriptions));
   }
 
   public List<Subscription> getSubscriptions() {

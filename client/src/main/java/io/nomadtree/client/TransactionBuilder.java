@@ -4,6 +4,7 @@ import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Add;
@@ -89,7 +90,8 @@ public final class TransactionBuilder {
   }
 
   public NodeId insert(NodeId parent, String name, Map<String, ?> fields, Placement placement) {
-    Insert.Builder insert = Insert.newBuilder().setParent(parent.toBytes()).setName(name);
+    Insert.Builder insert =
+        Insert.newBuilder().setParent(parent.toBytes()).setName(selectChildName(parent, name));
     if (placement != Placement.INHERIT) {
       insert.setPlacementKey(placement.createKey(parent.placementKey(), random.nextLong()));
     }
@@ -104,6 +106,15 @@ public final class TransactionBuilder {
 
   /** Gets or creates the child called {@code name}. Concurrent calls yield the same node. */
   public NodeId ensure(NodeId parent, String name) {
+    return ensureExactName(parent, selectChildName(parent, name));
+  }
+
+  /** Returns {@code name} in NFC, unless a child of {@code parent} has exactly that spelling. */
+  public String selectChildName(NodeId parent, String name) {
+    return draft.selectChildName(parent, name);
+  }
+
+  NodeId ensureExactName(NodeId parent, String name) {
     Ensure.Builder ensure = Ensure.newBuilder().setParent(parent.toBytes()).setName(name);
     return Objects.requireNonNull(append(Operation.newBuilder().setEnsure(ensure).build()));
   }
@@ -124,7 +135,8 @@ public final class TransactionBuilder {
 
   /** An empty {@code name} removes the name. */
   public void rename(NodeId node, String name) {
-    Rename.Builder rename = Rename.newBuilder().setNode(node.toBytes()).setName(name);
+    Rename.Builder rename =
+        Rename.newBuilder().setNode(node.toBytes()).setName(NodeNames.normalize(name));
     append(Operation.newBuilder().setRename(rename).build());
   }
 

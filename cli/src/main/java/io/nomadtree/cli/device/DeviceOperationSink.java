@@ -15,6 +15,11 @@ record DeviceOperationSink(TransactionBuilder transaction) implements OperationS
   }
 
   @Override
+  public String selectChildName(NodeId parent, String name) {
+    return transaction.selectChildName(parent, name);
+  }
+
+  @Override
   public @Nullable NodeId appendOperation(Operation operation) {
     return transaction.append(operation);
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.Replica;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Scope;
@@ -90,7 +91,7 @@ public final class LocalView implements TreeReader {
     List<String> names = TreePaths.parse(path);
     ViewNode node = overlay.findNode(NodeId.ROOT);
     for (int level = 0; node != null && level < names.size(); level++) {
-      node = overlay.findChild(node.id, names.get(level));
+      node = overlay.findChild(node.id, selectChildName(node.id, names.get(level)));
     }
     return node == null ? null : node.toTreeNode();
   }
@@ -113,11 +114,15 @@ public final class LocalView implements TreeReader {
         .collect(Collectors.toList());
   }
 
+  String selectChildName(NodeId parent, String name) {
+    return NodeNames.selectSpelling(name, spelling -> overlay.findChild(parent, spelling) != null);
+  }
+
   NodeId resolvePath(String path) {
     List<String> names = TreePaths.parse(path);
     NodeId id = NodeId.ROOT;
     for (int level = 0; level < names.size(); level++) {
-      ViewNode child = overlay.findChild(id, names.get(level));
+      ViewNode child = overlay.findChild(id, selectChildName(id, names.get(level)));
       if (child == null) {
         String missingPath = TreePaths.format(names.subList(0, level + 1));
         throw getLiveNode(id).scope.getChild(names.get(level)) == null

@@ -50,6 +50,11 @@ public final class TransactionDraft {
     return view.resolvePath(path);
   }
 
+  public String selectChildName(NodeId parent, String name) {
+    checkOpen();
+    return view.selectChildName(parent, name);
+  }
+
   /** Returns the value of a field, or throws {@code NOT_FOUND} if the device does not know it. */
   public Value getValue(NodeId node, String field) {
     checkOpen();

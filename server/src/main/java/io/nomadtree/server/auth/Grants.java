@@ -1,5 +1,6 @@
 package io.nomadtree.server.auth;
 
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Subscription;
@@ -83,8 +84,12 @@ public final class Grants {
   }
 
   private void grant(String path, Right granted) {
+    NodeNames.listSpellings(path).forEach(names -> grant(names, granted));
+  }
+
+  private void grant(List<String> names, Right granted) {
     Grants position = this;
-    for (String name : TreePaths.parse(path)) {
+    for (String name : names) {
       if (position.children == null) {
         position.children = new HashMap<>();
       }
@@ -124,6 +129,15 @@ public final class Grants {
       position = position.getChild(name);
     }
     return position;
+  }
+
+  /** Returns the names of the first readable spelling of {@code path}, or else its own names. */
+  public List<String> parseReadablePath(String path) {
+    List<List<String>> spellings = NodeNames.listSpellings(path);
+    return spellings.stream()
+        .filter(names -> getDescendant(names).allows(Right.READ))
+        .findFirst()
+        .orElse(spellings.getFirst());
   }
 
   /** Returns subscriptions that cover the readable part of {@code subscription}. For the root. */

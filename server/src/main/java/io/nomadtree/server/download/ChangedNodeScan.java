@@ -2,6 +2,7 @@ package io.nomadtree.server.download;
 
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Subscription;
@@ -57,7 +58,8 @@ public final class ChangedNodeScan {
       long to,
       Executor executor,
       Consumer<NodeId> consumer) {
-    Scope scope = Scope.of(List.of(Subscription.newBuilder().setPath(path).build()));
+    Scope scope =
+        Scope.of(NodeNames.addSpellings(List.of(Subscription.newBuilder().setPath(path).build())));
     ScanTask task =
         from == 0
             ? ScanTask.createFullWalk(NodeId.ROOT, scope)

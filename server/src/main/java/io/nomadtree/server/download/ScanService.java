@@ -2,6 +2,7 @@ package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.HeadersRequest;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Serves a shard leader's reads at a timestamp. Call it on the shard's scheduler; the reads
@@ -110,14 +112,14 @@ public final class ScanService {
     try (TreeReader reader = leadership.getState().getTree().openReader()) {
       while (nameCount < request.getNamesCount()
           && current.placementKey() == start.placementKey()) {
+        NodeId parent = current;
+        long timestamp = request.getTimestamp();
+        Function<String, List<Edge>> findEdges =
+            name -> reader.getEdges().find(parent, name, timestamp, timestamp);
         List<Edge> edges =
-            reader
-                .getEdges()
-                .find(
-                    current,
-                    request.getNames(nameCount++),
-                    request.getTimestamp(),
-                    request.getTimestamp());
+            findEdges.apply(
+                NodeNames.selectSpelling(
+                    request.getNames(nameCount++), name -> !findEdges.apply(name).isEmpty()));
         if (edges.isEmpty()) {
           return PathResponse.getDefaultInstance();
         }

@@ -144,7 +144,7 @@ public final class SnapshotRead {
 
   private CompletableFuture<Optional<NodeId>> findTarget() {
     if (!request.hasNode()) {
-      authorize(TreePaths.parse(request.getPath()));
+      authorize(getGrants().parseReadablePath(request.getPath()));
       return resolvePath(services.router(), NodeId.ROOT, authorizedPath, response.getTimestamp());
     }
     NodeId node = NodeId.of(request.getNode());

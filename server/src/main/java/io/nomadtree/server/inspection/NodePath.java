@@ -1,10 +1,11 @@
 package io.nomadtree.server.inspection;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.TreePaths;
+import io.nomadtree.core.NodeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ public record NodePath(@Nullable NodePath parent, NodeId node, String name) {
 
   /** Returns whether the node is at or below the path with the given names. */
   public boolean isWithin(List<String> subtree) {
-    return subtree.isEmpty() || TreePaths.startsWith(getNames(), subtree);
+    List<String> names = subtree.isEmpty() ? subtree : getNames();
+    return names.size() >= subtree.size()
+        && IntStream.range(0, subtree.size())
+            .allMatch(level -> NodeNames.selectsName(subtree.get(level), names.get(level)));
   }
 
   /** Returns the path with "(ID)" in place of each missing name. */

@@ -3,6 +3,7 @@ package io.nomadtree.server.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Values;
@@ -84,8 +85,9 @@ public final class OperationParser {
       case "insert" -> operation.setInsert(parseInsert(json));
       case "ensure" -> {
         json.allowKeys("op", "parent", "name", "as");
-        yield operation.setEnsure(
-            Ensure.newBuilder().setParent(getNode(json, "parent")).setName(json.getText("name")));
+        ByteString parent = getNode(json, "parent");
+        String name = sink.selectChildName(NodeId.of(parent), json.getText("name"));
+        yield operation.setEnsure(Ensure.newBuilder().setParent(parent).setName(name));
       }
       case "set" -> operation.setSet(parseSet(json));
       case "repoint" -> {
@@ -99,7 +101,8 @@ public final class OperationParser {
       }
       case "rename" -> {
         json.allowKeys("op", "node", "name");
-        String name = json.getValue("name").isNull() ? "" : json.getText("name");
+        String name =
+            json.getValue("name").isNull() ? "" : NodeNames.normalize(json.getText("name"));
         yield operation.setRename(Rename.newBuilder().setNode(getNode(json, "node")).setName(name));
       }
       case "add" -> operation.setAdd(parseAdd(json));
@@ -149,7 +152,8 @@ public final class OperationParser {
               throw Arguments.createMalformed(
                   "unknown placement \"" + placementName + "\"; expected near, spread or inherit");
         };
-    insert.setParent(getNode(json, "parent")).setName(json.getText("name", ""));
+    insert.setParent(getNode(json, "parent"));
+    insert.setName(sink.selectChildName(NodeId.of(insert.getParent()), json.getText("name", "")));
     long parentKey = NodeId.of(insert.getParent()).placementKey();
     return placement == Placement.INHERIT
         ? insert

@@ -9,6 +9,9 @@ public interface OperationSink {
   /** Returns the node at {@code path} after the operations so far, or throws {@code NOT_FOUND}. */
   NodeId resolvePath(String path);
 
+  /** Returns {@code name} in NFC, unless a child of {@code parent} has exactly that spelling. */
+  String selectChildName(NodeId parent, String name);
+
   /** Adds {@code operation}, and returns the node that an insert or ensure yields. */
   @Nullable NodeId appendOperation(Operation operation);
 

@@ -3,7 +3,6 @@ package io.nomadtree.server.office;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
@@ -128,7 +127,7 @@ record ClusterAccess(
 
   /** Returns the names of {@code path}, or throws if the token may not read it. */
   List<String> checkReadable(String path) {
-    List<String> names = TreePaths.parse(path);
+    List<String> names = Grants.of(principal).parseReadablePath(path);
     if (!getReadGrants().test(names)) {
       throw createNoGrant(path);
     }

@@ -2,9 +2,9 @@ package io.nomadtree.server.office;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.TransactionFormat;
-import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.Transaction;
@@ -96,16 +96,24 @@ final class ServerDraft implements OperationSink {
 
   @Override
   public NodeId resolvePath(String path) {
-    List<String> names = TreePaths.parse(path);
+    List<String> names = grants.parseReadablePath(path);
     if (!names.isEmpty() && !grants.getDescendant(names).allows(Grants.Right.READ)) {
       throw ClusterAccess.createNoGrant(path);
     }
     NodeId node = NodeId.ROOT;
     for (String name : names) {
-      node = findChild(new Slot(node, name)).orElseThrow(() -> ClusterAccess.createNoPath(path));
+      node =
+          findChild(new Slot(node, selectChildName(node, name)))
+              .orElseThrow(() -> ClusterAccess.createNoPath(path));
     }
     resolvedNodes.add(node);
     return node;
+  }
+
+  @Override
+  public String selectChildName(NodeId parent, String name) {
+    return NodeNames.selectSpelling(
+        name, spelling -> findChild(new Slot(parent, spelling)).isPresent());
   }
 
   @Override

@@ -1,0 +1,77 @@
+package io.nomadtree.core;
+
+import io.nomadtree.protocol.Subscription;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Unicode normalization of the names and paths that callers supply. A new name is in NFC. The
+ * protocol and the storage compare bytes, so a stored name in another form is selected by exactly
+ * that spelling.
+ */
+public final class NodeNames {
+  private NodeNames() {}
+
+  /** Returns the NFC form of {@code name}, or throws if it is not a valid node name. */
+  public static String normalize(String name) {
+    TransactionFormat.checkNodeName(name);
+    return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  /** Returns {@code name} if {@code isStored} accepts it, and otherwise its NFC form. */
+  public static String selectSpelling(String name, Predicate<String> isStored) {
+    String normalized = normalize(name);
+    return normalized.equals(name) || isStored.test(name) ? name : normalized;
+  }
+
+  /** Returns whether the name that a caller supplied selects {@code storedName}. */
+  public static boolean selectsName(String suppliedName, String storedName) {
+    return suppliedName.equals(storedName) || normalize(suppliedName).equals(storedName);
+  }
+
+  /**
+   * Returns the stored paths that {@code path} can select: itself first, and then each that has
+   * only new names below some ancestor. A path in NFC has no other spelling.
+   */
+  public static List<List<String>> listSpellings(String path) {
+    List<String> names = TreePaths.parse(path);
+    List<List<String>> spellings = new ArrayList<>(List.of(names));
+    for (int level = names.size() - 1; level >= 0; level--) {
+      String normalized = normalize(names.get(level));
+      if (!normalized.equals(names.get(level))) {
+        List<String> spelling = new ArrayList<>(spellings.get(spellings.size() - 1));
+        spelling.set(level, normalized);
+        spellings.add(spelling);
+      }
+    }
+    return spellings;
+  }
+
+  /** Returns valid {@code subscriptions} with the other spellings of their paths added. */
+  public static List<Subscription> addSpellings(List<Subscription> subscriptions) {
+    Scope.of(subscriptions);
+    Set<Subscription> expanded = new LinkedHashSet<>();
+    for (Subscription subscription : subscriptions) {
+      for (List<String> path : listSpellings(subscription.getPath())) {
+        List<String> exclusions =
+            subscription.getExcludedPathsList().stream()
+                .flatMap(exclusion -> listSpellings(exclusion).stream())
+                .filter(exclusion -> TreePaths.startsWith(exclusion, path))
+                .map(TreePaths::format)
+                .distinct()
+                .toList();
+        expanded.add(
+            subscription.toBuilder()
+                .setPath(TreePaths.format(path))
+                .clearExcludedPaths()
+                .addAllExcludedPaths(exclusions)
+                .build());
+      }
+    }
+    return List.copyOf(expanded);
+  }
+}
