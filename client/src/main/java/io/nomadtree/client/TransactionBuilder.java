@@ -5,6 +5,7 @@ import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.Amendments;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Add;
@@ -84,7 +85,8 @@ public final class TransactionBuilder {
   }
 
   public NodeId insert(NodeId parent, String name, Map<String, ?> fields, Placement placement) {
-    Insert.Builder insert = Insert.newBuilder().setParent(parent.toBytes()).setName(name);
+    Insert.Builder insert =
+        Insert.newBuilder().setParent(parent.toBytes()).setName(selectChildName(parent, name));
     if (placement != Placement.INHERIT) {
       insert.setPlacementKey(placement.createKey(parent.placementKey(), random.nextLong()));
     }
@@ -99,8 +101,14 @@ public final class TransactionBuilder {
 
   /** Gets or creates the child called {@code name}. Concurrent calls yield the same node. */
   public NodeId ensure(NodeId parent, String name) {
-    Ensure.Builder ensure = Ensure.newBuilder().setParent(parent.toBytes()).setName(name);
+    Ensure.Builder ensure =
+        Ensure.newBuilder().setParent(parent.toBytes()).setName(selectChildName(parent, name));
     return Objects.requireNonNull(append(Operation.newBuilder().setEnsure(ensure).build()));
+  }
+
+  /** Returns {@code name} in NFC, unless a child of {@code parent} has exactly that spelling. */
+  public String selectChildName(NodeId parent, String name) {
+    return draft.selectChildName(parent, name);
   }
 
   /** Overwrites a field. It is refused if someone else has given the field another value. */
@@ -119,7 +127,8 @@ public final class TransactionBuilder {
 
   /** An empty {@code name} removes the name. */
   public void rename(NodeId node, String name) {
-    Rename.Builder rename = Rename.newBuilder().setNode(node.toBytes()).setName(name);
+    Rename.Builder rename =
+        Rename.newBuilder().setNode(node.toBytes()).setName(NodeNames.normalize(name));
     append(Operation.newBuilder().setRename(rename).build());
   }
 
