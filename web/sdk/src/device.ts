@@ -1,5 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { SubscriptionSchema } from "./generated/nomadtree/v1/tree_pb.js";
+import { checkFormat } from "./model/errors.js";
 import {
   parseTransactionId,
   toTimestamp,
@@ -8,19 +9,26 @@ import {
 } from "./model/ids.js";
 import { addSpellings } from "./model/node-names.js";
 import { Scope, type Subscription } from "./model/scope.js";
-import type { Refusal, Transaction, Verdict } from "./model/transaction.js";
-import { getRefused, planRetry, type Amendments } from "./retry.js";
+import {
+  getFirstAttempt,
+  type Refusal,
+  type Transaction,
+  type Verdict,
+} from "./model/transaction.js";
+import type { RetryConflict } from "./retry/conflict.js";
+import { addRetry } from "./retry/manual-retry.js";
+import { getRefusal, listLatestAttempts } from "./retry/refusals.js";
+import { Replayer, type Amendments } from "./retry/replayer.js";
 import { ServerClient } from "./server-client.js";
 import { reportUncaught } from "./state/listeners.js";
 import type { Query } from "./state/live-queries.js";
 import { LocalState, type ChangeCause } from "./state/local-state.js";
-import { saveTransactions, type SavedTransaction } from "./state/transaction-batch.js";
+import { TransactionBatch, type SavedTransaction } from "./state/transaction-batch.js";
 import type { Storage } from "./store/storage.js";
 import { AutoSync, type SyncStatus } from "./sync/auto-sync.js";
 import { createEndpoint, type ClientOptions } from "./sync/failover.js";
 import { Synchronizer, type SyncOptions, type SyncResult } from "./sync/synchronizer.js";
 import { TransactionBuilder } from "./transaction-builder.js";
-import type { TransactionDraft } from "./view/transaction-draft.js";
 
 /**
  * A replica of part of the tree, with a durable outbox. Reads are synchronous. A change resolves
@@ -79,9 +87,15 @@ export class Device {
    * outbox and visible in the local view. If `body` throws, nothing changes.
    */
   async transact<T>(body: (transaction: TransactionBuilder) => T): Promise<SavedTransaction<T>> {
-    const runBody = (draft: TransactionDraft) => body(new TransactionBuilder(draft));
-    const saved = await saveTransactions(this.#local, () => [runBody]);
-    return (saved as [SavedTransaction<T>])[0];
+    let result!: T;
+    const [saved] = await this.#saveTransactions((batch) =>
+      batch.addTransaction((draft) => {
+        result = body(new TransactionBuilder(draft));
+        checkSynchronous(result);
+        return true;
+      }),
+    );
+    return { ...(saved as SavedTransaction), result };
   }
 
   /** Runs the synchronous callback `query` on the local view. */
@@ -137,33 +151,57 @@ export class Device {
     );
   }
 
-  /** Returns the refused and invalid transactions that nobody has retried or dismissed. */
+  /**
+   * Returns the latest attempt of each piece of work that is refused or invalid, and that has no
+   * pending or committed retry or dismissal.
+   */
   getRefusals(): Refusal[] {
-    return this.#local.outbox.getRefusals();
+    return listLatestAttempts(this.#local.outbox.getFailedAttempts());
+  }
+
+  /** Returns the operations that would fail in `retry`, and queues nothing. */
+  previewRetry(
+    id: TransactionId,
+    amendments: Amendments = {},
+    refusals: readonly Refusal[] = this.#local.outbox.getFailedAttempts(),
+  ): RetryConflict[] {
+    const refusal = getRefusal(id, refusals);
+    let conflicts: RetryConflict[] = [];
+    TransactionBatch.build(this.#local, (batch) =>
+      batch.addTransaction((draft) => {
+        conflicts = new Replayer(amendments.redirects).replayAmended(refusal, amendments, draft);
+        return false;
+      }),
+    );
+    return conflicts;
   }
 
   /**
-   * Queues a copy of a refused transaction and of those that fell with it, on the current base, or
-   * none if a guard is false locally.
+   * Queues a replay of refused work, and then of each dependent that holds on the local view. It
+   * overwrites or discards only what its author observed. Anything else needs `amendments.consent`,
+   * except for an edit that the refusal named. Inserted nodes keep their IDs.
    *
-   * @param refusals the default is `getRefusals()`; an administrator can pass the server's
+   * It rejects with a `RetryConflictError` if `previewRetry` is not empty.
+   *
+   * @param id any attempt of the work
+   * @param refusals the default is the device's own; an administrator can pass the server's
    */
   retry(
     id: TransactionId,
     amendments: Amendments = {},
     refusals?: readonly Refusal[],
   ): Promise<SavedTransaction[]> {
-    return saveTransactions(this.#local, () =>
-      planRetry(id, refusals ?? this.getRefusals(), amendments),
+    return this.#saveTransactions((batch) =>
+      addRetry(batch, id, amendments, refusals ?? this.#local.outbox.getFailedAttempts()),
     );
   }
 
-  /** Queues the dismissal of a refused transaction. Its dependents stay listed. */
+  /** Queues the dismissal of all attempts of refused work. Its dependents stay listed. */
   dismiss(id: TransactionId, refusals?: readonly Refusal[]): Promise<SavedTransaction> {
-    return this.transact((transaction) => {
-      const { businessKey } = getRefused(id, refusals ?? this.getRefusals()).metadata;
-      transaction.setMetadata("dismissal", businessKey);
-      transaction.append({ op: "resolve", transaction: id, dismissed: true });
+    return this.transact((tx) => {
+      const { transaction } = getRefusal(id, refusals ?? this.#local.outbox.getFailedAttempts());
+      tx.setMetadata("dismissal", transaction.metadata.businessKey);
+      tx.append({ op: "resolve", transaction: getFirstAttempt(transaction), dismissed: true });
     });
   }
 
@@ -187,4 +225,17 @@ export class Device {
     await this.#synchronizer.close();
     await this.#local.close();
   }
+
+  #saveTransactions(fill: (batch: TransactionBatch) => void): Promise<SavedTransaction[]> {
+    const local = this.#local;
+    return local.runExclusive(() => TransactionBatch.build(local, fill).save("transactionSaved"));
+  }
+}
+
+function checkSynchronous(result: unknown): void {
+  if (result instanceof Promise) {
+    // It fails at its next operation, for the reason that is reported below.
+    result.catch(() => undefined);
+  }
+  checkFormat(!(result instanceof Promise), "the callback of a transaction must not be async");
 }

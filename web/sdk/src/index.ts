@@ -14,6 +14,7 @@ export {
   type Timestamp,
   type TransactionId,
 } from "./model/ids.js";
+export type { Loss } from "./model/observed-hash.js";
 export { findCreatedNode } from "./model/operation.js";
 export type {
   Add,
@@ -24,6 +25,7 @@ export type {
   Operation,
 } from "./model/operation.js";
 export type { Subscription } from "./model/scope.js";
+export { getFirstAttempt } from "./model/transaction.js";
 export type {
   CommittedOperation,
   CommittedVerdict,
@@ -42,7 +44,8 @@ export {
   type Value,
   type ValueInput,
 } from "./model/values.js";
-export type { Amendments } from "./retry.js";
+export { RetryConflictError, type CurrentFacts, type RetryConflict } from "./retry/conflict.js";
+export type { Amendments } from "./retry/replayer.js";
 export * from "./server-client.js";
 export type { Query } from "./state/live-queries.js";
 export type { ChangeCause } from "./state/local-state.js";

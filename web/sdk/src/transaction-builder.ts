@@ -1,4 +1,3 @@
-import { transferChildren } from "./child-transfer.js";
 import { Decimal, type DecimalInput } from "./model/decimal.js";
 import { drawPlacementKey, type NodeId, type Placement } from "./model/ids.js";
 import { normalizeName } from "./model/node-names.js";
@@ -38,13 +37,14 @@ export type Appender = (operation: Operation) => NodeId | undefined;
  */
 export class TransactionBuilder {
   readonly #draft: TransactionDraft;
+  readonly #appender: Appender;
 
-  /** @param append adds an operation, and returns the node that an insert or ensure yields */
   constructor(
     draft: TransactionDraft,
-    readonly append: Appender = (operation) => draft.append(operation),
+    appender: Appender = (operation) => draft.append(operation),
   ) {
     this.#draft = draft;
+    this.#appender = appender;
   }
 
   /** Snapshot reads, which record nothing: a concurrent change refuses nothing. */
@@ -101,12 +101,8 @@ export class TransactionBuilder {
 
   /** Gets or creates the child called `name`. Concurrent calls yield the same node. */
   ensure(parent: NodeId, name: string): NodeId {
-    return this.ensureExactName(parent, this.#draft.reader.selectChildName(parent, name));
-  }
-
-  /** @internal Like `ensure`, without Unicode normalization. */
-  ensureExactName(parent: NodeId, name: string): NodeId {
-    return this.#create({ op: "ensure", parent, name });
+    const spelling = this.#draft.reader.selectChildName(parent, name);
+    return this.#create({ op: "ensure", parent, name: spelling });
   }
 
   /** Overwrites a field. It is refused if someone else has given the field another value. */
@@ -172,21 +168,27 @@ export class TransactionBuilder {
     this.append({ op: "expectChildren", node });
   }
 
-  /** Ends `node` with its subtree, and forwards later work on it to `into`. */
+  /** Ends `node` with its subtree. The server forwards other devices' work on it to `into`. */
   merge(node: NodeId, into: NodeId): void {
-    this.append({ op: "merge", node, into });
+    this.append({ op: "merge", node, into, withChildren: false });
   }
 
   /**
    * Moves the children of `node` under `into`, and merges `node`. Children with the same name are
    * combined in the same way. Where both sides have a node, the fields of `into`'s side survive.
-   * The device must carry the children of every node that ends.
+   * The server does this on the tree of the commit, so children that the device lacks move too.
    */
   mergeWithChildren(node: NodeId, into: NodeId): void {
-    this.#draft.runAtomically(() => {
-      transferChildren(this, node, into);
-      this.merge(node, into);
-    });
+    this.append({ op: "merge", node, into, withChildren: true });
+  }
+
+  /**
+   * Adds an operation, with what the view displays as its observed properties. Returns the node that
+   * an insert or ensure yields.
+   */
+  append(operation: Operation): NodeId | undefined {
+    const ordinary = operation.isReplayed ? { ...operation, isReplayed: false } : operation;
+    return this.#appender(ordinary.op === "insert" ? { ...ordinary, id: undefined } : ordinary);
   }
 
   #create(operation: Operation): NodeId {

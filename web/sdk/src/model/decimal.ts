@@ -65,6 +65,15 @@ export class Decimal {
     return new Decimal((this.unscaled + half) / divisor, scale);
   }
 
+  /** Returns the equal number with the fewest fraction digits. */
+  stripTrailingZeros(): Decimal {
+    let { unscaled, scale } = this;
+    for (; scale > 0 && unscaled % 10n === 0n; scale--) {
+      unscaled /= 10n;
+    }
+    return new Decimal(unscaled, scale);
+  }
+
   /** Returns −1, 0 or 1. */
   compare(input: DecimalInput): number {
     return Math.sign(Number(this.subtract(input).unscaled));

@@ -23,6 +23,9 @@ export const ZERO_TIMESTAMP = "0".repeat(16) as Timestamp;
 
 const KEY_LENGTH = 16;
 const ENSURED_ORDINAL = "ffffffff";
+/** The ordinals of a first attempt's inserts are below this. */
+const MIN_ADDED_ORDINAL = 2 ** 20;
+const MAX_ADDED_ORDINAL = 2 ** 31 - 1;
 const MILLIS_SHIFT = 22n;
 const EPOCH_MILLIS = Date.UTC(2025, 0, 1);
 
@@ -94,6 +97,15 @@ export function getInsertedId(
   return (placementKey + transaction.slice(KEY_LENGTH) + ordinal) as NodeId;
 }
 
+/** Returns a random ID for a node that a retry inserts and `firstAttempt` did not. */
+export function drawAddedId(
+  firstAttempt: TransactionId,
+  insert: Parameters<typeof getInsertedId>[2],
+): NodeId {
+  const offset = Number(drawKey() % BigInt(MAX_ADDED_ORDINAL - MIN_ADDED_ORDINAL));
+  return getInsertedId(firstAttempt, MIN_ADDED_ORDINAL + offset, insert);
+}
+
 /** Returns the ID of the child that `ensure` gets or creates. */
 export function getEnsuredId(parent: NodeId, name: string): NodeId {
   const hash = sha256(concatBytes(hexToBytes(parent), utf8ToBytes(name)));
@@ -103,9 +115,4 @@ export function getEnsuredId(parent: NodeId, name: string): NodeId {
 
 export function isEnsured(node: NodeId): boolean {
   return node.endsWith(ENSURED_ORDINAL);
-}
-
-/** Returns the index of the insert that created `node` in its transaction. */
-export function getOrdinal(node: NodeId): number {
-  return parseInt(node.slice(2 * KEY_LENGTH), 16);
 }

@@ -1,16 +1,7 @@
 /** The checks on operations that need no state. Each throws `MALFORMED` or `LIMIT_EXCEEDED`. */
 import { Decimal } from "./decimal.js";
 import { checkFormat, checkLimit } from "./errors.js";
-import {
-  getInsertedId,
-  getOrdinal,
-  isEnsured,
-  parseNodeId,
-  parseTransactionId,
-  ROOT_ID,
-  type NodeId,
-  type TransactionId,
-} from "./ids.js";
+import { isEnsured, parseNodeId, parseTransactionId, ROOT_ID, type NodeId } from "./ids.js";
 import * as limits from "./limits.js";
 import {
   listNodes,
@@ -38,12 +29,8 @@ export function checkOperationCounts(operations: readonly Operation[]): void {
   );
 }
 
-/** Checks an operation that follows `earlier` in the transaction `id`. */
-export function checkOperationFormat(
-  operation: Operation,
-  id: TransactionId,
-  earlier: readonly Operation[],
-): void {
+/** @param insertedIds the nodes that earlier operations of the same transaction insert */
+export function checkOperationFormat(operation: Operation, insertedIds: ReadonlySet<NodeId>): void {
   listNodes(operation).forEach(parseNodeId);
   switch (operation.op) {
     case "insert":
@@ -67,6 +54,10 @@ export function checkOperationFormat(
     case "merge":
       checkFormat(operation.node !== ROOT_ID, "the root cannot be merged");
       checkFormat(operation.node !== operation.into, "a node cannot be merged into itself");
+      checkFormat(
+        !operation.withChildren || !isEnsured(operation.node),
+        "a node that ensure created cannot be merged with its children",
+      );
       break;
     case "resolve":
       parseTransactionId(operation.transaction);
@@ -76,7 +67,7 @@ export function checkOperationFormat(
     default:
       checkFieldOperation(operation);
       for (const write of "otherwise" in operation ? operation.otherwise : []) {
-        checkFallback(write, id, earlier);
+        checkFallback(write, insertedIds);
       }
   }
 }
@@ -132,13 +123,11 @@ function checkExpect({ equals, min, max }: Expect): void {
   );
 }
 
-function checkFallback(write: FieldWrite, id: TransactionId, earlier: readonly Operation[]): void {
+function checkFallback(write: FieldWrite, insertedIds: ReadonlySet<NodeId>): void {
   checkFieldName(write.field);
   checkValue(write.value);
-  const ordinal = getOrdinal(write.node);
-  const creator = earlier[ordinal];
   checkFormat(
-    creator?.op === "insert" && getInsertedId(id, ordinal, creator) === write.node,
+    insertedIds.has(write.node),
     "otherwise can only set fields of nodes that its transaction inserted earlier",
   );
   checkFormat(!isLiveReference(write.value), "otherwise cannot set a live reference");

@@ -8,6 +8,17 @@ export interface FieldWrite {
   readonly value: Value;
 }
 
+/** 32 hexadecimal digits that stand for what a view displayed; see docs/validation.md. */
+export type ObservedHash = string;
+
+export interface Overwrite extends FieldWrite {
+  readonly op: "set" | "repoint";
+  /** The displayed value. Both this and `observedHash` are undefined if it was not carried. */
+  readonly observed?: Value | undefined;
+  /** In place of a long text. */
+  readonly observedHash?: ObservedHash | undefined;
+}
+
 export interface Insert {
   readonly op: "insert";
   readonly parent: NodeId;
@@ -15,6 +26,8 @@ export interface Insert {
   readonly fields: Readonly<Record<string, Value>>;
   /** 16 hexadecimal digits. Undefined means the parent's. */
   readonly placementKey?: string | undefined;
+  /** Only in a retry, whose nodes keep the IDs of the first attempt. */
+  readonly id?: NodeId | undefined;
 }
 
 export interface Add {
@@ -25,6 +38,8 @@ export interface Add {
   readonly min?: Decimal | undefined;
   readonly max?: Decimal | undefined;
   readonly otherwise: readonly FieldWrite[];
+  /** With `otherwise`: whether the view showed its effect. */
+  readonly predictsFallback?: boolean | undefined;
 }
 
 /** Has either `equals`, or one or both bounds. */
@@ -36,21 +51,61 @@ export interface Expect {
   readonly min?: Value | undefined;
   readonly max?: Value | undefined;
   readonly otherwise: readonly FieldWrite[];
+  /** With `otherwise`: whether the view showed its effect. */
+  readonly predictsFallback?: boolean | undefined;
 }
 
 /** An operation that reads or writes one field. */
 export type FieldOperation =
-  (FieldWrite & { readonly op: "set" | "repoint" | "max" | "min" }) | Add | Expect;
+  Overwrite | (FieldWrite & { readonly op: "max" | "min" }) | Add | Expect;
 
-export type Operation =
+export interface Move {
+  readonly op: "move";
+  readonly node: NodeId;
+  readonly parent: NodeId;
+  /** Undefined if the view did not carry the node. */
+  readonly observedParent?: NodeId | undefined;
+}
+
+export interface Rename {
+  readonly op: "rename";
+  readonly node: NodeId;
+  readonly name: string;
+  /** Undefined if the view did not carry the node. */
+  readonly observedName?: string | undefined;
+}
+
+export interface ExpectChildren {
+  readonly op: "expectChildren";
+  readonly node: NodeId;
+  readonly observedHash?: ObservedHash | undefined;
+}
+
+/** A `delete` or `merge`. */
+export type Ending = {
+  readonly node: NodeId;
+  /** Of the facts that the operation discarded in the view. */
+  readonly observedHash?: ObservedHash | undefined;
+  readonly observedNodes?: readonly NodeId[];
+} & (
+  | { readonly op: "delete" }
+  | { readonly op: "merge"; readonly into: NodeId; readonly withChildren: boolean }
+);
+
+/** The SDK sets the `observed` and `predictsFallback` properties from the local view. */
+export type Operation = (
   | FieldOperation
   | Insert
   | { readonly op: "ensure"; readonly parent: NodeId; readonly name: string }
-  | { readonly op: "move"; readonly node: NodeId; readonly parent: NodeId }
-  | { readonly op: "rename"; readonly node: NodeId; readonly name: string }
-  | { readonly op: "delete" | "expectChildren"; readonly node: NodeId }
-  | { readonly op: "merge"; readonly node: NodeId; readonly into: NodeId }
-  | { readonly op: "resolve"; readonly transaction: TransactionId; readonly dismissed: boolean };
+  | Move
+  | Rename
+  | ExpectChildren
+  | Ending
+  | { readonly op: "resolve"; readonly transaction: TransactionId; readonly dismissed: boolean }
+) & {
+  /** A retry copied it, so it overwrites or discards only what equals its observed properties. */
+  readonly isReplayed?: boolean | undefined;
+};
 
 /** Returns the node that an `insert` or `ensure` yields, or undefined for other kinds. */
 export function findCreatedNode(
@@ -61,7 +116,9 @@ export function findCreatedNode(
   if (operation.op === "ensure") {
     return getEnsuredId(operation.parent, operation.name);
   }
-  return operation.op === "insert" ? getInsertedId(transaction, index, operation) : undefined;
+  return operation.op === "insert"
+    ? (operation.id ?? getInsertedId(transaction, index, operation))
+    : undefined;
 }
 
 /** Returns every node that `operation` names or refers to. */

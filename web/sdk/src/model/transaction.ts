@@ -15,6 +15,8 @@ export interface Transaction {
   readonly base: Timestamp;
   readonly operations: readonly Operation[];
   readonly metadata: Metadata;
+  /** Only in a retry: the first attempt of this work. */
+  readonly firstAttempt?: TransactionId | undefined;
 }
 
 /** A committed operation. `op`, `node` and `author` are missing if the reader may not read it. */
@@ -64,10 +66,20 @@ export interface InvalidVerdict extends FailedVerdict {
 
 export type Verdict = CommittedVerdict | RefusedVerdict | InvalidVerdict;
 
-/** A refused or invalid transaction that nobody has retried or dismissed. */
+/** A refused or invalid attempt of work that nobody has dismissed or retried with success. */
 export interface Refusal {
   readonly transaction: Transaction;
   readonly verdict: RefusedVerdict | InvalidVerdict;
+}
+
+/** Returns the ID that all attempts of the work of `attempt` share. */
+export function getFirstAttempt(attempt: Transaction): TransactionId {
+  return attempt.firstAttempt ?? attempt.id;
+}
+
+/** Returns whether a restore lost the state that the failed transaction was made on. */
+export function isBaseLost(verdict: Verdict): boolean {
+  return verdict.status === "invalid" && verdict.error.code === "BASE_LOST";
 }
 
 /** Returns the transactions that `transaction` retries or dismisses. */

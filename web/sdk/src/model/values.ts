@@ -8,7 +8,7 @@ export interface Reference {
   readonly pinned: boolean;
   /** For a pinned reference, the snapshot in which to read the target. The SDK sets it. */
   readonly pinnedTimestamp?: Timestamp;
-  /** Only in an operation: a live reference that was copied, so its target may have ended. */
+  /** Only in an operation of version 0.1: a copied live reference, whose target may have ended. */
   readonly isCopy?: boolean;
 }
 

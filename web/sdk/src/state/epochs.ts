@@ -2,6 +2,7 @@ import type { DeviceState } from "../generated/nomadtree/client/store_pb.js";
 import type { SyncEnd } from "../generated/nomadtree/v1/api_pb.js";
 import { NomadtreeError } from "../model/errors.js";
 import { parseKey, toTimestamp } from "../model/ids.js";
+import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
 import type { Outbox } from "./outbox.js";
 
 /**
@@ -9,21 +10,30 @@ import type { Outbox } from "./outbox.js";
  * the replica, the verdicts and the pending transactions each move to the new epoch at their own
  * time, and a timestamp of another epoch means nothing to the server.
  */
-export function getRequestPosition(state: DeviceState, outbox: Outbox) {
+export async function getRequestPosition(state: DeviceState, outbox: Outbox) {
   const epoch = state.serverEpoch || (outbox.uncovered.at(-1)?.verdictMessage.epoch ?? state.epoch);
   const keepIfValid = (timestamp: bigint, itsEpoch: number) =>
     itsEpoch === 0 || epoch === 0 || itsEpoch === epoch ? timestamp : 0n;
   const watermark = keepIfValid(state.watermark, state.epoch);
+  const getBase = (entry: OutboxEntry) =>
+    keepIfValid(parseKey(entry.transaction.base), entry.epoch);
+  const getEffectiveBase = (entry: DecidedEntry) => {
+    const { effectiveBase, epoch: verdictEpoch } = entry.verdictMessage;
+    return effectiveBase === undefined ? getBase(entry) : keepIfValid(effectiveBase, verdictEpoch);
+  };
+  // The pin covers each effective base. That of a transaction saved during this request can be the
+  // effective base of any pending one, also of one in this request.
+  const bases = [
+    ...outbox.pending.map(getBase),
+    ...(await outbox.readFailedPredecessors()).map(getEffectiveBase),
+  ];
   return {
     epoch,
     epochOrigins: state.epochOrigins,
-    // A new transaction can inherit the base of any pending one, also of one in this request.
-    oldestBase: outbox.pending
-      .map((entry) => keepIfValid(parseKey(entry.transaction.base), entry.epoch))
-      .reduce(
-        (lowest, base) => (base < lowest ? base : lowest),
-        state.resendSequence ? 0n : watermark,
-      ),
+    oldestBase: bases.reduce(
+      (lowest, base) => (base < lowest ? base : lowest),
+      state.resendSequence ? 0n : watermark,
+    ),
     minimumWatermark: outbox.uncovered
       .map(({ verdictMessage }) => keepIfValid(verdictMessage.timestamp, verdictMessage.epoch))
       .reduce((highest, timestamp) => (timestamp > highest ? timestamp : highest), watermark),

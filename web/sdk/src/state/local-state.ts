@@ -15,6 +15,7 @@ import { Outbox } from "./outbox.js";
 /** Why the local view, the outbox, the list of refusals or the subscriptions changed. */
 export type ChangeCause =
   | "transactionSaved"
+  | "retryQueued"
   | "verdictsReceived"
   | "downloadApplied"
   | "subscriptionsChanged"

@@ -1,9 +1,9 @@
 import { toTimestampDifference, type TransactionId } from "../model/ids.js";
-import { getResolvedIds, type Refusal } from "../model/transaction.js";
+import { getFirstAttempt, getResolvedIds, type Refusal } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
 
-const RETENTION = toTimestampDifference(30 * 24 * 3600 * 1000);
+export const RETENTION = toTimestampDifference(30 * 24 * 3600 * 1000);
 const MAX_UPLOAD_COUNT = 2000;
 const MAX_EXPIRY_BATCH_SIZE = 1024;
 
@@ -49,12 +49,27 @@ export class Outbox {
     return this.lastSequence - BigInt(this.pending.length);
   }
 
-  getRefusals(): Refusal[] {
+  /** The sequence number of the oldest entry that was pending when a pending one was made. */
+  get #firstPredecessorSequence(): bigint {
+    const [first] = this.pending;
+    return first ? first.sequence - BigInt(first.pendingPredecessorCount) : this.lastSequence + 1n;
+  }
+
+  /** Returns each attempt of the failed work that has no pending retry or dismissal. */
+  getFailedAttempts(): Refusal[] {
     return this.unresolved.flatMap(({ transaction, verdict }) =>
-      verdict.status === "committed" || this.pendingResolutions.has(transaction.id)
+      verdict.status === "committed" || this.pendingResolutions.has(getFirstAttempt(transaction))
         ? []
         : { transaction, verdict },
     );
+  }
+
+  /** Returns the entries that have failed since a pending transaction was made on their effects. */
+  async readFailedPredecessors(): Promise<DecidedEntry[]> {
+    const firstSequence = this.#firstPredecessorSequence;
+    const count = Number(this.#lastDecidedSequence + 1n - firstSequence);
+    const entries = count === 0 ? [] : await this.store.readEntries(firstSequence, count);
+    return entries.filter(isDecided).filter(({ verdict }) => verdict.status !== "committed");
   }
 
   async append(entries: readonly OutboxEntry[], homeKey: bigint): Promise<void> {
@@ -85,14 +100,13 @@ export class Outbox {
     resolvedIds: readonly TransactionId[],
   ): Promise<void> {
     const { state } = this.store;
-    const committed = decided.filter((entry) => entry.verdict.status === "committed");
-    const allResolvedIds = new Set([
-      ...resolvedIds,
-      ...committed.flatMap(({ transaction }) => [transaction.id, ...getResolvedIds(transaction)]),
-    ]);
-    const unresolved = mergeEntries(this.unresolved, decided).filter(
-      (entry) => !allResolvedIds.has(entry.transaction.id),
+    const failed = mergeEntries(this.unresolved, decided).filter(
+      ({ verdict }) => verdict.status !== "committed",
     );
+    const unresolved = removeResolved(failed, [
+      ...resolvedIds,
+      ...decided.flatMap(listResolvedIds),
+    ]);
     const lastSequence = decided.at(-1)?.sequence ?? 0n;
     let { resendSequence } = state;
     if (resendSequence !== 0n && lastSequence !== 0n) {
@@ -132,6 +146,7 @@ export class Outbox {
       const timestamp = verdictMessage?.timestamp ?? 0n;
       return (
         sequence < coveredSequence &&
+        sequence < this.#firstPredecessorSequence &&
         (timestamp <= backupHorizon || timestamp < watermark - RETENTION)
       );
     };
@@ -156,6 +171,26 @@ export class Outbox {
       getResolvedIds(entry.transaction).forEach((id) => this.pendingResolutions.add(id));
     }
   }
+}
+
+/** Returns the transactions that the verdict of `entry` shows to be resolved. */
+function listResolvedIds({ transaction, verdict }: DecidedEntry): TransactionId[] {
+  if (verdict.status === "committed") {
+    return getResolvedIds(transaction);
+  }
+  const isSuperseded = verdict.operationIndex === 0 && verdict.guardFailure === "ALREADY_RESOLVED";
+  return isSuperseded && transaction.firstAttempt ? [transaction.firstAttempt] : [];
+}
+
+/** Removes all attempts of the work that one of `resolvedIds` is an attempt of. */
+function removeResolved(entries: readonly DecidedEntry[], resolvedIds: readonly TransactionId[]) {
+  const ids = new Set(resolvedIds);
+  for (const { transaction } of entries) {
+    if (ids.has(transaction.id)) {
+      ids.add(getFirstAttempt(transaction));
+    }
+  }
+  return entries.filter(({ transaction }) => !ids.has(getFirstAttempt(transaction)));
 }
 
 /** Returns the union in sequence order. An entry of `newer` replaces one of `older`. */

@@ -9,11 +9,13 @@ import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
 import type { Verdict } from "../model/transaction.js";
+import { addAutomaticRetry, listLostWork } from "../retry/automatic-retries.js";
 import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
 import * as replicaLog from "../store/replica-log.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
 import { advanceState, getRequestPosition } from "./epochs.js";
 import type { LocalState } from "./local-state.js";
+import { TransactionBatch } from "./transaction-batch.js";
 
 export interface Upload {
   /** Without its transactions, which are those of `entries`. */
@@ -61,7 +63,7 @@ export class SyncState {
         subscriptions,
         cursor,
         resumeToken,
-        ...getRequestPosition(store.state, outbox),
+        ...(await getRequestPosition(store.state, outbox)),
         failedNonces: entries
           .filter(({ verdict }) => verdict && verdict.status !== "committed")
           .map(getNonce),
@@ -89,6 +91,26 @@ export class SyncState {
       await this.local.outbox.storeVerdicts(decided, resolvedIds);
       this.local.publishRebuild("verdictsReceived", [], newVerdicts);
     });
+  }
+
+  /**
+   * Queues the retries of work that failed with `BASE_LOST`, and returns whether any is due.
+   *
+   * @param recentVerdicts those that the current sync has received
+   */
+  async queueAutomaticRetries(recentVerdicts: readonly Verdict[]): Promise<boolean> {
+    const { local } = this;
+    const listWork = () => listLostWork(local.outbox, local.store.state.watermark);
+    if (listWork().length === 0) {
+      return false;
+    }
+    const recentIds = new Set(recentVerdicts.map(({ transaction }) => transaction));
+    const saved = await local.runExclusive(() =>
+      TransactionBatch.build(local, (batch) =>
+        listWork().forEach((work) => addAutomaticRetry(batch, work, recentIds)),
+      ).save("retryQueued"),
+    );
+    return saved.length > 0;
   }
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */

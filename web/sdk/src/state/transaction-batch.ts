@@ -1,4 +1,4 @@
-import { checkFormat, GuardError } from "../model/errors.js";
+import { GuardError } from "../model/errors.js";
 import { drawKey } from "../model/ids.js";
 import { getResolvedIds, type Transaction } from "../model/transaction.js";
 import type { OutboxEntry } from "../store/outbox-entry.js";
@@ -15,90 +15,90 @@ export interface SavedTransaction<T = void> extends Transaction {
   readonly fallbackIndexes: readonly number[];
 }
 
-type Body<T> = (draft: TransactionDraft) => T;
+/** Builds consecutive transactions on the view, and queues them with one durable write. */
+export class TransactionBatch {
+  readonly #homeKey: bigint;
+  readonly #transactions: SavedTransaction[] = [];
+  readonly #entries: OutboxEntry[] = [];
 
-/** Queues one transaction for each body with one durable write, or queues none. */
-export function saveTransactions<T>(
-  local: LocalState,
-  createBodies: () => readonly Body<T>[],
-): Promise<SavedTransaction<T>[]> {
-  return local.runExclusive(async () => {
-    const bodies = createBodies();
-    const view = local.getView();
-    const homeKey = local.store.state.homeKey || drawKey();
-    const saved: SavedTransaction<T>[] = [];
-    const entries: OutboxEntry[] = [];
+  private constructor(private readonly local: LocalState) {
+    this.#homeKey = local.store.state.homeKey || drawKey();
+  }
+
+  /** Returns the transactions that `fill` adds. The view keeps nothing of them. */
+  static build(local: LocalState, fill: (batch: TransactionBatch) => void): TransactionBatch {
+    const { overlay } = local.getView();
+    const savepoint = overlay.getSavepoint();
+    const batch = new TransactionBatch(local);
     try {
-      for (const body of bodies) {
-        const savepoint = view.overlay.getSavepoint();
-        const id = decodeTransactionId({ homeKey, nonce: drawKey() });
-        const draft = new TransactionDraft(view, id);
-        const result = runBody(body, draft);
-        const transaction = draft.finish();
-        checkNotResolved(local, transaction);
-        entries.push(createEntry(local, transaction, entries));
-        saved.push({ ...transaction, result, fallbackIndexes: draft.fallbackIndexes });
-        if (saved.length < bodies.length) {
-          // The next body must see this transaction with its final base.
-          view.overlay.rollBack(savepoint);
-          view.applyPending(transaction);
-        }
-      }
+      fill(batch);
     } finally {
       // Reads continue during the write, and must not see what is not durable yet.
-      view.overlay.rollBack(0);
+      overlay.rollBack(savepoint);
     }
-    await local.outbox.append(entries, homeKey);
-    entries.forEach(({ transaction }) => view.applyPending(transaction));
-    local.liveQueries.update(view.keepChanges());
-    local.changeListeners.publish("transactionSaved");
-    return saved;
-  });
-}
+    return batch;
+  }
 
-function runBody<T>(body: Body<T>, draft: TransactionDraft): T {
-  try {
-    const result = body(draft);
-    if (result instanceof Promise) {
-      // It fails at its next operation, for the reason that is reported below.
-      result.catch(() => undefined);
+  /** Adds the transaction that `body` makes. If it returns false or throws, nothing changes. */
+  addTransaction(body: (draft: TransactionDraft) => boolean): void {
+    const view = this.local.getView();
+    const savepoint = view.overlay.getSavepoint();
+    const id = decodeTransactionId({ homeKey: this.#homeKey, nonce: drawKey() });
+    const draft = new TransactionDraft(view, id);
+    let isAdded = false;
+    try {
+      if (body(draft)) {
+        const transaction = draft.finish();
+        this.#checkNotResolved(transaction);
+        this.#entries.push(this.#createEntry(transaction));
+        const { fallbackIndexes } = draft;
+        this.#transactions.push({ ...transaction, result: undefined, fallbackIndexes });
+        isAdded = true;
+      }
+    } finally {
+      draft.reader.close();
+      if (!isAdded) {
+        view.overlay.rollBack(savepoint);
+      }
     }
-    checkFormat(!(result instanceof Promise), "the callback of a transaction must not be async");
-    return result;
-  } finally {
-    draft.reader.close();
   }
-}
 
-function checkNotResolved({ outbox }: LocalState, transaction: Transaction): void {
-  const id = getResolvedIds(transaction).find((each) => outbox.pendingResolutions.has(each));
-  if (id !== undefined) {
-    throw new GuardError(
-      "ALREADY_RESOLVED",
-      `a pending retry or dismissal already resolves transaction ${id}`,
-    );
+  /** Queues the transactions. The caller has held the state lock since `build`. */
+  async save(cause: "transactionSaved" | "retryQueued"): Promise<SavedTransaction[]> {
+    const { local } = this;
+    if (this.#entries.length > 0) {
+      const view = local.getView();
+      await local.outbox.append(this.#entries, this.#homeKey);
+      this.#entries.forEach(({ transaction }) => view.applyPending(transaction));
+      local.liveQueries.update(view.keepChanges());
+      local.changeListeners.publish(cause);
+    }
+    return this.#transactions;
   }
-}
 
-function createEntry(
-  local: LocalState,
-  transaction: Transaction,
-  earlierEntries: readonly OutboxEntry[],
-): OutboxEntry {
-  const { outbox, store } = local;
-  const predecessor = earlierEntries.at(-1) ?? outbox.last;
-  // An inherited base keeps the epoch of the transaction that it comes from.
-  const source =
-    transaction.base === local.getView().watermark
-      ? undefined
-      : outbox.pending.find((entry) => entry.transaction.base === transaction.base);
-  const { epoch } = source ?? store.state;
-  const storeSecret = predecessor?.storeSecret ?? drawKey();
-  const bytes = encodeTransaction(transaction, {
-    epoch,
-    storeSecret,
-    predecessorNonce: predecessor ? encodeTransactionId(predecessor.transaction.id).nonce : 0n,
-    pendingPredecessorCount: outbox.pending.length + earlierEntries.length,
-  });
-  return { sequence: (predecessor?.sequence ?? 0n) + 1n, transaction, epoch, storeSecret, bytes };
+  #checkNotResolved(transaction: Transaction): void {
+    const { pendingResolutions } = this.local.outbox;
+    const id = getResolvedIds(transaction).find((each) => pendingResolutions.has(each));
+    if (id !== undefined) {
+      throw new GuardError(
+        "ALREADY_RESOLVED",
+        `a pending retry or dismissal already resolves transaction ${id}`,
+      );
+    }
+  }
+
+  #createEntry(transaction: Transaction): OutboxEntry {
+    const { outbox, store } = this.local;
+    const predecessor = this.#entries.at(-1) ?? outbox.last;
+    // Before the first download, the view holds only what verdicts have confirmed.
+    const epoch = store.state.epoch || (outbox.uncovered.at(-1)?.verdictMessage.epoch ?? 0);
+    const position = {
+      epoch,
+      storeSecret: predecessor?.storeSecret ?? drawKey(),
+      predecessorNonce: predecessor ? encodeTransactionId(predecessor.transaction.id).nonce : 0n,
+      pendingPredecessorCount: outbox.pending.length + this.#entries.length,
+    };
+    const bytes = encodeTransaction(transaction, position);
+    return { ...position, sequence: (predecessor?.sequence ?? 0n) + 1n, transaction, bytes };
+  }
 }

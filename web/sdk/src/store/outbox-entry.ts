@@ -12,6 +12,7 @@ export interface OutboxEntry {
   readonly transaction: Transaction;
   readonly epoch: number;
   readonly storeSecret: bigint;
+  readonly pendingPredecessorCount: number;
   /** The serialized transaction. Every upload sends these bytes. */
   readonly bytes: Uint8Array;
   /** Both are undefined while the transaction is pending. */
@@ -40,7 +41,8 @@ export function encodeEntry({ sequence, bytes, verdictMessage }: OutboxEntry): U
 export function decodeEntry(record: Uint8Array): OutboxEntry {
   const { sequence, transaction: bytes, verdict } = fromBinary(StoredEntrySchema, record);
   const message = fromBinary(wire.TransactionSchema, bytes);
-  const { epoch, storeSecret } = message;
-  const entry = { sequence, transaction: decodeTransaction(message), epoch, storeSecret, bytes };
+  const { epoch, storeSecret, pendingPredecessorCount } = message;
+  const transaction = decodeTransaction(message);
+  const entry = { sequence, transaction, epoch, storeSecret, pendingPredecessorCount, bytes };
   return verdict ? attachVerdict(entry, verdict) : entry;
 }

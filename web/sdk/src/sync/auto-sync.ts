@@ -47,7 +47,10 @@ export class AutoSync {
     const removeListener = this.local.changeListeners.add((cause) => {
       if (!dequal(this.#subscriptions, this.local.store.state.subscriptions)) {
         restart();
-      } else if (cause === "cacheReset" || this.local.outbox.lastSequence !== lastSequence) {
+      } else if (
+        cause === "cacheReset" ||
+        (cause !== "retryQueued" && this.local.outbox.lastSequence !== lastSequence)
+      ) {
         // Another tab's save counts too, since that tab can close before it has synced.
         this.#syncRequest.abort();
       }

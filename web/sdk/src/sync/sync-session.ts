@@ -14,6 +14,7 @@ export class SyncSession {
   /** The verdicts that this session received, in queue order. */
   readonly verdicts: Verdict[] = [];
   #hasStartedResend = false;
+  #hasQueuedRetries = false;
 
   constructor(
     private readonly state: SyncState,
@@ -50,11 +51,19 @@ export class SyncSession {
     this.limits.recordUpload();
     // A resumed download can have a watermark from before this session.
     const isReplicaCurrent = request.resumeToken.length === 0 && this.state.areVerdictsCovered;
-    const isComplete = isLast && (this.isUploadOnly || isReplicaCurrent);
+    const isComplete =
+      isLast && (this.isUploadOnly || (isReplicaCurrent && !(await this.#queueRetriesOnce())));
     if (isComplete) {
       this.limits.reset();
     }
     return isComplete;
+  }
+
+  /** Returns whether the session has new transactions to upload. */
+  async #queueRetriesOnce(): Promise<boolean> {
+    const isFirstCall = !this.#hasQueuedRetries;
+    this.#hasQueuedRetries = true;
+    return isFirstCall && this.state.queueAutomaticRetries(this.verdicts);
   }
 
   async #registerStore(call: Call, { subscriptions }: api.SyncRequest): Promise<void> {

@@ -5,10 +5,18 @@
  */
 import { applyFieldOperation } from "../model/field-rules.js";
 import { ZERO_TIMESTAMP, type NodeId, type Timestamp } from "../model/ids.js";
-import type { FieldOperation, Operation } from "../model/operation.js";
+import type {
+  Ending,
+  ExpectChildren,
+  FieldOperation,
+  Move,
+  Operation,
+  Rename,
+} from "../model/operation.js";
 import { Scope } from "../model/scope.js";
+import { planMerge, type MergePlan } from "./endings.js";
 import type { Overlay } from "./overlay.js";
-import { findValue } from "./view-node.js";
+import { findValue, getName, type ViewNode } from "./view-node.js";
 
 /**
  * @param createdNode the result of an insert or ensure
@@ -23,11 +31,12 @@ export function applyEffect(
   if ("field" in operation) {
     writeField(overlay, operation);
   } else if (operation.op === "insert" || operation.op === "ensure") {
-    if (createdNode && canAttach(overlay, createdNode, operation.parent)) {
+    if (createdNode) {
+      overlay.markPositioned(createdNode);
       createNode(overlay, operation, createdNode, commitTimestamp);
     }
   } else if (operation.op !== "resolve") {
-    changeStructure(overlay, operation);
+    changeStructure(overlay, operation, commitTimestamp);
   }
 }
 
@@ -53,20 +62,41 @@ function createNode(
   commitTimestamp: Timestamp,
 ): void {
   const { parent, name } = operation;
+  // The replica has the node of an insert if another attempt of the same work has committed.
+  const exists = operation.op === "insert" ? overlay.findNode(id) : overlay.findLiveNode(id);
+  if (exists || !canAttach(overlay, id, parent)) {
+    return;
+  }
   if (operation.op === "insert") {
     const { fields } = overlay.createNode(id, parent, name, commitTimestamp, Scope.ALL);
     Object.entries(operation.fields).forEach(([field, value]) => fields.set(field, value));
-  } else if (!overlay.findLiveNode(id)) {
-    const isKnownNew = overlay.isEnded(id) || overlay.findNode(parent)?.scope.findChild(name);
-    const validFrom = isKnownNew ? commitTimestamp : ZERO_TIMESTAMP;
-    overlay.createNode(id, parent, name, validFrom, isKnownNew ? Scope.ALL : Scope.STUB);
+  } else {
+    createEnsuredNode(overlay, id, parent, name, commitTimestamp, Scope.ALL);
   }
+}
+
+/** Creates a stub instead of a node with `scope`, if the server can have the node already. */
+function createEnsuredNode(
+  overlay: Overlay,
+  id: NodeId,
+  parent: NodeId,
+  name: string,
+  commitTimestamp: Timestamp,
+  scope: Scope,
+): ViewNode {
+  return overlay.isEnded(id) || overlay.findNode(parent)?.scope.findChild(name)
+    ? overlay.createNode(id, parent, name, commitTimestamp, scope)
+    : overlay.createNode(id, parent, name, ZERO_TIMESTAMP, Scope.STUB);
 }
 
 function changeStructure(
   overlay: Overlay,
-  operation: Exclude<Extract<Operation, { node: NodeId }>, FieldOperation>,
+  operation: Move | Rename | Ending | ExpectChildren,
+  commitTimestamp: Timestamp,
 ): void {
+  if (operation.op === "move") {
+    overlay.markPositioned(operation.node);
+  }
   const node = overlay.findLiveNode(operation.node);
   if (!node?.position) {
     return;
@@ -75,11 +105,32 @@ function changeStructure(
     overlay.setPosition(node, operation.parent, node.position.name);
   } else if (operation.op === "rename") {
     overlay.setPosition(node, node.position.parent, operation.name);
-  } else if (operation.op === "delete") {
-    overlay.endNode(node, undefined);
-  } else if (operation.op === "merge") {
-    overlay.endNode(node, operation.into);
+  } else if (operation.op === "merge" && operation.withChildren) {
+    if (canAttach(overlay, node.id, operation.into)) {
+      applyMergePlan(overlay, planMerge(overlay, node, operation.into), commitTimestamp);
+    }
+  } else if (operation.op === "delete" || operation.op === "merge") {
+    overlay.endNode(node);
   }
+}
+
+function applyMergePlan(overlay: Overlay, plan: MergePlan, commitTimestamp: Timestamp): void {
+  for (const { source, destination, copyParent } of plan.pairs) {
+    if (copyParent) {
+      const name = getName(source);
+      const copy = createEnsuredNode(
+        overlay,
+        destination,
+        copyParent,
+        name,
+        commitTimestamp,
+        source.scope,
+      );
+      source.fields.forEach((value, field) => copy.fields.set(field, value));
+    }
+  }
+  plan.moves.forEach(({ child, parent }) => overlay.setPosition(child, parent, getName(child)));
+  plan.pairs.forEach(({ source }) => overlay.endNode(source));
 }
 
 function canAttach(overlay: Overlay, id: NodeId, parent: NodeId): boolean {

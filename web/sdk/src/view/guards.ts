@@ -4,6 +4,7 @@ import { getEnsuredId, type NodeId } from "../model/ids.js";
 import { MAX_DEPTH } from "../model/limits.js";
 import type { FieldOperation, Operation } from "../model/operation.js";
 import { describeValue, isLiveReference, type Value } from "../model/values.js";
+import { predictFallback } from "./observations.js";
 import type { Overlay } from "./overlay.js";
 import { createNotCarried } from "./tree-node.js";
 import { findValue } from "./view-node.js";
@@ -55,7 +56,10 @@ export class Guards {
         );
         break;
       case "expectChildren":
-        if (!this.overlay.findNode(operation.node)?.scope.carriesAllChildren) {
+        if (
+          !operation.isReplayed &&
+          !this.overlay.findNode(operation.node)?.scope.carriesAllChildren
+        ) {
           throw createNotCarried(`the children of node ${operation.node}`);
         }
         break;
@@ -71,37 +75,23 @@ export class Guards {
     }
   }
 
-  /** Returns whether the view shows that the `otherwise` list of `operation` runs. */
-  runsFallback(operation: Operation): boolean {
-    if (!("otherwise" in operation) || operation.otherwise.length === 0) {
-      return false;
-    }
-    const failure = this.#findFailure(operation);
-    return failure !== undefined && failure.kind !== "WRONG_TYPE";
-  }
-
-  #findFailure(operation: FieldOperation): { kind: FieldFailure; current: Value } | undefined {
-    const current = findValue(this.overlay.findNode(operation.node), operation.field);
-    const kind = current === undefined ? undefined : findFieldFailure(operation, current);
-    return kind && { kind, current: current ?? null };
-  }
-
   #checkField(operation: FieldOperation): void {
     if ("value" in operation) {
       this.#checkTarget(operation.value);
     }
-    const failure = this.#findFailure(operation);
-    if (failure && !this.runsFallback(operation)) {
+    const current = findValue(this.overlay.findNode(operation.node), operation.field);
+    const failure = current === undefined ? undefined : findFieldFailure(operation, current);
+    if (failure && !("otherwise" in operation && predictFallback(this.overlay, operation))) {
       const subject = `field "${operation.field}" of node ${operation.node}`;
       throw new GuardError(
-        failure.kind,
-        `${subject} is ${describeValue(failure.current)}, and ${PROBLEMS[failure.kind]}`,
+        failure,
+        `${subject} is ${describeValue(current ?? null)}, and ${PROBLEMS[failure]}`,
       );
     }
   }
 
   #checkTarget(value: Value): void {
-    if (isLiveReference(value) && !value.isCopy) {
+    if (isLiveReference(value)) {
       this.#checkNotEnded(value.ref);
     }
   }

@@ -3,9 +3,9 @@ import { findCreatedNode, mapNodes, type Operation } from "../model/operation.js
 import type { Scope } from "../model/scope.js";
 import type { CommittedVerdict, Transaction } from "../model/transaction.js";
 import type { Replica } from "../store/replica.js";
-import { BaseInheritance } from "./base-inheritance.js";
 import { applyEffect, applyFallback } from "./effects.js";
 import { Guards } from "./guards.js";
+import { predictFallback } from "./observations.js";
 import { Overlay } from "./overlay.js";
 import { ReplicaNodes } from "./replica-nodes.js";
 
@@ -16,7 +16,6 @@ import { ReplicaNodes } from "./replica-nodes.js";
 export class LocalView {
   readonly overlay: Overlay;
   readonly guards: Guards;
-  readonly inheritance: BaseInheritance;
   /** Each node that the view shows differently from the replica, and its parents. */
   readonly changedIds = new Set<NodeId>();
 
@@ -27,7 +26,6 @@ export class LocalView {
   ) {
     this.overlay = new Overlay(new ReplicaNodes(replica, scope));
     this.guards = new Guards(this.overlay);
-    this.inheritance = new BaseInheritance(this.overlay, watermark);
   }
 
   /** Shows a committed transaction as the server applied it. */
@@ -54,17 +52,19 @@ export class LocalView {
     });
   }
 
-  /** Shows a pending transaction, with the fallbacks that the view calls for. */
-  applyPending({ id, operations, base }: Transaction): void {
+  /** Shows a pending transaction, with the fallbacks that its author saw. */
+  applyPending({ id, operations }: Transaction): void {
     operations.forEach((operation, index) => {
-      this.applyOperation(operation, findCreatedNode(id, index, operation), base);
+      this.applyOperation(operation, findCreatedNode(id, index, operation));
     });
   }
 
   /** Shows one operation of a pending transaction, and returns whether its fallback ran. */
-  applyOperation(operation: Operation, createdNode: NodeId | undefined, base: Timestamp): boolean {
-    this.inheritance.recordOperation(operation, createdNode, base);
-    const runsFallback = this.guards.runsFallback(operation);
+  applyOperation(operation: Operation, createdNode: NodeId | undefined): boolean {
+    // A transaction that version 0.1 queued has no prediction.
+    const runsFallback =
+      "otherwise" in operation &&
+      (operation.predictsFallback ?? predictFallback(this.overlay, operation));
     if (runsFallback) {
       applyFallback(this.overlay, operation);
     } else {

@@ -26,6 +26,7 @@ export class Overlay {
   // Both indexes keep former positions too, so each hit is compared with the node's position.
   readonly #holdersByPosition = new Map<string, Holder>();
   readonly #childrenByParent = new Map<NodeId, Set<NodeId>>();
+  readonly #positionedIds = new Set<NodeId>();
   /** Each changed node and its parent, since the last call of `keepChanges`. */
   #touchedIds: NodeId[] = [];
 
@@ -43,14 +44,14 @@ export class Overlay {
   /** Returns whether a local transaction ended the node or one of its ancestors. */
   isEnded(id: NodeId): boolean {
     let node = this.findNode(id);
-    while (node?.position && !node.ending) {
+    while (node?.position && !node.hasEnded) {
       const { parent, parentIncarnation } = node.position;
       node = this.findNode(parent);
       if (node && node.incarnation !== parentIncarnation) {
         return true;
       }
     }
-    return node?.ending !== undefined;
+    return node?.hasEnded ?? false;
   }
 
   /** Returns `id` and then its ancestors, up to the root or the first unknown one. */
@@ -126,10 +127,22 @@ export class Overlay {
     this.#putEntry(this.#markChanged(target).fields, field, value);
   }
 
-  endNode(target: ViewNode, mergedInto: NodeId | undefined): void {
+  endNode(target: ViewNode): void {
     const node = this.#markChanged(target);
-    node.ending = { mergedInto };
-    this.#undoLog.push(() => (node.ending = undefined));
+    node.hasEnded = true;
+    this.#undoLog.push(() => (node.hasEnded = false));
+  }
+
+  /** Records that a local operation inserted, ensured or moved `id`, also if it had no effect. */
+  markPositioned(id: NodeId): void {
+    if (!this.#positionedIds.has(id)) {
+      this.#positionedIds.add(id);
+      this.#undoLog.push(() => this.#positionedIds.delete(id));
+    }
+  }
+
+  isPositionedByAuthor(id: NodeId): boolean {
+    return this.#positionedIds.has(id);
   }
 
   getSavepoint(): number {
@@ -192,6 +205,6 @@ function isChild(node: ViewNode | undefined, { parent, parentIncarnation }: Posi
   return (
     node?.position?.parent === parent &&
     node.position.parentIncarnation === parentIncarnation &&
-    !node.ending
+    !node.hasEnded
   );
 }

@@ -1,10 +1,10 @@
-import type { NodeId, Timestamp, TransactionId } from "../model/ids.js";
+import type { NodeId, TransactionId } from "../model/ids.js";
 import { checkOperationCounts, checkOperationFormat } from "../model/operation-format.js";
 import { findCreatedNode, mapReferences, type Operation } from "../model/operation.js";
 import type { Transaction } from "../model/transaction.js";
-import { getOlder } from "./base-inheritance.js";
+import { FallbackRestriction } from "./fallback-restriction.js";
 import type { LocalView } from "./local-view.js";
-import { forwardOperation } from "./merge-forwarding.js";
+import { observeOperation } from "./observations.js";
 import { OverlayReader } from "./tree-reader.js";
 
 /**
@@ -14,61 +14,61 @@ import { OverlayReader } from "./tree-reader.js";
 export class TransactionDraft {
   readonly reader: OverlayReader;
   metadata = { label: "", businessKey: "" };
+  firstAttempt: TransactionId | undefined;
   /** The operations whose `otherwise` list ran on the view. */
-  fallbackIndexes: number[] = [];
+  readonly fallbackIndexes: number[] = [];
+  readonly insertedIds = new Set<NodeId>();
   readonly #operations: Operation[] = [];
-  #base: Timestamp;
+  readonly #restriction: FallbackRestriction;
 
   constructor(
-    private readonly view: LocalView,
+    readonly view: LocalView,
     readonly id: TransactionId,
   ) {
     this.reader = new OverlayReader(view.overlay);
-    this.#base = view.watermark;
+    this.#restriction = new FallbackRestriction(view.overlay);
   }
 
-  /** Adds an operation and returns the node that it yields, or throws and changes nothing. */
+  /**
+   * Adds an operation with what the view displays, and returns the node that it yields. If it
+   * throws, nothing changes.
+   */
   append(requested: Operation): NodeId | undefined {
     this.reader.checkOpen();
-    const { overlay, guards, inheritance, watermark } = this.view;
-    const operation = forwardOperation(overlay, requested);
-    checkOperationFormat(operation, this.id, this.#operations);
-    guards.checkOperation(operation);
+    const { overlay, guards, watermark } = this.view;
+    checkOperationFormat(requested, this.insertedIds);
+    guards.checkOperation(requested);
+    this.#restriction.checkOperation(requested);
+    const pinned = mapReferences(requested, (reference) =>
+      reference.pinned ? { ...reference, pinnedTimestamp: watermark } : reference,
+    );
+    return this.#addOperation(observeOperation(overlay, pinned));
+  }
+
+  /** Adds an operation of an earlier attempt as it is, whatever its guard. */
+  appendReplayed(operation: Operation): NodeId | undefined {
+    checkOperationFormat(operation, this.insertedIds);
+    return this.#addOperation(operation);
+  }
+
+  finish(): Transaction {
+    const { id, firstAttempt } = this;
+    const operations = this.#operations;
+    checkOperationCounts(operations);
+    const metadata = { ...this.metadata, deviceTimeMillis: Date.now() };
+    return { id, base: this.view.watermark, operations, metadata, firstAttempt };
+  }
+
+  #addOperation(operation: Operation): NodeId | undefined {
     const index = this.#operations.push(operation) - 1;
-    this.#base = getOlder(this.#base, inheritance.getBase(operation));
     const createdNode = findCreatedNode(this.id, index, operation);
-    if (this.view.applyOperation(operation, createdNode, watermark)) {
+    if (createdNode && operation.op === "insert") {
+      this.insertedIds.add(createdNode);
+    }
+    this.#restriction.recordOperation(operation);
+    if (this.view.applyOperation(operation, createdNode)) {
       this.fallbackIndexes.push(index);
     }
     return createdNode;
-  }
-
-  /** Runs `action`. If it throws, the operations that it added are removed. */
-  runAtomically(action: () => void): void {
-    const operationCount = this.#operations.length;
-    const savepoint = this.view.overlay.getSavepoint();
-    try {
-      action();
-    } catch (error) {
-      this.view.overlay.rollBack(savepoint);
-      this.#operations.length = operationCount;
-      this.fallbackIndexes = this.fallbackIndexes.filter((index) => index < operationCount);
-      throw error;
-    }
-  }
-
-  /** Returns the transaction. The base, to which references are pinned, is known only now. */
-  finish(): Transaction {
-    checkOperationCounts(this.#operations);
-    const base = this.#base;
-    const operations = this.#operations.map((operation) =>
-      mapReferences(operation, ({ ref, pinned, isCopy }) =>
-        pinned
-          ? { ref, pinned, pinnedTimestamp: base }
-          : { ref, pinned, ...(isCopy && { isCopy }) },
-      ),
-    );
-    const metadata = { ...this.metadata, deviceTimeMillis: Date.now() };
-    return { id: this.id, base, operations, metadata };
   }
 }

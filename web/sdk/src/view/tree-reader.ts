@@ -5,7 +5,7 @@ import { formatPath, parsePath } from "../model/paths.js";
 import { compareText } from "../model/values.js";
 import type { Overlay } from "./overlay.js";
 import { createNotCarried, TreeNode } from "./tree-node.js";
-import type { ViewNode } from "./view-node.js";
+import { getPresentFields, type ViewNode } from "./view-node.js";
 
 /** A node ID, or an absolute path. */
 export type NodeAddress = NodeId | `/${string}`;
@@ -105,13 +105,14 @@ export class OverlayReader implements TreeReader {
   }
 }
 
-function toTreeNode({ id, position, validFrom, fields, scope }: ViewNode): TreeNode {
+function toTreeNode(node: ViewNode): TreeNode {
+  const { id, position, validFrom, scope } = node;
   return new TreeNode(
     id,
     position?.parent,
     position?.name ?? "",
     validFrom === ZERO_TIMESTAMP ? undefined : validFrom,
-    new Map([...fields].filter(([, value]) => value !== null)),
+    getPresentFields(node),
     scope.carriesFields,
     scope.carriesAllChildren,
   );

@@ -26,12 +26,22 @@ export interface ViewNode {
   readonly fields: Map<string, Value>;
   /** Undefined for the root. */
   position: Position | undefined;
-  /** Set if a local transaction deleted or merged this very node. */
-  ending?: { readonly mergedInto: NodeId | undefined } | undefined;
+  /** Whether a local transaction deleted or merged this very node. */
+  hasEnded?: boolean;
 }
 
 /** Returns the value of `field`, or undefined if the device does not know it. */
 export function findValue(node: ViewNode | undefined, field: string): Value | undefined {
   const value = node?.fields.get(field);
   return value === undefined && node?.scope.carriesFields ? null : value;
+}
+
+/** Returns a copy of the fields that have a value. */
+export function getPresentFields(node: ViewNode): Map<string, Value> {
+  return new Map([...node.fields].filter(([, value]) => value !== null));
+}
+
+/** Returns the empty string for an unnamed node and for the root. */
+export function getName(node: ViewNode): string {
+  return node.position?.name ?? "";
 }

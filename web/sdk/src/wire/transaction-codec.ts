@@ -1,11 +1,12 @@
 /** Converts transactions between their protobuf messages and the SDK's types. */
 import { create, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import * as wire from "../generated/nomadtree/v1/transaction_pb.js";
 import { Decimal } from "../model/decimal.js";
 import { checkLimit, NomadtreeError } from "../model/errors.js";
 import { formatKey, parseKey, toTimestamp } from "../model/ids.js";
 import { MAX_METADATA_BYTES, MAX_TRANSACTION_BYTES } from "../model/limits.js";
-import type { FieldWrite, Operation } from "../model/operation.js";
+import type { Ending, FieldWrite, Operation, Overwrite } from "../model/operation.js";
 import type { Transaction } from "../model/transaction.js";
 import {
   decodeFields,
@@ -35,8 +36,12 @@ export function encodeTransaction(transaction: Transaction, position: QueuePosit
     ...position,
     id: encodeTransactionId(transaction.id),
     base: parseKey(transaction.base),
-    operations: transaction.operations.map((operation) => ({ kind: encodeOperation(operation) })),
+    operations: transaction.operations.map((operation) => ({
+      kind: encodeKind(operation),
+      isReplayed: operation.isReplayed,
+    })),
     metadata,
+    firstAttempt: mapDefined(transaction.firstAttempt, encodeTransactionId),
   });
   const bytes = toBinary(wire.TransactionSchema, message);
   checkLimit("transaction size in bytes", bytes.length, MAX_TRANSACTION_BYTES);
@@ -48,13 +53,20 @@ export function decodeTransaction(message: wire.Transaction): Transaction {
   return {
     id: decodeTransactionId(message.id),
     base: toTimestamp(message.base),
-    operations: message.operations.map(decodeOperation),
+    operations: message.operations.map((operation) =>
+      operation.isReplayed ? { ...decodeKind(operation), isReplayed: true } : decodeKind(operation),
+    ),
     metadata: { label, businessKey, deviceTimeMillis: Number(deviceTimeMillis) },
+    firstAttempt: mapDefined(message.firstAttempt, decodeTransactionId),
   };
 }
 
 function mapDefined<T, R>(value: T | undefined, mapValue: (value: T) => R): R | undefined {
   return value === undefined ? undefined : mapValue(value);
+}
+
+function mapNonEmpty<R>(bytes: Uint8Array, mapBytes: (bytes: Uint8Array) => R): R | undefined {
+  return bytes.length === 0 ? undefined : mapBytes(bytes);
 }
 
 function encodeWrite({ node, field, value }: FieldWrite) {
@@ -65,9 +77,36 @@ function decodeWrite({ node, field, value }: wire.SetField): FieldWrite {
   return { node: decodeNodeId(node), field, value: decodeValue(value) };
 }
 
-function encodeOperation(
-  operation: Operation,
-): MessageInitShape<typeof wire.OperationSchema>["kind"] {
+function encodeObservation({ observed, observedHash }: Overwrite) {
+  return observedHash === undefined
+    ? mapDefined(observed, (value) => ({ case: "observed" as const, value: encodeValue(value) }))
+    : { case: "observedHash" as const, value: hexToBytes(observedHash) };
+}
+
+function decodeObservation({ case: kind, value }: wire.SetField["observation"]) {
+  return {
+    observed: kind === "observed" ? decodeValue(value) : undefined,
+    observedHash: kind === "observedHash" ? bytesToHex(value) : undefined,
+  };
+}
+
+function encodeEnding({ node, observedHash, observedNodes }: Ending) {
+  return {
+    node: encodeNodeId(node),
+    observedHash: mapDefined(observedHash, hexToBytes),
+    observedNodes: observedNodes?.map(encodeNodeId),
+  };
+}
+
+function decodeEnding({ node, observedHash, observedNodes }: wire.Delete | wire.Merge) {
+  return {
+    node: decodeNodeId(node),
+    observedHash: mapNonEmpty(observedHash, bytesToHex),
+    observedNodes: observedNodes.map((id) => decodeNodeId(id)),
+  };
+}
+
+function encodeKind(operation: Operation): MessageInitShape<typeof wire.OperationSchema>["kind"] {
   switch (operation.op) {
     case "insert":
       return {
@@ -80,6 +119,7 @@ function encodeOperation(
             value: encodeValue(value),
           })),
           placementKey: mapDefined(operation.placementKey, parseKey),
+          id: mapDefined(operation.id, encodeNodeId),
         },
       };
     case "ensure":
@@ -89,18 +129,30 @@ function encodeOperation(
       };
     case "set":
     case "repoint":
+      return {
+        case: operation.op,
+        value: { ...encodeWrite(operation), observation: encodeObservation(operation) },
+      };
     case "max":
     case "min":
       return { case: operation.op, value: encodeWrite(operation) };
     case "move":
       return {
         case: operation.op,
-        value: { node: encodeNodeId(operation.node), parent: encodeNodeId(operation.parent) },
+        value: {
+          node: encodeNodeId(operation.node),
+          parent: encodeNodeId(operation.parent),
+          observedParent: mapDefined(operation.observedParent, encodeNodeId),
+        },
       };
     case "rename":
       return {
         case: operation.op,
-        value: { node: encodeNodeId(operation.node), name: operation.name },
+        value: {
+          node: encodeNodeId(operation.node),
+          name: operation.name,
+          observedName: operation.observedName,
+        },
       };
     case "add":
       return {
@@ -112,6 +164,7 @@ function encodeOperation(
           min: operation.min?.toString(),
           max: operation.max?.toString(),
           otherwise: operation.otherwise.map(encodeWrite),
+          predictsFallback: operation.predictsFallback,
         },
       };
     case "expect":
@@ -124,15 +177,27 @@ function encodeOperation(
           min: mapDefined(operation.min, encodeValue),
           max: mapDefined(operation.max, encodeValue),
           otherwise: operation.otherwise.map(encodeWrite),
+          predictsFallback: operation.predictsFallback,
         },
       };
     case "delete":
+      return { case: operation.op, value: encodeEnding(operation) };
     case "expectChildren":
-      return { case: operation.op, value: { node: encodeNodeId(operation.node) } };
+      return {
+        case: operation.op,
+        value: {
+          node: encodeNodeId(operation.node),
+          observedHash: mapDefined(operation.observedHash, hexToBytes),
+        },
+      };
     case "merge":
       return {
         case: operation.op,
-        value: { node: encodeNodeId(operation.node), into: encodeNodeId(operation.into) },
+        value: {
+          ...encodeEnding(operation),
+          into: encodeNodeId(operation.into),
+          withChildren: operation.withChildren,
+        },
       };
     case "resolve":
       return {
@@ -145,7 +210,7 @@ function encodeOperation(
   }
 }
 
-function decodeOperation({ kind: { case: op, value } }: wire.Operation): Operation {
+function decodeKind({ kind: { case: op, value } }: wire.Operation): Operation {
   switch (op) {
     case "insert":
       return {
@@ -154,18 +219,30 @@ function decodeOperation({ kind: { case: op, value } }: wire.Operation): Operati
         name: value.name,
         fields: Object.fromEntries(decodeFields(value.fields)),
         placementKey: mapDefined(value.placementKey, formatKey),
+        id: mapNonEmpty(value.id, decodeNodeId),
       };
     case "ensure":
       return { op, parent: decodeNodeId(value.parent), name: value.name };
     case "set":
     case "repoint":
+      return { op, ...decodeWrite(value), ...decodeObservation(value.observation) };
     case "max":
     case "min":
       return { op, ...decodeWrite(value) };
     case "move":
-      return { op, node: decodeNodeId(value.node), parent: decodeNodeId(value.parent) };
+      return {
+        op,
+        node: decodeNodeId(value.node),
+        parent: decodeNodeId(value.parent),
+        observedParent: mapNonEmpty(value.observedParent, decodeNodeId),
+      };
     case "rename":
-      return { op, node: decodeNodeId(value.node), name: value.name };
+      return {
+        op,
+        node: decodeNodeId(value.node),
+        name: value.name,
+        observedName: value.observedName,
+      };
     case "add":
       return {
         op,
@@ -175,6 +252,7 @@ function decodeOperation({ kind: { case: op, value } }: wire.Operation): Operati
         min: value.min === "" ? undefined : Decimal.from(value.min),
         max: value.max === "" ? undefined : Decimal.from(value.max),
         otherwise: value.otherwise.map(decodeWrite),
+        predictsFallback: value.predictsFallback,
       };
     case "expect":
       return {
@@ -185,12 +263,23 @@ function decodeOperation({ kind: { case: op, value } }: wire.Operation): Operati
         min: mapDefined(value.min, decodeValue),
         max: mapDefined(value.max, decodeValue),
         otherwise: value.otherwise.map(decodeWrite),
+        predictsFallback: value.predictsFallback,
       };
     case "delete":
+      return { op, ...decodeEnding(value) };
     case "expectChildren":
-      return { op, node: decodeNodeId(value.node) };
+      return {
+        op,
+        node: decodeNodeId(value.node),
+        observedHash: mapNonEmpty(value.observedHash, bytesToHex),
+      };
     case "merge":
-      return { op, node: decodeNodeId(value.node), into: decodeNodeId(value.into) };
+      return {
+        op,
+        ...decodeEnding(value),
+        into: decodeNodeId(value.into),
+        withChildren: value.withChildren,
+      };
     case "resolve":
       return {
         op,

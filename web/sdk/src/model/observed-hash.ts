@@ -1,0 +1,96 @@
+/** The hashes of docs/validation.md. They equal those of the server's `ObservedHash`. */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { Decimal } from "./decimal.js";
+import type { NodeId } from "./ids.js";
+import type { ObservedHash } from "./operation.js";
+import { compareText, type Value } from "./values.js";
+
+const BYTE_COUNT = 16;
+
+/** The field numbers of the message `Value`. */
+const VALUE_TAGS = { absent: 0, text: 1, boolean: 2, decimal: 3, reference: 4 };
+
+/** The facts of one node that a delete or merge keeps nowhere. There is at least one. */
+export interface Loss {
+  readonly node: NodeId;
+  /** Whether the node's existence, parent and name are among them. */
+  readonly losesPosition: boolean;
+  readonly parent: NodeId;
+  readonly name: string;
+  /** The fields that have a value. */
+  readonly fields: ReadonlyMap<string, Value>;
+}
+
+/** Returns the hash that stands for a long text. */
+export function hashValue(value: Value): ObservedHash {
+  return new Hasher().addValue(value).finish();
+}
+
+/** Returns the hash of `expectChildren`. */
+export function hashChildren(children: readonly NodeId[]): ObservedHash {
+  const hasher = new Hasher();
+  children.toSorted().forEach((child) => hasher.addNode(child));
+  return hasher.finish();
+}
+
+/** Returns the hash of a delete or merge. `losses` is sorted by node ID. */
+export function hashLosses(losses: readonly Loss[]): ObservedHash {
+  const hasher = new Hasher();
+  for (const { node, losesPosition, parent, name, fields } of losses) {
+    hasher.addNode(node).addByte(Number(losesPosition));
+    if (losesPosition) {
+      hasher.addNode(parent).addText(name);
+    }
+    hasher.addCount(fields.size);
+    for (const [field, value] of [...fields].sort(([left], [right]) => compareText(left, right))) {
+      hasher.addText(field).addValue(value);
+    }
+  }
+  return hasher.finish();
+}
+
+/** Hashes a canonical encoding, in which equal values have the same bytes. */
+class Hasher {
+  readonly #digest = sha256.create();
+
+  addNode(node: NodeId): this {
+    return this.#addBytes(hexToBytes(node));
+  }
+
+  addByte(byte: number): this {
+    return this.#addBytes(Uint8Array.of(byte));
+  }
+
+  /** Adds 4 bytes in big-endian order. */
+  addCount(count: number): this {
+    return this.#addBytes(Uint8Array.of(count >>> 24, count >>> 16, count >>> 8, count));
+  }
+
+  addText(text: string): this {
+    const bytes = utf8ToBytes(text);
+    return this.addCount(bytes.length).#addBytes(bytes);
+  }
+
+  addValue(value: Value): this {
+    if (value === null) {
+      return this.addByte(VALUE_TAGS.absent);
+    } else if (typeof value === "string") {
+      return this.addByte(VALUE_TAGS.text).addText(value);
+    } else if (typeof value === "boolean") {
+      return this.addByte(VALUE_TAGS.boolean).addByte(Number(value));
+    } else if (value instanceof Decimal) {
+      return this.addByte(VALUE_TAGS.decimal).addText(value.stripTrailingZeros().toString());
+    }
+    return this.addByte(VALUE_TAGS.reference).addNode(value.ref).addByte(Number(value.pinned));
+  }
+
+  finish(): ObservedHash {
+    return bytesToHex(this.#digest.digest().subarray(0, BYTE_COUNT));
+  }
+
+  #addBytes(bytes: Uint8Array): this {
+    this.#digest.update(bytes);
+    return this;
+  }
+}

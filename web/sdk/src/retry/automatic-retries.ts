@@ -1,0 +1,85 @@
+/**
+ * Retries the work that failed with `BASE_LOST`, since another device's resend can supply what it
+ * needs. The retries consent to nothing. Work whose replay fails on the view costs no attempt. Work
+ * that names a node which the view lacks can only be tried on the server, so its intervals double.
+ * All times are the server's.
+ */
+import { NomadtreeError } from "../model/errors.js";
+import { parseKey, type NodeId, type TransactionId } from "../model/ids.js";
+import { findCreatedNode, listNodes } from "../model/operation.js";
+import { getFirstAttempt, isBaseLost, type Transaction } from "../model/transaction.js";
+import { RETENTION, type Outbox } from "../state/outbox.js";
+import type { TransactionBatch } from "../state/transaction-batch.js";
+import type { Overlay } from "../view/overlay.js";
+import { Replayer } from "./replayer.js";
+
+const MAX_ATTEMPT_COUNT = 64;
+const UNDELAYED_ATTEMPT_COUNT = 8;
+
+/** One piece of work, from its first verdict with `BASE_LOST` on. */
+interface LostWork {
+  readonly latestAttempt: Transaction;
+  readonly attemptCount: number;
+  readonly lossTimestamp: bigint;
+  readonly latestTimestamp: bigint;
+}
+
+/** Returns the work that may still be retried. */
+export function listLostWork(outbox: Outbox, watermark: bigint): LostWork[] {
+  const workById = new Map<TransactionId, LostWork>();
+  for (const { transaction, verdict } of outbox.getFailedAttempts()) {
+    const earlier = workById.get(getFirstAttempt(transaction));
+    if (earlier ?? isBaseLost(verdict)) {
+      const latestTimestamp = parseKey(verdict.timestamp);
+      workById.set(getFirstAttempt(transaction), {
+        latestAttempt: transaction,
+        attemptCount: (earlier?.attemptCount ?? 0) + 1,
+        lossTimestamp: earlier?.lossTimestamp ?? latestTimestamp,
+        latestTimestamp,
+      });
+    }
+  }
+  return [...workById.values()].filter(
+    (work) => work.attemptCount < MAX_ATTEMPT_COUNT && watermark - work.lossTimestamp <= RETENTION,
+  );
+}
+
+/**
+ * Adds the next attempt of `work` to `batch`, if it is due.
+ *
+ * @param recentIds the transactions whose verdicts the current sync has received
+ */
+export function addAutomaticRetry(
+  batch: TransactionBatch,
+  { latestAttempt, attemptCount, lossTimestamp, latestTimestamp }: LostWork,
+  recentIds: ReadonlySet<TransactionId>,
+): void {
+  try {
+    batch.addTransaction((draft) => {
+      const elapsed = parseKey(draft.view.watermark) - latestTimestamp;
+      const hasDelayElapsed =
+        !recentIds.has(latestAttempt.id) &&
+        (attemptCount < UNDELAYED_ATTEMPT_COUNT || elapsed >= latestTimestamp - lossTimestamp);
+      return (
+        (hasDelayElapsed || carriesAllNodes(draft.view.overlay, latestAttempt)) &&
+        new Replayer().replayUnchanged(latestAttempt, draft).length === 0
+      );
+    });
+  } catch (error) {
+    // A replay that is past a limit stays a refusal, for a person to amend.
+    if (!(error instanceof NomadtreeError)) {
+      throw error;
+    }
+  }
+}
+
+function carriesAllNodes(overlay: Overlay, { id, operations }: Transaction): boolean {
+  const createdIds = new Set<NodeId | undefined>();
+  return operations.every((operation, index) => {
+    const isCarried = listNodes(operation).every(
+      (node) => createdIds.has(node) || overlay.findLiveNode(node),
+    );
+    createdIds.add(findCreatedNode(id, index, operation));
+    return isCarried;
+  });
+}

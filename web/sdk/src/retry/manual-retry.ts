@@ -1,0 +1,30 @@
+import type { TransactionId } from "../model/ids.js";
+import type { Refusal } from "../model/transaction.js";
+import type { TransactionBatch } from "../state/transaction-batch.js";
+import { RetryConflictError } from "./conflict.js";
+import { getRefusal, listDependents } from "./refusals.js";
+import { Replayer, type Amendments } from "./replayer.js";
+
+/**
+ * Adds a person's retry of the work `id` to `batch`, or throws `RetryConflictError`. Then it adds
+ * each dependent that has no conflict.
+ */
+export function addRetry(
+  batch: TransactionBatch,
+  id: TransactionId,
+  amendments: Amendments,
+  refusals: readonly Refusal[],
+): void {
+  const refusal = getRefusal(id, refusals);
+  const replayer = new Replayer(amendments.redirects);
+  batch.addTransaction((draft) => {
+    const [first, ...others] = replayer.replayAmended(refusal, amendments, draft);
+    if (first) {
+      throw new RetryConflictError([first, ...others]);
+    }
+    return true;
+  });
+  for (const dependent of listDependents(refusal.transaction, refusals)) {
+    batch.addTransaction((draft) => replayer.replayUnchanged(dependent, draft).length === 0);
+  }
+}

@@ -1,0 +1,210 @@
+/** Makes a failed transaction again, as the Java SDK's `Replayer`. */
+import { checkFormat, GuardError } from "../model/errors.js";
+import { drawAddedId, isEnsured, type NodeId } from "../model/ids.js";
+import { hashValue } from "../model/observed-hash.js";
+import { findCreatedNode, mapNodes, type Operation } from "../model/operation.js";
+import {
+  getFirstAttempt,
+  isBaseLost,
+  type Refusal,
+  type Transaction,
+} from "../model/transaction.js";
+import { TransactionBuilder } from "../transaction-builder.js";
+import { observeOperation } from "../view/observations.js";
+import type { TransactionDraft } from "../view/transaction-draft.js";
+import type { RetryConflict } from "./conflict.js";
+import { ReplayTrial, type Comparison } from "./replay-trial.js";
+
+type Body = (transaction: TransactionBuilder) => void;
+
+/**
+ * What a person changes in a retry, and consents to. Operation indexes refer to the latest attempt.
+ * The callbacks run in each preview and in the retry.
+ */
+export interface Amendments {
+  /** Uses the value wherever the transaction or a dependent names the key. */
+  readonly redirects?: ReadonlyMap<NodeId, NodeId>;
+  /**
+   * By operation index: its replacement, or null to skip it. The first node that replaces an insert
+   * takes its ID.
+   */
+  readonly replacements?: ReadonlyMap<number, Body | null>;
+  /** Adds operations at the end. */
+  readonly append?: Body;
+  /**
+   * The `consentToken` of each conflict whose operation may overwrite or discard what it lists. If
+   * the view displays something else by the time of the retry, the operation is a conflict again.
+   */
+  readonly consent?: readonly string[];
+}
+
+/** What the retry of `transaction` may differ in. */
+interface Plan extends Omit<Amendments, "redirects"> {
+  readonly transaction: Transaction;
+  /** Only if a person has seen it. */
+  readonly verdict?: Refusal["verdict"];
+}
+
+/**
+ * Makes the retries of a failed transaction and of its dependents, and tries each operation on the
+ * draft's view. A draft for which it returns conflicts must be discarded.
+ */
+export class Replayer {
+  readonly #newIds: Map<NodeId, NodeId>;
+
+  constructor(redirects?: Amendments["redirects"]) {
+    this.#newIds = new Map(redirects);
+  }
+
+  /** Makes a person's retry, which is consent for an edit that the refusal named. */
+  replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
+    amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
+    return new Attempt({ ...amendments, ...refusal }, this.#newIds, draft).run();
+  }
+
+  /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
+  replayUnchanged(transaction: Transaction, draft: TransactionDraft) {
+    return new Attempt({ transaction }, this.#newIds, draft).run();
+  }
+}
+
+class Attempt {
+  readonly #trial: ReplayTrial;
+  readonly #conflicts: RetryConflict[] = [];
+  /** The node that the current operation of the original created, until the retry creates it. */
+  #formerId: NodeId | undefined;
+
+  constructor(
+    private readonly plan: Plan,
+    private readonly newIds: Map<NodeId, NodeId>,
+    private readonly draft: TransactionDraft,
+  ) {
+    this.#trial = new ReplayTrial(draft);
+  }
+
+  run(): RetryConflict[] {
+    const { draft } = this;
+    const { transaction: original, replacements, append } = this.plan;
+    const builder = new TransactionBuilder(draft, (operation) =>
+      this.#appendOperation(this.#mapNodes(operation)),
+    );
+    draft.metadata = original.metadata;
+    draft.firstAttempt = getFirstAttempt(original);
+    if (!original.firstAttempt) {
+      draft.append({ op: "resolve", transaction: original.id, dismissed: false });
+    }
+    original.operations.forEach((operation, index) => {
+      this.#formerId = findCreatedNode(original.id, index, operation);
+      if (replacements?.has(index)) {
+        replacements.get(index)?.(builder);
+      } else {
+        this.#replayOperation(index, { ...this.#mapNodes(operation), isReplayed: true });
+      }
+    });
+    this.#formerId = undefined;
+    append?.(builder);
+    return this.#conflicts;
+  }
+
+  /** A failing operation is applied too, so that later ones are tried as after a consent. */
+  #replayOperation(operationIndex: number, operation: Operation): void {
+    const error = this.#findGuardError(operation);
+    const comparison = this.#trial.compareOperation(operation);
+    const addConflict = (
+      { failure, message }: Pick<RetryConflict, "failure" | "message">,
+      current: RetryConflict["current"] = {},
+      consentToken?: string,
+    ) =>
+      this.#conflicts.push({ operationIndex, operation, failure, message, current, consentToken });
+    if (error) {
+      addConflict(error);
+    } else if (comparison) {
+      const consentToken = this.#createConsentToken(operationIndex, operation);
+      const isNamed = this.#isNamed(operationIndex, comparison);
+      const isNamedEdit =
+        isNamed &&
+        this.plan.verdict?.status === "refused" &&
+        (comparison.failure === "VALUE_CHANGED" || comparison.failure === "POSITION_CHANGED");
+      if (isNamedEdit || this.plan.consent?.includes(consentToken)) {
+        this.#appendOperation({ ...operation, isReplayed: false });
+        return;
+      }
+      // A replay that the server has failed depends on more than the view displays.
+      const hasFailedReplay =
+        isNamed && this.plan.transaction.operations[operationIndex]?.isReplayed;
+      if (!comparison.passes || hasFailedReplay) {
+        addConflict(comparison, comparison.current, consentToken);
+      }
+    }
+    this.#appendOperation(operation);
+  }
+
+  #findGuardError(operation: Operation): GuardError | undefined {
+    try {
+      this.draft.view.guards.checkOperation(operation);
+      return undefined;
+    } catch (error) {
+      if (error instanceof GuardError) {
+        return error;
+      }
+      throw error;
+    }
+  }
+
+  /** Returns whether the verdict says that the operation failed by what its author observed. */
+  #isNamed(index: number, { failure }: Comparison): boolean {
+    const { verdict } = this.plan;
+    return (
+      verdict?.operationIndex === index &&
+      verdict.guardFailure === failure &&
+      !verdict.dependsOn &&
+      !isBaseLost(verdict)
+    );
+  }
+
+  #createConsentToken(index: number, operation: Operation): string {
+    // The list of observed nodes changes with the watermark although the view displays the same.
+    const properties = Object.entries(observeOperation(this.draft.view.overlay, operation))
+      .filter(([key, value]) => key !== "observedNodes" && value !== undefined)
+      .sort(([left], [right]) => (left < right ? -1 : 1));
+    return `${index}-${hashValue(JSON.stringify(properties))}`;
+  }
+
+  /** The first node that replaces an operation takes the ID of that operation's node. */
+  #appendOperation(requested: Operation): NodeId | undefined {
+    const formerId = this.#formerId;
+    let operation = requested;
+    if (requested.op === "insert") {
+      const keepsId = formerId && !isEnsured(formerId);
+      const id = keepsId
+        ? formerId
+        : drawAddedId(getFirstAttempt(this.plan.transaction), requested);
+      operation = { ...requested, id };
+    }
+    const createdNode = operation.isReplayed
+      ? this.draft.appendReplayed(operation)
+      : this.draft.append(operation);
+    this.#trial.recordOperation(operation);
+    if (formerId && createdNode) {
+      this.newIds.set(formerId, this.newIds.get(formerId) ?? createdNode);
+      this.#formerId = undefined;
+    }
+    return createdNode;
+  }
+
+  #mapNodes(operation: Operation): Operation {
+    return mapNodes(operation, (node) => this.newIds.get(node) ?? node);
+  }
+}
+
+function checkAmendable({ operations }: Transaction, index: number): void {
+  const operation = operations[index];
+  checkFormat(
+    operation !== undefined,
+    `operation index ${index} is outside 0..${operations.length - 1}`,
+  );
+  checkFormat(
+    operation.op !== "resolve",
+    `operation ${index} is a resolve, which keeps the original from committing twice`,
+  );
+}
