@@ -17,6 +17,18 @@ export function launchChromium(profileDirectory: string): Promise<BrowserContext
   });
 }
 
+/** Saves `page` at its current width and at 360 pixels, if SCREENSHOT_DIRECTORY is set. */
+export async function saveScreenshots(page: Page, name: string): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  const viewport = page.viewportSize();
+  if (directory && viewport) {
+    await page.screenshot({ path: `${directory}/${name}.png` });
+    await page.setViewportSize({ width: 360, height: 780 });
+    await page.screenshot({ path: `${directory}/${name}-360.png` });
+    await page.setViewportSize(viewport);
+  }
+}
+
 /** Opens a blank page on a node's origin, with the exports of `module` in the global `name`. */
 export async function openPageWithModule(
   context: BrowserContext,

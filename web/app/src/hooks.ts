@@ -1,9 +1,15 @@
-import type { Query, SyncStatus } from "@nomadtree/sdk";
+import type { NodeId, Query, SyncStatus } from "@nomadtree/sdk";
 import { createContext } from "preact";
-import { useContext, useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { useContext, useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { formatError } from "../../site-support/errors.js";
+import { NOTICES_NAME, type Notice } from "./notices.js";
+import type { DetailField } from "./sales.js";
 import type { Session } from "./session.js";
+import { useStoredState } from "./stored-state.js";
 import { listFailedWork } from "./work.js";
+
+/** Longer than the interval of a double tap. */
+const INPUT_DELAY_MILLIS = 1000;
 
 export const SessionContext = createContext<Session | undefined>(undefined);
 
@@ -23,16 +29,40 @@ export function useLiveQuery<T>(query: Query<T>): T {
   return result;
 }
 
-/** Returns the work that is only saved, and the work that needs attention. */
+/** Returns the work that is only saved, the work that needs attention, and the notices. */
 export function useOutbox() {
-  const { device } = useSession();
+  const { device, repName } = useSession();
+  const [notices = []] = useStoredState<Notice[]>(repName, NOTICES_NAME);
   const readOutbox = () => ({
     pending: device.getPendingTransactions(),
-    failures: listFailedWork(device.getRefusals()),
+    failures: listFailedWork(device),
   });
   const [outbox, setOutbox] = useState(readOutbox);
   useLayoutEffect(() => device.addChangeListener(() => setOutbox(readOutbox())), [device]);
-  return outbox;
+  // The notice of the office's resolution stands for the rep's own failed retries of that work.
+  const failures = outbox.failures.filter(
+    ({ earlierIds }) => !notices.some(({ transactionId }) => earlierIds.includes(transactionId)),
+  );
+  return { pending: outbox.pending, failures, notices };
+}
+
+/** Keeps input that is not saved yet through navigation, a reload and a sign-out. */
+export function useDraft<T>(account: NodeId, form: "order" | "note" | DetailField) {
+  return useStoredState<T>(useSession().repName, `draft/${account}/${form}`);
+}
+
+/**
+ * Returns true for `INPUT_DELAY_MILLIS` after mounting and after each change of `layoutKey`. A tap
+ * in that time was aimed at the previous layout, and must not reach a button that has moved there.
+ */
+export function useInputDelay(layoutKey: string): boolean {
+  const layout = useMemo(() => Symbol(layoutKey), [layoutKey]);
+  const [stableLayout, setStableLayout] = useState<symbol>();
+  useEffect(() => {
+    const timer = setTimeout(() => setStableLayout(layout), INPUT_DELAY_MILLIS);
+    return () => clearTimeout(timer);
+  }, [layout]);
+  return stableLayout !== layout;
 }
 
 /** Keeps the device in sync while the component is mounted. */

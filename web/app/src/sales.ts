@@ -69,16 +69,23 @@ export function listAccounts(reader: TreeReader): Account[] {
 
 export function listProducts(reader: TreeReader) {
   return listChildren(reader, reader.findNode("/sales/products")).map((node) => {
-    const stock = node.getReference("stock");
+    const reference = node.getReference("stock");
+    const stock = reference && reader.findNode(reference);
     return {
       id: node.id,
       title: node.getText("title") ?? node.name,
       unit: node.getText("unit") ?? "",
       price: node.getDecimal("price") ?? Decimal.ZERO,
-      stock,
-      available: (stock && reader.findNode(stock)?.getDecimal("available")) ?? Decimal.ZERO,
+      stock: stock?.id,
+      available: stock?.getDecimal("available") ?? Decimal.ZERO,
     };
   });
+}
+
+/** Returns the IDs of the stock nodes, or undefined while the replica is empty. */
+export function listStockIds(reader: TreeReader): NodeId[] | undefined {
+  const container = reader.findNode("/sales/stock");
+  return container && reader.getChildren(container.id).map(({ id }) => id);
 }
 
 export function listOrders(reader: TreeReader, account: NodeId) {
@@ -137,6 +144,8 @@ export function placeOrder(
     if (stock) {
       const otherwise = [{ node: line, field: "backorder", value: true }];
       tx.add(stock, "available", -quantity, { min: 0, otherwise });
+    } else {
+      tx.set(line, "backorder", true);
     }
   });
   const otherwise = [{ node: order, field: "status", value: "hold" }];

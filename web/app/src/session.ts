@@ -1,6 +1,7 @@
 /** Who is signed in. A real app would get its tokens from an identity provider. */
 import { Device } from "@nomadtree/sdk";
 import { IndexedDbStorage } from "@nomadtree/sdk/browser";
+import { recordNotices } from "./notices.js";
 
 export interface Session {
   readonly repName: string;
@@ -8,7 +9,8 @@ export interface Session {
 }
 
 const REP_KEY = "rep";
-const getTokenKey = (repName: string) => `token/${repName}`;
+const TOKEN_PREFIX = "token/";
+const getTokenKey = (repName: string) => TOKEN_PREFIX + repName;
 
 /** Takes a token, or a link that ends in one, and returns whether it names a rep. */
 export function signIn(tokenOrLink: string): boolean {
@@ -24,10 +26,21 @@ export function signIn(tokenOrLink: string): boolean {
   return true;
 }
 
-/** Removes the token and the replica. Unsent work stays, for the rep's next sign-in. */
-export async function signOut({ repName, device }: Session): Promise<void> {
-  localStorage.removeItem(getTokenKey(repName));
-  await device.resetCache();
+/**
+ * Removes the token and the replica of every rep who is signed in on this browser. Unsent work,
+ * drafts and notices stay, for their rep's next sign-in.
+ */
+export async function signOut(session: Session): Promise<void> {
+  const repNames = Object.keys(localStorage)
+    .filter((key) => key.startsWith(TOKEN_PREFIX))
+    .map((key) => key.slice(TOKEN_PREFIX.length));
+  repNames.forEach((repName) => localStorage.removeItem(getTokenKey(repName)));
+  await session.device.close();
+  for (const repName of new Set([session.repName, ...repNames])) {
+    const device = await openDevice(repName);
+    await device.resetCache();
+    await device.close();
+  }
   location.reload();
 }
 
@@ -38,14 +51,25 @@ export async function openSession(): Promise<Session | undefined> {
     return undefined;
   }
   sessionStorage.setItem(REP_KEY, repName);
-  const device = await Device.open(await IndexedDbStorage.open(repName), {
-    urls: [location.origin],
-    token: () => localStorage.getItem(getTokenKey(repName)) ?? "",
+  // A sign-out in another tab ends this session too.
+  addEventListener("storage", () => {
+    if (localStorage.getItem(getTokenKey(repName)) === null) {
+      location.reload();
+    }
   });
+  const device = await openDevice(repName);
+  recordNotices(device, repName);
   if (device.getSubscriptions().length === 0) {
     await device.subscribe(["/sales"]);
   }
   return { repName, device };
+}
+
+async function openDevice(repName: string): Promise<Device> {
+  return Device.open(await IndexedDbStorage.open(repName), {
+    urls: [location.origin],
+    token: () => localStorage.getItem(getTokenKey(repName)) ?? "",
+  });
 }
 
 /** Reads the `sub` claim. The server checks the signature. */

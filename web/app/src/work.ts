@@ -1,6 +1,7 @@
 /** Describes queued and refused transactions in the rep's terms. */
 import {
   Decimal,
+  findCreatedNode,
   type Device,
   type NodeId,
   type Operation,
@@ -9,7 +10,7 @@ import {
   type TransactionId,
 } from "@nomadtree/sdk";
 import { formatMoney } from "./format.js";
-import { DETAIL_LABELS, type DetailField } from "./sales.js";
+import { DETAIL_LABELS, listOrders, type DetailField } from "./sales.js";
 
 export interface Work {
   readonly title: string;
@@ -64,16 +65,49 @@ export function describeWork(transaction: Transaction): Work {
   return { title: "Discarding a change", content: businessKey, account: undefined };
 }
 
+/** Describes the hold and the backorders that the operations at `fallbackIndexes` recorded. */
+export function describeFallbacks(order: Transaction, fallbackIndexes: readonly number[]): string {
+  const findTitle = (line: NodeId) => {
+    const insert = order.operations.find(
+      (operation, index) => findCreatedNode(order.id, index, operation) === line,
+    );
+    return insert?.op === "insert" ? toText(insert.fields.title) : "A product";
+  };
+  return fallbackIndexes
+    .map((index) => order.operations[index])
+    .flatMap((operation) => (operation?.op === "add" ? operation.otherwise : []))
+    .map(({ node, field }) =>
+      field === "backorder"
+        ? `${findTitle(node)} is on backorder: there was too little stock.`
+        : "The order is on hold: the account had too little credit.",
+    )
+    .join("\n");
+}
+
+/** Returns the failed transactions of which `retry` is a retry. */
+export function listEarlierIds(retry: Transaction): TransactionId[] {
+  return listOperations(retry, "resolve").map(({ transaction }) => transaction);
+}
+
 /** Lists each piece of refused work once, although a failed retry and its original are both refusals. */
-export function listFailedWork(refusals: readonly Refusal[]): FailedWork[] {
-  const failures = refusals.map((refusal) => ({
+export function listFailedWork(device: Device): FailedWork[] {
+  const failures = device.getRefusals().map((refusal) => ({
     ...refusal,
-    earlierIds: listOperations(refusal.transaction, "resolve").map(
-      ({ transaction }) => transaction,
-    ),
+    earlierIds: listEarlierIds(refusal.transaction),
   }));
   const earlierIds = new Set(failures.flatMap((failure) => failure.earlierIds));
-  return failures.filter(({ transaction }) => !earlierIds.has(transaction.id));
+  return failures.filter(
+    ({ transaction }) => !earlierIds.has(transaction.id) && !isCommittedOrder(device, transaction),
+  );
+}
+
+/** A download can contain the office's retry of an order one sync before its resolution arrives. */
+function isCommittedOrder(device: Device, transaction: Transaction): boolean {
+  const { label, businessKey } = transaction.metadata;
+  const { account } = describeWork(transaction);
+  const orders =
+    label === "order" && account ? device.read((reader) => listOrders(reader, account)) : [];
+  return orders.some(({ number, isCommitted }) => number === businessKey && isCommitted);
 }
 
 export async function discardFailedWork(device: Device, failure: FailedWork): Promise<void> {

@@ -1,5 +1,10 @@
 /** The example app in Chromium, as `nomadtree demo --keep-running` serves it. */
-import { Device, MemoryStorage, type TransactionBuilder } from "@nomadtree/sdk";
+import {
+  createLiveReference,
+  Device,
+  MemoryStorage,
+  type TransactionBuilder,
+} from "@nomadtree/sdk";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { startDemo, type Demo } from "../../test-support/demo.js";
 import { Rep } from "./rep.js";
@@ -33,6 +38,37 @@ async function commitInOffice(body: (tx: TransactionBuilder) => unknown): Promis
   await office.transact(body);
   const { verdicts } = await office.sync({ timeoutMillis: Infinity });
   expect(verdicts).toMatchObject([{ status: "committed" }]);
+}
+
+/** Creates an account that no other test uses. Its name is its title. */
+function createAccount(title: string, credit = 100_000): Promise<void> {
+  return commitInOffice((tx) =>
+    tx.insert(tx.resolve("/sales/accounts"), title, { title, credit, phone: "555-0100" }),
+  );
+}
+
+function createProduct(title: string, available: number): Promise<void> {
+  return commitInOffice((tx) => {
+    const stock = createLiveReference(tx.insert(tx.resolve("/sales/stock"), title, { available }));
+    tx.insert(tx.resolve("/sales/products"), title, { title, price: 10, stock });
+  });
+}
+
+async function openRepAtAccount(repName: string, title: string): Promise<Rep> {
+  const rep = await Rep.open(getSignInUrl(repName));
+  await rep.openAccount(title);
+  return rep;
+}
+
+/** Resolves the first refusal of an order through the back-office API. */
+async function resolveInOffice(action: "retry" | "dismiss", businessKey: string, options = {}) {
+  const [refusal] = await office.server.findRefusals({ businessKey });
+  const response = await fetch(`${demo.cluster.urls[0]}/v1/inbox/${action}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${demo.cluster.token}` },
+    body: JSON.stringify({ transaction: refusal?.transaction.id, ...options }),
+  });
+  expect(await response.json()).toMatchObject({ verdicts: [{ status: "committed" }] });
 }
 
 /** Reads the whole feed of the accounts, in small pages. */
@@ -132,15 +168,14 @@ test("orders for a closed account and a removed product can be sent again, or di
   await ana.waitForTopBar("3 need attention");
   await ana.openOutbox();
   await ana.saveScreenshot("closed-account");
-  const findCard = (text: string) => ana.main.locator("section", { hasText: text });
-  expect(await findCard("Bread flour").innerText()).toMatch(
+  expect(await ana.findCard("Bread flour").innerText()).toMatch(
     /for Granite Peak Lodge[^]*closed by admin/,
   );
-  await findCard("Bread flour").getByLabel("Account").selectOption("Driftwood Diner");
-  await findCard("Bread flour").getByRole("button", { name: "Send again" }).click();
-  await findCard("Paper cups").getByRole("button", { name: "Send again" }).click();
+  await ana.findCard("Bread flour").getByLabel("Account").selectOption("Driftwood Diner");
+  await ana.findCard("Bread flour").getByRole("button", { name: "Send again" }).click();
+  await ana.findCard("Paper cups").getByRole("button", { name: "Send again" }).click();
   ana.page.once("dialog", (dialog) => void dialog.accept());
-  await findCard("To be discarded").getByRole("button", { name: "Discard" }).click();
+  await ana.findCard("To be discarded").getByRole("button", { name: "Discard" }).click();
   await ana.waitForTopBar("All committed");
 
   await ana.openAccount("Driftwood Diner");
@@ -181,7 +216,8 @@ test("users' text stays text on every page", async () => {
   await ben.setOnline(true);
   await ben.waitForTopBar("1 needs attention");
   await ben.openOutbox();
-  await checkPage(3);
+  // The refused edit has three occurrences, and the notice of the order's hold has two.
+  await checkPage(5);
 });
 
 test("the app is installable, and keeps saved work through a sign-out and a rejected token", async () => {
@@ -194,7 +230,7 @@ test("the app is installable, and keeps saved work through a sign-out and a reje
   await ana.setOnline(false);
   await ana.addNote("Survives");
 
-  await ana.pressButton("Sign out");
+  await ana.signOut();
   await ana.page.getByLabel("Sign-in link or token").fill(`${url.slice(0, -8)}AAAAAAAA`);
   await ana.saveScreenshot("sign-in");
   await ana.context.setOffline(false);
@@ -211,4 +247,224 @@ test("the app is installable, and keeps saved work through a sign-out and a reje
   await ana.page.setViewportSize({ width: 390, height: 844 });
   await ana.saveScreenshot("phone");
   expect(await ana.page.evaluate(() => document.documentElement.scrollWidth)).toBe(390);
+});
+
+test("a quantity is what was typed key by key, and Enter places no order", async () => {
+  await createAccount("Typing");
+  const ana = await openRepAtAccount("ana", "Typing");
+  await ana.main.getByRole("link", { name: "New order" }).click();
+  const [flour, sugar] = [ana.getQuantityField("Bread flour"), ana.getQuantityField("Cane sugar")];
+  await sugar.pressSequentially("105");
+  for (const key of ["Home", "Delete", "2"]) {
+    await sugar.press(key);
+  }
+  expect.soft(await sugar.inputValue()).toBe("205");
+  for (const text of ["2.5", "1,000", "1e3", "-4", "10000"]) {
+    await flour.selectText();
+    await ana.page.keyboard.type(text);
+    expect(await flour.inputValue()).toBe(text);
+    expect(await ana.main.getByRole("alert").innerText()).toMatch(/Bread flour must be a whole/);
+    expect(await ana.page.getByRole("button", { name: "Place order" }).isDisabled()).toBe(true);
+  }
+  await ana.saveScreenshot("invalid-quantity");
+
+  await flour.selectText();
+  await ana.page.keyboard.type("2\n5");
+  await ana.pressButton("More Bread flour");
+  await ana.pressButton("Place order");
+  const orders = ana.main.getByRole("region", { name: "Orders" });
+  await orders.getByText("Committed").waitFor();
+  expect(await orders.getByRole("listitem").allInnerTexts()).toEqual([
+    "26 × Bread flour",
+    "205 × Cane sugar",
+  ]);
+});
+
+test("a double tap on Send again sends one card", async () => {
+  const titles = ["Tap 1", "Tap 2"];
+  for (const title of titles) {
+    await createAccount(title);
+  }
+  const ana = await openRepAtAccount("ana", "Tap 2");
+  await ana.setOnline(false);
+  for (const title of titles) {
+    await ana.openAccount(title);
+    await ana.editPhone("555-0111");
+    await commitInOffice((tx) => tx.set(tx.resolve(`/sales/accounts/${title}`), "phone", "0222"));
+  }
+  await ana.setOnline(true);
+  await ana.openOutbox();
+  await ana.findCard("Tap 2").getByText("It is now “0222”").waitFor();
+
+  await ana.findCard("Tap 1").getByRole("button", { name: "Send again" }).click();
+  // The second tap arrives at the same coordinates, as soon as the next card has moved there.
+  await ana.page.waitForFunction(() => document.querySelectorAll(".repair").length === 1);
+  await ana.page.mouse.down();
+  await ana.page.mouse.up();
+
+  // This note is queued after all that the taps queued.
+  await ana.openAccount("Tap 1");
+  await ana.addNote("After the taps");
+  await ana.main.getByRole("article").getByText("Committed").waitFor();
+  await office.sync({ timeoutMillis: Infinity });
+  const phones = office.read((reader) =>
+    titles.map((title) => reader.getNode(`/sales/accounts/${title}`).getText("phone")),
+  );
+  expect(phones).toEqual(["555-0111", "0222"]);
+  await ana.waitForTopBar("1 needs attention");
+});
+
+test("a hold and a backorder that arise at sync are announced until acknowledged", async () => {
+  await createAccount("Fallbacks", 100);
+  await createProduct("Saffron", 5);
+  const ana = await openRepAtAccount("ana", "Fallbacks");
+  await ana.setOnline(false);
+  const number = await ana.placeOrder({ Saffron: 4 });
+  await commitInOffice((tx) => {
+    tx.add(tx.resolve("/sales/stock/Saffron"), "available", -3);
+    tx.add(tx.resolve("/sales/accounts/Fallbacks"), "credit", -90);
+  });
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 notice");
+  await ana.page.reload();
+  await ana.openOutbox();
+  expect(await ana.findCard(number).innerText()).toMatch(
+    /Committed[^]*Saffron is on backorder[^]*The order is on hold/,
+  );
+  await ana.pressButton("OK");
+  await ana.main.getByText("All your work is committed.").waitFor();
+});
+
+test.for([
+  { action: "dismiss", hasOwnRetry: false },
+  { action: "retry", hasOwnRetry: false },
+  { action: "dismiss", hasOwnRetry: true },
+  { action: "retry", hasOwnRetry: true },
+] as const)("the office's $action is shown once (own retry: $hasOwnRetry)", async (parameters) => {
+  const { action, hasOwnRetry } = parameters;
+  const title = `Office ${action} ${hasOwnRetry}`;
+  await createAccount(title);
+  await createProduct(title, 5);
+  const ana = await openRepAtAccount("ana", title);
+  await ana.setOnline(false);
+  const number = await ana.placeOrder({ [title]: 2 });
+  await commitInOffice((tx) => tx.delete(tx.resolve(`/sales/stock/${title}`)));
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 needs attention");
+  if (hasOwnRetry) {
+    await ana.setOnline(false);
+    await ana.openOutbox();
+    await ana.pressButton("Send again");
+    await ana.waitForTopBar("1 saved on tablet");
+    await ana.openAccount(title);
+  }
+  await resolveInOffice(action, number, action === "retry" ? { skip: [3] } : {});
+  await ana.setOnline(true);
+
+  if (action === "retry") {
+    await ana.main.getByRole("article").getByText("Committed").waitFor();
+    expect(await ana.main.innerText()).not.toContain("not applied");
+  }
+  await ana.waitForTopBar("1 notice");
+  await ana.saveScreenshot(`${action}-account`);
+  await ana.page.reload();
+  await ana.openOutbox();
+  expect(await ana.findCard(number).allInnerTexts()).toEqual([
+    expect.stringMatching(
+      action === "retry" ? /Committed[^]*sent again by admin/ : /2 × Office[^]*dismissed by admin/,
+    ),
+  ]);
+  expect((await ana.page.innerText("body")).includes("All committed")).toBe(action === "retry");
+  await ana.saveScreenshot(`${action}-outbox`);
+  await ana.pressButton("OK");
+  await ana.main.getByText("All your work is committed.").waitFor();
+  expect(await office.server.findRefusals({ businessKey: number })).toEqual([]);
+});
+
+test("products whose stock nodes are deleted go on backorder, in a retry and a new order", async () => {
+  await createAccount("No stock");
+  await createProduct("Quince", 5);
+  await createProduct("Rhubarb", 5);
+  const ana = await openRepAtAccount("ana", "No stock");
+  await ana.setOnline(false);
+  await ana.placeOrder({ Quince: 1, Rhubarb: 2 });
+  await commitInOffice((tx) => {
+    tx.delete(tx.resolve("/sales/stock/Quince"));
+    tx.delete(tx.resolve("/sales/stock/Rhubarb"));
+    tx.delete(tx.resolve("/sales/products/Rhubarb"));
+  });
+  await ana.setOnline(true);
+  await ana.openOutbox();
+  await ana.pressButton("Send again");
+  await ana.waitForTopBar("All committed");
+
+  await ana.openAccount("No stock");
+  await ana.placeOrder({ Quince: 3 });
+  await expect.poll(() => ana.main.getByText("Committed").count()).toBe(2);
+  expect(await ana.main.getByRole("listitem").allInnerTexts()).toEqual([
+    "3 × Quince Backorder",
+    "1 × Quince Backorder",
+    "2 × Rhubarb Backorder",
+  ]);
+});
+
+test("half-entered work outlasts navigation and a reload", async () => {
+  await createAccount("Drafts");
+  await createProduct("Sorrel", 5);
+  const ana = await openRepAtAccount("ana", "Drafts");
+  await ana.page.getByLabel("New note").pressSequentially("Half a no");
+  await ana.pressButton("Edit phone");
+  await ana.page.getByLabel("Phone").press("End");
+  await ana.page.keyboard.type(" ext");
+  await ana.main.getByRole("link", { name: "New order" }).click();
+  await ana.getQuantityField("Oat milk").pressSequentially("12");
+  await ana.getQuantityField("Sorrel").pressSequentially("1");
+  await ana.openAccount("Café Solstice");
+  expect(await ana.page.getByLabel("New note").inputValue()).toBe("");
+  await commitInOffice((tx) => tx.delete(tx.resolve("/sales/products/Sorrel")));
+  await ana.page.reload();
+
+  await ana.openAccount("Drafts");
+  expect(await ana.page.getByLabel("New note").inputValue()).toBe("Half a no");
+  expect(await ana.page.getByLabel("Phone").inputValue()).toBe("555-0100 ext");
+  await ana.main.getByRole("link", { name: "Continue order" }).click();
+  expect(await ana.getQuantityField("Oat milk").inputValue()).toBe("12");
+  await ana.main.getByText("Sorrel is no longer sold").waitFor();
+  await ana.pressButton("Place order");
+  await ana.main.getByText("12 × Oat milk").waitFor();
+  await ana.main.getByRole("link", { name: "New order" }).click();
+  expect(await ana.getQuantityField("Oat milk").inputValue()).toBe("");
+});
+
+test("Sign out asks first", async () => {
+  const ana = await openRepAtAccount("ana", "Café Solstice");
+  await ana.setOnline(false);
+  await ana.addNote("Not sent yet");
+  const questions: string[] = [];
+  ana.page.once("dialog", (dialog) => {
+    questions.push(dialog.message());
+    void dialog.dismiss();
+  });
+  await ana.pressButton("Sign out");
+  expect(questions).toEqual([expect.stringMatching(/accounts are removed[^]*1 saved/)]);
+  await ana.page.reload();
+  await ana.openAccount("Café Solstice");
+});
+
+test("Sign out removes every rep's token and accounts, in every tab", async () => {
+  const rep = await openRepAtAccount("ana", "Café Solstice");
+  const anaTab = await rep.context.newPage();
+  await anaTab.goto(rep.page.url());
+  await anaTab.getByRole("heading", { name: "Café Solstice" }).waitFor();
+  await rep.page.bringToFront();
+  await rep.page.goto(getSignInUrl("ben"));
+  await rep.waitForTopBar("ben");
+  await rep.signOut();
+
+  expect(await rep.page.evaluate(() => JSON.stringify(localStorage))).not.toContain("eyJ");
+  await anaTab.getByLabel("Sign-in link or token").waitFor();
+  await rep.context.setOffline(true);
+  await rep.page.getByLabel("Sign-in link or token").fill(getSignInUrl("ana"));
+  await rep.pressButton("Sign in");
+  await rep.main.getByText("No accounts yet").waitFor();
 });

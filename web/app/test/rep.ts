@@ -1,7 +1,7 @@
 import { rm } from "node:fs/promises";
 import type { BrowserContext, Locator, Page } from "playwright-core";
 import { expect, onTestFinished } from "vitest";
-import { launchChromium } from "../../test-support/chromium.js";
+import { launchChromium, saveScreenshots } from "../../test-support/chromium.js";
 import { createTemporaryDirectory } from "../../test-support/cluster.js";
 
 /** A rep with a browser of their own, who uses only what the screen shows. */
@@ -38,6 +38,21 @@ export class Rep {
     return this.page.getByRole("main");
   }
 
+  getQuantityField(product: string): Locator {
+    return this.page.getByLabel(`Quantity of ${product}`);
+  }
+
+  /** Returns the cards of the outbox that contain `text`. */
+  findCard(text: string): Locator {
+    return this.main.locator("section", { hasText: text });
+  }
+
+  async signOut(): Promise<void> {
+    this.page.once("dialog", (dialog) => void dialog.accept());
+    await this.pressButton("Sign out");
+    await this.page.getByLabel("Sign-in link or token").waitFor();
+  }
+
   async setOnline(isOnline: boolean): Promise<void> {
     await this.context.setOffline(!isOnline);
     await this.waitForTopBar(isOnline ? "Online" : "Offline");
@@ -65,7 +80,7 @@ export class Rep {
   async placeOrder(quantities: Record<string, number>): Promise<string> {
     await this.main.getByRole("link", { name: "New order" }).click();
     for (const [product, quantity] of Object.entries(quantities)) {
-      await this.page.getByLabel(`Quantity of ${product}`).fill(String(quantity));
+      await this.getQuantityField(product).pressSequentially(String(quantity));
     }
     await this.saveScreenshot("order");
     await this.page.getByRole("button", { name: "Place order" }).dblclick();
@@ -79,22 +94,19 @@ export class Rep {
 
   async editPhone(phone: string): Promise<void> {
     await this.pressButton("Edit phone");
-    await this.page.getByLabel("Phone").fill(phone);
+    await this.page.getByLabel("Phone").selectText();
+    await this.page.keyboard.type(phone);
     await this.pressButton("Save");
     await this.page.getByRole("button", { name: "Edit phone" }).waitFor();
   }
 
   async addNote(text: string): Promise<void> {
-    await this.page.getByLabel("New note").fill(text);
+    await this.page.getByLabel("New note").pressSequentially(text);
     await this.pressButton("Save note");
     await this.main.getByRole("article").getByText(text).waitFor();
   }
 
-  /** Does nothing unless SCREENSHOT_DIRECTORY is set. */
-  async saveScreenshot(name: string): Promise<void> {
-    const directory = process.env.SCREENSHOT_DIRECTORY;
-    if (directory) {
-      await this.page.screenshot({ path: `${directory}/app-${name}.png` });
-    }
+  saveScreenshot(name: string): Promise<void> {
+    return saveScreenshots(this.page, `app-${name}`);
   }
 }

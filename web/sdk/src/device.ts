@@ -8,7 +8,7 @@ import {
 } from "./model/ids.js";
 import { addSpellings } from "./model/node-names.js";
 import { Scope, type Subscription } from "./model/scope.js";
-import type { Refusal, Transaction, Verdict } from "./model/transaction.js";
+import type { Refusal, ResolvedRefusal, Transaction, Verdict } from "./model/transaction.js";
 import { getRefused, planRetry, type Amendments } from "./retry.js";
 import { ServerClient } from "./server-client.js";
 import { reportUncaught } from "./state/listeners.js";
@@ -180,6 +180,15 @@ export class Device {
   /** Adds a listener for each new verdict, and returns a function that removes it. */
   addVerdictListener(listener: (verdict: Verdict) => void): () => void {
     return this.#local.verdictListeners.add(listener);
+  }
+
+  /**
+   * Adds a listener for each refusal that the server reports as retried or dismissed, and returns
+   * a function that removes it. It runs in the tab that syncs, before the refusal leaves the store,
+   * so a crash can repeat a call but not omit it.
+   */
+  addResolutionListener(listener: (resolved: ResolvedRefusal) => void): () => void {
+    return this.#local.resolutionListeners.add(listener);
   }
 
   /** Ends all syncs, waits for the transactions that are being saved, and closes the storage. */

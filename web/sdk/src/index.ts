@@ -31,6 +31,8 @@ export type {
   Metadata,
   Refusal,
   RefusedVerdict,
+  Resolution,
+  ResolvedRefusal,
   Transaction,
   Verdict,
 } from "./model/transaction.js";

@@ -1,16 +1,21 @@
-import { useState } from "preact/hooks";
 import { formatMoney, formatTime } from "../format.js";
-import { useLiveQuery, useOutbox, useSave, useSession } from "../hooks.js";
+import { useDraft, useLiveQuery, useOutbox, useSave, useSession } from "../hooks.js";
 import { addNote, listNotes, listOrders, type Account, type Order } from "../sales.js";
 import { describeWork } from "../work.js";
 import { ErrorMessage, Form, StateBadge } from "./controls.js";
 import { Detail } from "./detail.js";
+import type { OrderDraft } from "./order-page.js";
 
 export function AccountPage({ account }: { account: Account }) {
   const orders = useLiveQuery((reader) => listOrders(reader, account.id));
-  const refusedWork = useOutbox()
-    .failures.map(({ transaction }) => describeWork(transaction))
-    .filter((work) => work.account === account.id);
+  const [orderDraft] = useDraft<OrderDraft>(account.id, "order");
+  const { failures, notices } = useOutbox();
+  const banners = [
+    ...failures.map(
+      ({ transaction }) => ({ work: describeWork(transaction), state: "refused" }) as const,
+    ),
+    ...notices,
+  ].filter(({ work }) => work.account === account.id);
   return (
     <>
       <div class="page-heading">
@@ -19,13 +24,16 @@ export function AccountPage({ account }: { account: Account }) {
           <small>{account.city}</small>
         </div>
         <a class="button primary" href={`#/accounts/${account.id}/order`}>
-          New order
+          {orderDraft ? "Continue order" : "New order"}
         </a>
       </div>
-      {refusedWork.map(({ title }, index) => (
-        <a key={index} class="notice" href="#/outbox">
-          <StateBadge state="refused" />
-          <span>{title} was not applied.</span>
+      {banners.map((banner, index) => (
+        <a key={index} class={`notice ${banner.state}`} href="#/outbox">
+          <StateBadge state={banner.state} />
+          <span>
+            {banner.work.title}
+            {"text" in banner ? `: ${banner.text}` : " was not applied."}
+          </span>
           <strong>Review ›</strong>
         </a>
       ))}
@@ -80,11 +88,11 @@ function OrderEntry({ order }: { order: Order }) {
 function Notes({ account }: { account: Account }) {
   const { device, repName } = useSession();
   const notes = useLiveQuery((reader) => listNotes(reader, account.id));
-  const [text, setText] = useState("");
+  const [text = "", setText] = useDraft<string>(account.id, "note");
   const { save, error } = useSave();
   const saveNote = async () => {
     await device.transact((tx) => addNote(tx, account.id, text.trim(), repName));
-    setText("");
+    setText(undefined);
   };
   return (
     <section class="card" aria-label="Visit notes">
@@ -94,7 +102,7 @@ function Notes({ account }: { account: Account }) {
           aria-label="New note"
           placeholder="What happened on this visit?"
           value={text}
-          onInput={(event) => setText(event.currentTarget.value)}
+          onInput={(event) => setText(event.currentTarget.value || undefined)}
         />
         <button disabled={text.trim() === ""}>Save note</button>
       </Form>

@@ -50,7 +50,16 @@ export function App() {
 
 function TopBar({ status }: { status: SyncStatus }) {
   const session = useSession();
-  const { pending, failures } = useOutbox();
+  const { pending, failures, notices } = useOutbox();
+  const hasDismissal = notices.some(({ state }) => state === "dismissed");
+  const confirmSignOut = () => {
+    const question =
+      "Sign out? All accounts are removed from this tablet until you sign in again with a network.";
+    const unsentText = `\n\n${pending.length} saved on this tablet will reach the office only after that.`;
+    if (confirm(question + (pending.length > 0 ? unsentText : ""))) {
+      void signOut(session);
+    }
+  };
   return (
     <header class="top-bar">
       <img src="icon.svg" alt="" />
@@ -65,12 +74,17 @@ function TopBar({ status }: { status: SyncStatus }) {
           </span>
         )}
         {pending.length > 0 && <span class="badge saved">{pending.length} saved on tablet</span>}
-        {pending.length + failures.length === 0 && (
+        {notices.length > 0 && (
+          <span class="badge saved">
+            {notices.length} {notices.length === 1 ? "notice" : "notices"}
+          </span>
+        )}
+        {pending.length + failures.length === 0 && !hasDismissal && (
           <span class="badge committed">All committed</span>
         )}
       </a>
       <span class="rep-name">{session.repName}</span>
-      <button onClick={() => void signOut(session)}>Sign out</button>
+      <button onClick={confirmSignOut}>Sign out</button>
     </header>
   );
 }

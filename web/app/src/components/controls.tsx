@@ -4,6 +4,7 @@ const STATE_LABELS = {
   saved: "Saved on tablet",
   committed: "Committed",
   refused: "Needs attention",
+  dismissed: "Dismissed",
 };
 
 export type WorkState = keyof typeof STATE_LABELS;

@@ -1,5 +1,4 @@
-import { useState } from "preact/hooks";
-import { useOutbox, useSave, useSession } from "../hooks.js";
+import { useDraft, useOutbox, useSave, useSession } from "../hooks.js";
 import { DETAIL_LABELS, editDetail, type Account, type DetailField } from "../sales.js";
 import { describeWork } from "../work.js";
 import { ErrorMessage, Form, StateBadge } from "./controls.js";
@@ -7,7 +6,7 @@ import { ErrorMessage, Form, StateBadge } from "./controls.js";
 /** One editable field of an account. */
 export function Detail({ account, field }: { account: Account; field: DetailField }) {
   const { device } = useSession();
-  const [draft, setDraft] = useState<{ value: string; original: string }>();
+  const [draft, setDraft] = useDraft<{ value: string; original: string }>(account.id, field);
   const { save, error } = useSave();
   const isPending = useOutbox()
     .pending.map(describeWork)

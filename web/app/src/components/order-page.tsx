@@ -1,100 +1,138 @@
-import { useState } from "preact/hooks";
 import { formatMoney } from "../format.js";
-import { useLiveQuery, useSave, useSession } from "../hooks.js";
-import { computeTotal, listProducts, placeOrder, type Account, type OrderLine } from "../sales.js";
-import { ErrorMessage, Form } from "./controls.js";
+import { useDraft, useLiveQuery, useSave, useSession } from "../hooks.js";
+import { computeTotal, listProducts, placeOrder, type Account, type Product } from "../sales.js";
+import { ErrorMessage } from "./controls.js";
 
 const MAX_QUANTITY = 9999;
 
+/** The text of each quantity field that is not empty, by product ID. */
+export type OrderDraft = Record<string, { readonly title: string; readonly text: string }>;
+
+/** It has no form element, because Enter in a form's field submits the form. */
 export function OrderPage({ account }: { account: Account }) {
   const { device, repName } = useSession();
   const products = useLiveQuery(listProducts);
-  const [quantities, setQuantities] = useState<Record<string, number>>({});
+  const [draft = {}, setDraft] = useDraft<OrderDraft>(account.id, "order");
   const { save, error } = useSave();
-  const rows = products.map((product) => ({ product, quantity: quantities[product.id] ?? 0 }));
-  const lines = rows.filter(({ quantity }) => quantity !== 0 && isValidQuantity(quantity));
+  const quantities = products.map((product) => ({
+    product,
+    quantity: parseQuantity(draft[product.id]?.text ?? ""),
+  }));
+  const lines = quantities.flatMap(({ product, quantity }) =>
+    quantity ? { product, quantity } : [],
+  );
+  const invalidProduct = quantities.find(({ quantity }) => quantity === undefined)?.product;
+  const removedEntries = Object.entries(draft).filter(
+    ([id]) => !products.some((product) => product.id === id),
+  );
   const total = computeTotal(lines);
-  const accountAddress = `#/accounts/${account.id}`;
+
+  const setText = ({ id, title }: Product, text: string) => {
+    const entries = Object.entries({ ...draft, [id]: { title, text } }).filter(
+      ([, entry]) => entry.text !== "",
+    );
+    setDraft(entries.length > 0 ? Object.fromEntries(entries) : undefined);
+  };
+  const closeOrder = () => {
+    setDraft(undefined);
+    location.replace(`#/accounts/${account.id}`);
+  };
+  const cancelOrder = () => {
+    if (Object.keys(draft).length === 0 || confirm("Discard this order?")) {
+      closeOrder();
+    }
+  };
   const saveOrder = async () => {
     await device.transact((tx) => placeOrder(tx, account.id, lines, repName));
-    setQuantities({});
-    location.replace(accountAddress);
+    closeOrder();
   };
   return (
-    <Form onSubmit={() => save(saveOrder)}>
+    <div>
       <div class="page-heading">
         <div>
           <h1>New order</h1>
           <small>{account.title}</small>
         </div>
-        <a class="button" href={accountAddress}>
-          Cancel
-        </a>
+        <button onClick={cancelOrder}>Cancel</button>
       </div>
+      {removedEntries.map(([id, { title }]) => (
+        <ErrorMessage key={id} text={`${title} is no longer sold, and is not in this order.`} />
+      ))}
       <div class="card products">
-        {rows.map((row) => (
+        {products.map((product) => (
           <ProductRow
-            key={row.product.id}
-            line={row}
-            onChange={(quantity) => setQuantities({ ...quantities, [row.product.id]: quantity })}
+            key={product.id}
+            product={product}
+            text={draft[product.id]?.text ?? ""}
+            onChange={(text) => setText(product, text)}
           />
         ))}
       </div>
-      <ErrorMessage text={error} />
       <div class="card order-total">
+        <ErrorMessage
+          text={
+            invalidProduct
+              ? `The quantity of ${invalidProduct.title} must be a whole number from 0 to ${MAX_QUANTITY}.`
+              : error
+          }
+        />
         <span>
           {total.compare(account.credit) > 0 && <em>Above the credit left: it will be on hold</em>}
         </span>
         <strong>{formatMoney(total)}</strong>
-        <button class="primary" disabled={lines.length === 0}>
+        <button
+          class="primary"
+          disabled={lines.length === 0 || invalidProduct !== undefined}
+          onClick={() => save(saveOrder)}
+        >
           Place order
         </button>
       </div>
-    </Form>
+    </div>
   );
 }
 
-/** The input has the same constraints, so the browser does not submit another quantity. */
-function isValidQuantity(quantity: number): boolean {
-  return Number.isInteger(quantity) && quantity >= 0 && quantity <= MAX_QUANTITY;
+/** Returns 0 for an empty `text`, and undefined unless it is digits of at most `MAX_QUANTITY`. */
+function parseQuantity(text: string): number | undefined {
+  const digits = text.normalize("NFKC").trim();
+  return /^\d*$/.test(digits) && Number(digits) <= MAX_QUANTITY ? Number(digits) : undefined;
 }
 
-function ProductRow({ line, onChange }: { line: OrderLine; onChange: (quantity: number) => void }) {
-  const { product, quantity } = line;
+/** The field holds `text` as it was typed. Writing a parsed value back would move the caret. */
+function ProductRow(props: { product: Product; text: string; onChange: (text: string) => void }) {
+  const { product, text, onChange } = props;
+  const quantity = parseQuantity(text);
+  const addQuantity = (delta: number) => onChange(String((quantity ?? 0) + delta || ""));
   return (
     <article>
       <div>
         <strong>{product.title}</strong>
         <small>
           {product.unit} · {product.available.toString()} in stock{" "}
-          {isValidQuantity(quantity) && product.available.compare(quantity) < 0 && (
-            <em>Backorder</em>
-          )}
+          {product.available.compare(quantity ?? 0) < 0 && <em>Backorder</em>}
         </small>
       </div>
       <span class="price">{formatMoney(product.price)}</span>
       <button
-        type="button"
         aria-label={`Fewer ${product.title}`}
-        disabled={quantity <= 0}
-        onClick={() => onChange(quantity - 1)}
+        disabled={!quantity}
+        onClick={() => addQuantity(-1)}
       >
         −
       </button>
       <input
-        type="number"
         inputMode="numeric"
+        autocomplete="off"
         aria-label={`Quantity of ${product.title}`}
-        min={0}
-        max={MAX_QUANTITY}
+        aria-invalid={quantity === undefined}
         placeholder="0"
-        value={quantity || ""}
-        onInput={(event) => onChange(Number(event.currentTarget.value))}
+        value={text}
+        onInput={(event) => onChange(event.currentTarget.value)}
       />
       <button
-        type="button"
         aria-label={`More ${product.title}`}
-        onClick={() => onChange(quantity + 1)}
+        disabled={quantity === undefined || quantity === MAX_QUANTITY}
+        onClick={() => addQuantity(1)}
       >
         +
       </button>

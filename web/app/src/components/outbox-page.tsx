@@ -1,13 +1,21 @@
 import type { Transaction } from "@nomadtree/sdk";
+import type { ComponentChildren } from "preact";
 import { formatTime } from "../format.js";
-import { useOutbox } from "../hooks.js";
+import { useInputDelay, useOutbox, useSave, useSession } from "../hooks.js";
+import { acknowledgeNotice, type Notice } from "../notices.js";
 import type { Account } from "../sales.js";
-import { describeWork } from "../work.js";
-import { StateBadge, type WorkState } from "./controls.js";
+import { describeWork, type Work } from "../work.js";
+import { ErrorMessage, StateBadge, type WorkState } from "./controls.js";
 import { Repair } from "./repair.js";
 
 export function OutboxPage({ accounts }: { accounts: Account[] }) {
-  const { pending, failures } = useOutbox();
+  const { pending, failures, notices } = useOutbox();
+  const isDisabled = useInputDelay(
+    [
+      ...failures.map(({ transaction }) => transaction.id),
+      ...notices.map(({ transactionId }) => transactionId),
+    ].join(),
+  );
   return (
     <>
       <div class="page-heading">
@@ -19,29 +27,54 @@ export function OutboxPage({ accounts }: { accounts: Account[] }) {
           </small>
         </div>
       </div>
-      {pending.length + failures.length === 0 && (
+      {pending.length + failures.length + notices.length === 0 && (
         <p class="card empty">All your work is committed.</p>
       )}
       {failures.map((failure) => (
-        <section key={failure.transaction.id} class="card">
-          <WorkHeading transaction={failure.transaction} accounts={accounts} state="refused" />
-          <Repair failure={failure} accounts={accounts} />
-        </section>
+        <WorkCard
+          key={failure.transaction.id}
+          work={describeWork(failure.transaction)}
+          accounts={accounts}
+          state="refused"
+        >
+          <EntryTime transaction={failure.transaction} />
+          <Repair failure={failure} accounts={accounts} isDisabled={isDisabled} />
+        </WorkCard>
+      ))}
+      {notices.map((notice) => (
+        <WorkCard
+          key={`notice ${notice.transactionId}`}
+          work={notice.work}
+          accounts={accounts}
+          state={notice.state}
+        >
+          <Acknowledgement notice={notice} isDisabled={isDisabled} />
+        </WorkCard>
       ))}
       {pending.map((transaction) => (
-        <section key={transaction.id} class="card">
-          <WorkHeading transaction={transaction} accounts={accounts} state="saved" />
-        </section>
+        <WorkCard
+          key={transaction.id}
+          work={describeWork(transaction)}
+          accounts={accounts}
+          state="saved"
+        >
+          <EntryTime transaction={transaction} />
+        </WorkCard>
       ))}
     </>
   );
 }
 
-function WorkHeading(props: { transaction: Transaction; accounts: Account[]; state: WorkState }) {
-  const work = describeWork(props.transaction);
+function WorkCard(props: {
+  work: Work;
+  accounts: Account[];
+  state: WorkState;
+  children: ComponentChildren;
+}) {
+  const { work } = props;
   const customer = props.accounts.find(({ id }) => id === work.account)?.title ?? work.customer;
   return (
-    <>
+    <section class="card">
       <div class="row">
         <h2>
           {work.title} {customer && `for ${customer}`}
@@ -49,7 +82,28 @@ function WorkHeading(props: { transaction: Transaction; accounts: Account[]; sta
         <StateBadge state={props.state} />
       </div>
       <p>{work.content}</p>
-      <small>Entered {formatTime(props.transaction.metadata.deviceTimeMillis)}</small>
-    </>
+      {props.children}
+    </section>
+  );
+}
+
+function EntryTime({ transaction }: { transaction: Transaction }) {
+  return <small>Entered {formatTime(transaction.metadata.deviceTimeMillis)}</small>;
+}
+
+function Acknowledgement({ notice, isDisabled }: { notice: Notice; isDisabled: boolean }) {
+  const { device, repName } = useSession();
+  const { save, error } = useSave();
+  return (
+    <div class="repair">
+      <p class={`reason ${notice.state}`}>{notice.text}</p>
+      <button
+        disabled={isDisabled}
+        onClick={() => save(() => acknowledgeNotice(device, repName, notice))}
+      >
+        OK
+      </button>
+      <ErrorMessage text={error} />
+    </div>
   );
 }

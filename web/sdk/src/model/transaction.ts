@@ -70,6 +70,16 @@ export interface Refusal {
   readonly verdict: RefusedVerdict | InvalidVerdict;
 }
 
+/** The committed retry or dismissal of a refused or invalid transaction. */
+export interface Resolution {
+  readonly resolvedBy: CommittedOperation;
+  readonly dismissed: boolean;
+}
+
+export interface ResolvedRefusal extends Resolution {
+  readonly transaction: Transaction;
+}
+
 /** Returns the transactions that `transaction` retries or dismisses. */
 export function getResolvedIds(transaction: Transaction): TransactionId[] {
   return transaction.operations.flatMap((operation) =>

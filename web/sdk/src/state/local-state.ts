@@ -1,7 +1,7 @@
 import { dequal } from "dequal";
 import { toTimestamp, type NodeId } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
-import type { Verdict } from "../model/transaction.js";
+import type { ResolvedRefusal, Verdict } from "../model/transaction.js";
 import { DeviceStore } from "../store/device-store.js";
 import { clearLog, replayChunks } from "../store/replica-log.js";
 import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
@@ -32,6 +32,7 @@ const EMPTY = new Uint8Array();
 export class LocalState {
   readonly changeListeners = new Listeners<ChangeCause>();
   readonly verdictListeners = new Listeners<Verdict>();
+  readonly resolutionListeners = new Listeners<ResolvedRefusal>();
   readonly liveQueries = new LiveQueries((query, dependencies) => this.read(query, dependencies));
   store: DeviceStore;
   outbox: Outbox;

@@ -8,7 +8,7 @@ import {
 import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
-import type { Verdict } from "../model/transaction.js";
+import type { Resolution, Verdict } from "../model/transaction.js";
 import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
 import * as replicaLog from "../store/replica-log.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
@@ -80,13 +80,19 @@ export class SyncState {
     homeKey: bigint,
     decided: readonly DecidedEntry[],
     newVerdicts: readonly Verdict[],
-    resolvedIds: readonly TransactionId[],
+    resolutions: ReadonlyMap<TransactionId, Resolution>,
   ): Promise<void> {
     return this.local.runExclusive(async () => {
       if (this.local.store.state.homeKey !== homeKey) {
         throw new NomadtreeError("UNAVAILABLE", "the store was cleared during the upload");
       }
-      await this.local.outbox.storeVerdicts(decided, resolvedIds);
+      for (const { transaction } of this.local.outbox.unresolved) {
+        const resolution = resolutions.get(transaction.id);
+        if (resolution) {
+          this.local.resolutionListeners.publish({ transaction, ...resolution });
+        }
+      }
+      await this.local.outbox.storeVerdicts(decided, [...resolutions.keys()]);
       this.local.publishRebuild("verdictsReceived", [], newVerdicts);
     });
   }

@@ -20,6 +20,9 @@ export type SyncStatus =
 const WATCH_IDLE_TIMEOUT_MILLIS = 75_000;
 const FAILURE_DELAY_MILLIS = 30_000;
 
+/** A dismissal changes no node, so the watch stream does not report it. */
+const RESOLUTION_POLL_MILLIS = 15_000;
+
 /**
  * Syncs after each save, and whenever the server's watch stream reports a change in scope. A hidden
  * tab closes its stream, because a browser opens only six HTTP/1.1 connections to one node.
@@ -80,6 +83,9 @@ export class AutoSync {
       try {
         if ((await this.synchronizer.sync(options, reportOutage)).isComplete) {
           this.#setStatus({ state: "online" });
+        }
+        if (this.local.outbox.unresolved.length > 0) {
+          delayMillis = RESOLUTION_POLL_MILLIS;
         }
       } catch (error) {
         this.#setStatus({ state: "failed", error });

@@ -5,6 +5,7 @@ import type { Verdict } from "../model/transaction.js";
 import type { DownloadPosition, SyncState, Upload } from "../state/sync-state.js";
 import { attachVerdict } from "../store/outbox-entry.js";
 import { decodeTransactionId } from "../wire/value-codec.js";
+import { decodeCommitted } from "../wire/verdict-codec.js";
 import { ServerError } from "./connection.js";
 
 /**
@@ -82,8 +83,13 @@ export class SyncStream {
       }
       return decidedEntry;
     });
-    const resolvedIds = resolutions.map(({ transaction }) => decodeTransactionId(transaction));
-    await this.state.storeVerdicts(this.upload.request.homeKey, decided, newVerdicts, resolvedIds);
+    const resolved = new Map(
+      resolutions.map(({ transaction, resolvedBy, dismissed }) => [
+        decodeTransactionId(transaction),
+        { resolvedBy: decodeCommitted(resolvedBy), dismissed },
+      ]),
+    );
+    await this.state.storeVerdicts(this.upload.request.homeKey, decided, newVerdicts, resolved);
     this.#verdictCount += decided.length;
     this.newVerdicts.push(...newVerdicts);
   }
