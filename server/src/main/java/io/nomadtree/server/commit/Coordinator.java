@@ -95,7 +95,12 @@ public final class Coordinator {
           runOnPool(
               () ->
                   start(
-                      Upload.load(UploadContext.load(request, leadership.getState(), ancestors)),
+                      Upload.load(
+                          UploadContext.load(
+                              request,
+                              leadership.getState(),
+                              ancestors,
+                              leadership.getEnvironment().getWallClockMillis())),
                       result),
               result);
           return result;

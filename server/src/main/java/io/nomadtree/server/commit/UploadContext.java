@@ -1,6 +1,7 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
@@ -37,9 +38,14 @@ record UploadContext(
     ShardState state,
     TransactionStore transactions,
     AncestorCache ancestors,
-    Epochs epochs) {
+    Epochs epochs,
+    long wallClockMillis) {
 
-  static UploadContext load(UploadRequest request, ShardState state, AncestorCache ancestors) {
+  /** A sync that changes nothing else is logged only if the recorded one is this old. */
+  private static final long SYNC_TIME_RESOLUTION = Timestamps.fromDurationMillis(10_000);
+
+  static UploadContext load(
+      UploadRequest request, ShardState state, AncestorCache ancestors, long wallClockMillis) {
     state.getEpochs().checkSyncEpoch(request.getEpoch());
     byte[] key = ShardKeys.getDeviceKey(request.getSubject(), request.getHomeKey());
     DeviceRecord device = Messages.load(DeviceRecord.parser(), state.getStore(), key);
@@ -53,7 +59,8 @@ record UploadContext(
         state,
         new TransactionStore(state.getStore()),
         ancestors,
-        state.getEpochs().withOrigins(request.getEpochOriginsList()));
+        state.getEpochs().withOrigins(request.getEpochOriginsList()),
+        wallClockMillis);
   }
 
   TransactionId createId(long nonce) {
@@ -123,17 +130,22 @@ record UploadContext(
     updated.setPin(Math.max(pin, request.getOldestBase()));
     if (request.getNeedsPin()
         && (device == null
+            || device.getGrantsList().getLast().getIsEnded()
             || !device.getGrantsList().getLast().getGrants().equals(request.getGrants()))) {
       updated.addGrants(RecordedGrants.newBuilder().setSince(clock).setGrants(request.getGrants()));
     }
     while (updated.getGrantsCount() > 1 && updated.getGrants(1).getSince() < updated.getPin()) {
       updated.removeGrants(0);
     }
-    if (!Objects.equals(updated.build(), device)) {
+    boolean hasChanged = !Objects.equals(updated.build(), device);
+    if (hasChanged) {
       updated.setUpdatedAt(clock);
     }
-    if (hasNewTransactions) {
-      updated.setUploadedAt(clock);
+    long now = Timestamps.fromUnixMillis(wallClockMillis);
+    if (hasChanged
+        || hasNewTransactions
+        || Math.abs(now - updated.getSyncedAt()) >= SYNC_TIME_RESOLUTION) {
+      updated.setSyncedAt(now);
     }
     return Objects.equals(updated.build(), device) ? null : updated.build();
   }

@@ -28,7 +28,12 @@ public final class DeviceLister {
   private DeviceLister() {}
 
   public static long getLastSync(DeviceRecord record) {
-    return Math.max(record.getUpdatedAt(), record.getUploadedAt());
+    return Math.max(record.getUpdatedAt(), record.getSyncedAt());
+  }
+
+  /** Returns whether the store's pin has been ended, and it has not downloaded since. */
+  public static boolean isRetired(DeviceRecord record) {
+    return record.getGrantsList().getLast().getIsEnded();
   }
 
   /** Keeps the stores of {@code entry} that synced last. */
@@ -54,8 +59,9 @@ public final class DeviceLister {
         if (range.contains(homeKey)) {
           DeviceEntry.Builder entry =
               entries.computeIfAbsent(ShardKeys.getSubject(key), DeviceLister::createEntry);
-          entry.putStores(
-              homeKey, cursor.parseValue(DeviceRecord.parser()).toBuilder().clearGrants().build());
+          DeviceRecord record = cursor.parseValue(DeviceRecord.parser());
+          long pin = isRetired(record) ? 0 : record.getPin();
+          entry.putStores(homeKey, record.toBuilder().clearGrants().setPin(pin).build());
           if (entry.getStoresCount() == 2 * MAX_STORES_PER_SUBJECT) {
             removeOldStores(entry);
           }

@@ -51,7 +51,10 @@ public final class InspectionService {
   }
 
   public CompletableFuture<InspectionResponse> handle(InspectionRequest request) {
-    if (!request.getSubject().isEmpty() && leadership.getState().isRevoked(request.getSubject())) {
+    // Only administrators list devices. A revoked one must still find the entry to reinstate.
+    if (!request.hasDevices()
+        && !request.getSubject().isEmpty()
+        && leadership.getState().isRevoked(request.getSubject())) {
       return CompletableFuture.failedFuture(ScanService.createRevokedError(request.getSubject()));
     }
     return dispatch(request, InspectionResponse.newBuilder())

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Lists the token subjects that have a pin or are revoked, for administrators. */
+/** Lists the token subjects that have or had a pin, or are revoked, for administrators. */
 final class DeviceListing {
   private static final int DEFAULT_DEVICE_COUNT = 100;
   private static final int MAX_DEVICE_COUNT = 10_000;

@@ -4,8 +4,10 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.UpdateDeviceRequest;
+import io.nomadtree.server.inspection.DeviceLister;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.PinsRequest;
+import io.nomadtree.server.proto.RecordedGrants;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
@@ -58,7 +60,8 @@ public final class DeviceRegistry {
                   leadership.getState().getStore(),
                   ShardKeys.getDevicePrefix(),
                   device -> {
-                    if (device.getUpdatedAt() >= request.getExpiry()) {
+                    if (!DeviceLister.isRetired(device)
+                        && device.getUpdatedAt() >= request.getExpiry()) {
                       lowest.accumulateAndGet(device.getPin(), Math::min);
                     }
                   });
@@ -83,7 +86,8 @@ public final class DeviceRegistry {
         byte[] prefix = ShardKeys.getDevicePrefix(request.getSubject());
         try (RangeCursor cursor = new RangeCursor(leadership.getState().getStore())) {
           for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
-            ShardState.addDelete(writes, cursor.getKey());
+            ShardState.addPut(
+                writes, cursor.getKey(), retireStore(cursor.parseValue(DeviceRecord.parser())));
           }
         }
       }
@@ -94,5 +98,12 @@ public final class DeviceRegistry {
       }
     }
     return leadership.append(ShardEntry.newBuilder().setWrites(writes));
+  }
+
+  /** The record stays, because the store can still write and must remain listed. */
+  private static DeviceRecord retireStore(DeviceRecord device) {
+    RecordedGrants.Builder ended =
+        RecordedGrants.newBuilder().setSince(device.getGrants(0).getSince()).setIsEnded(true);
+    return device.toBuilder().clearGrants().addGrants(ended).build();
   }
 }

@@ -175,6 +175,13 @@ public final class NodeCore implements NodeService {
           if (request.getSubject().isEmpty()) {
             throw new NomadtreeException(ErrorCode.MALFORMED, "subject is empty");
           }
+          if (request.getAction() == UpdateDeviceRequest.Action.REVOKE
+              && request.getSubject().equals(principal.subject())) {
+            throw new NomadtreeException(
+                ErrorCode.MALFORMED,
+                "subject \"%s\" is that of your own token, and revoking it would lock you out"
+                    .formatted(principal.subject()));
+          }
           return router
               .callAll(ShardRequest.newBuilder().setUpdateDevice(request))
               .thenApply(_ -> UpdateDeviceResponse.getDefaultInstance());

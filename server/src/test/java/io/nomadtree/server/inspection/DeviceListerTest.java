@@ -12,7 +12,7 @@ class DeviceListerTest {
   void keepsTheThousandStoresThatSyncedLast() {
     DeviceEntry.Builder entry = DeviceEntry.newBuilder();
     for (long homeKey = 1; homeKey <= 1500; homeKey++) {
-      entry.putStores(homeKey, DeviceRecord.newBuilder().setUploadedAt(homeKey).build());
+      entry.putStores(homeKey, DeviceRecord.newBuilder().setSyncedAt(homeKey).build());
     }
 
     assertThat(DeviceLister.removeOldStores(entry).getStoresMap())
