@@ -7,11 +7,15 @@ import { chromium, type BrowserContext, type Page } from "playwright-core";
  * Starts the Chromium that is on the PATH, or that CHROMIUM names, with a tablet's screen. The
  * profile is on disk, because an incognito context keeps IndexedDB in memory.
  */
-export function launchChromium(profileDirectory: string): Promise<BrowserContext> {
+export function launchChromium(
+  profileDirectory: string,
+  environment: Record<string, string> = {},
+): Promise<BrowserContext> {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim();
   return chromium.launchPersistentContext(profileDirectory, {
     executablePath,
+    env: { ...process.env, ...environment },
     viewport: { width: 1180, height: 820 },
     locale: "en-US",
   });

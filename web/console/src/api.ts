@@ -41,6 +41,10 @@ export function formatTarget(path: string, query: Query): string {
   return `${path}?${parameters.join("&")}`;
 }
 
+export function createNoAnswerError(cause?: unknown): Error {
+  return new Error(`The node at ${location.host} does not answer.`, { cause });
+}
+
 /** Sends a GET, or with `body` a POST, and returns the text of a successful reply. */
 export async function requestText(target: string, body?: object): Promise<string> {
   const response = await fetch(target, {
@@ -48,7 +52,7 @@ export async function requestText(target: string, body?: object): Promise<string
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
     ...(body && { method: "POST", body: JSON.stringify(body) }),
   }).catch((cause: unknown) => {
-    throw new Error(`The node at ${location.host} does not answer.`, { cause });
+    throw createNoAnswerError(cause);
   });
   if (response.ok) {
     return response.text();

@@ -12,11 +12,14 @@ import {
   type TrafficSample,
 } from "@nomadtree/sdk/generated/nomadtree/v1/overview_pb";
 import { useEffect, useState } from "preact/hooks";
-import { requestText } from "./api.js";
+import { createNoAnswerError, requestText } from "./api.js";
 
 export const HISTORY_SECONDS = 900;
 
 const POLL_INTERVAL_MILLIS = 1000;
+
+/** A node waits 2 seconds for its peers. A poll continues after this time, but is reported. */
+const OVERDUE_MILLIS = 4000;
 
 /** Each poll repeats these seconds, which fills in a node that missed an earlier poll. */
 const OVERLAP_SECONDS = 5;
@@ -37,13 +40,17 @@ export interface Overview {
   readonly samples: readonly TrafficSample[];
 }
 
-/** Returns the last overview, and the error if the last poll failed. */
+/** Returns the last overview, and the error if the last poll failed or this one is overdue. */
 export function useOverview(): { overview?: Overview; error?: unknown } {
   const [state, setState] = useState<{ overview?: Overview; error?: unknown }>({});
   useEffect(() => {
     let overview: Overview | undefined;
     let successMillis = -Infinity;
     const poll = async () => {
+      const overdueTimer = setTimeout(
+        () => setState({ overview, error: createNoAnswerError() }),
+        OVERDUE_MILLIS,
+      );
       try {
         const elapsedSeconds = Math.ceil((Date.now() - successMillis) / 1000);
         const seconds = Math.min(HISTORY_SECONDS, Math.abs(elapsedSeconds) + OVERLAP_SECONDS);
@@ -55,6 +62,7 @@ export function useOverview(): { overview?: Overview; error?: unknown } {
       } catch (error) {
         setState({ overview, error });
       }
+      clearTimeout(overdueTimer);
       setTimeout(() => void poll(), POLL_INTERVAL_MILLIS);
     };
     void poll();

@@ -1,11 +1,12 @@
 /** The console in Chromium. SCREENSHOT_DIRECTORY, if set, receives a picture of each page. */
 import { rm } from "node:fs/promises";
-import { join } from "node:path";
-import { Device, MemoryStorage } from "@nomadtree/sdk";
+import { Device, MemoryStorage, ROOT_ID } from "@nomadtree/sdk";
 import type { BrowserContext, Locator, Page } from "playwright-core";
-import { afterAll, afterEach, beforeAll, expect, inject, test } from "vitest";
-import { launchChromium } from "../../test-support/chromium.js";
+import { afterAll, afterEach, beforeAll, expect, inject, onTestFinished, test } from "vitest";
+import { launchChromium, saveScreenshots } from "../../test-support/chromium.js";
 import { createTemporaryDirectory, issueToken, runCommand } from "../../test-support/cluster.js";
+import { NodeProxy } from "../../test-support/node-proxy.js";
+import { formatTime } from "../src/format.js";
 
 const MARKUP = `<img src=x onerror="document.title='injected'">`;
 const REP_NAME = "console-<b>rep";
@@ -43,15 +44,29 @@ async function openPage(name: string): Promise<void> {
 }
 
 async function submitSearch(label: string, text: string): Promise<void> {
-  await page.getByLabel(label).first().fill(text);
+  await page.getByLabel(label).first().selectText();
+  await page.keyboard.type(text);
   await page.keyboard.press("Enter");
 }
 
-async function saveScreenshot(name: string): Promise<void> {
-  const directory = process.env.SCREENSHOT_DIRECTORY;
-  if (directory !== undefined) {
-    await page.screenshot({ path: join(directory, `console-${name}.png`) });
-  }
+function saveScreenshot(name: string): Promise<void> {
+  return saveScreenshots(page, `console-${name}`);
+}
+
+async function openDevice(subject: string): Promise<Device> {
+  const token = await issueToken(cluster, subject, "--write", "/console");
+  const device = await Device.open(new MemoryStorage(), { urls: cluster.urls, token });
+  onTestFinished(() => device.close());
+  await device.subscribe(["/console"]);
+  return device;
+}
+
+/** Searches the Devices page for `subject`, and returns its row. */
+async function findDeviceRow(subject: string): Promise<Locator> {
+  await openPage("Devices");
+  await page.getByRole("heading", { name: "Devices" }).waitFor();
+  await submitSearch("Exact device name", subject);
+  return page.getByRole("row").filter({ has: page.getByText(subject, { exact: true }) });
 }
 
 /** Makes the office and an offline rep disagree in three transactions. */
@@ -175,10 +190,8 @@ test("browses the tree now and at earlier times", async () => {
   await expectText(fields, MARKUP);
 });
 
-test("revokes, reinstates and retires a device", async () => {
-  await openPage("Devices");
-  await submitSearch("Exact device name", REP_NAME);
-  const row = page.getByRole("row").filter({ hasText: REP_NAME });
+test("revokes, reinstates and retires a device, which stays listed", async () => {
+  const row = await findDeviceRow(REP_NAME);
   await row.getByRole("button", { name: "Revoke" }).click();
   await expectText(row, "revoked");
   await saveScreenshot("devices");
@@ -188,5 +201,92 @@ test("revokes, reinstates and retires a device", async () => {
   await expectText(row, "active");
   await row.getByRole("button", { name: "Retire" }).click();
   await expectText(page.getByRole("status"), `Retired ${REP_NAME}.`);
+  await expectText(row, "no pin, can write");
+  await saveScreenshot("retired");
+  await row.getByRole("button", { name: "Revoke" }).click();
+  await expectText(row, "revoked");
+});
+
+test("revokes a device that has never downloaded", async () => {
+  const device = await openDevice("console-unlisted");
+  const row = await findDeviceRow("console-unlisted");
   await page.getByText("No device was found.").waitFor();
+  await saveScreenshot("unlisted");
+  await page.getByRole("button", { name: "Revoke console-unlisted" }).click();
+  await expectText(row, "revoked");
+  await expect(device.sync()).rejects.toMatchObject({ code: "DEVICE_REVOKED" });
+});
+
+test("shows the time of the last sync, and not that of an earlier commit", async () => {
+  const device = await openDevice("console-idle");
+  const checkSyncTime = async () => {
+    const startMillis = Date.now();
+    await device.sync({ timeoutMillis: Infinity });
+    const [listed] = await runListing("devices", "list", "console-idle");
+    const syncMillis = Date.parse(String(listed?.lastSyncTime));
+    expect(syncMillis).toBeGreaterThanOrEqual(startMillis);
+    await expectText(await findDeviceRow("console-idle"), formatTime(syncMillis));
+  };
+  await checkSyncTime();
+  await device.sync({ timeoutMillis: Infinity });
+  // After this time, a node records even a sync that changes nothing.
+  await page.waitForTimeout(10_000);
+  await checkSyncTime();
+});
+
+test("returns to page 1 when the last card of page 2 is dismissed", async () => {
+  const device = await openDevice("console-pages");
+  await device.sync({ timeoutMillis: Infinity });
+  for (let index = 0; index < 21; index++) {
+    await device.transact((tx) => tx.insert(ROOT_ID, `not-authorized-${index}`));
+  }
+  await device.sync({ timeoutMillis: Infinity });
+  await openPage("Inbox");
+  await page.getByRole("heading", { name: "Inbox" }).waitFor();
+  await submitSearch("Exact device name", "console-pages");
+  const cards = page.getByRole("article");
+  await expect.poll(() => cards.filter({ hasText: "console-pages" }).count()).toBe(20);
+  await page.getByRole("button", { name: "Next" }).click();
+  await expect.poll(() => cards.count()).toBe(1);
+
+  await cards.getByRole("button", { name: "Dismiss" }).click();
+  await expect.poll(() => cards.count()).toBe(20);
+  expect(await page.getByText("No unresolved transaction").count()).toBe(0);
+});
+
+test("reports a frozen node while its request is still open, and recovers", async () => {
+  const proxy = await NodeProxy.start(cluster.urls[0]);
+  const tab = await browser.newPage();
+  const failedUrls: string[] = [];
+  tab.on("requestfailed", (request) => failedUrls.push(request.url()));
+  await tab.goto(`${proxy.url}/#token=${cluster.token}`);
+  await tab.getByText("Healthy").waitFor({ timeout: 0 });
+  failedUrls.length = 0;
+
+  proxy.setState("frozen");
+  await tab.getByText("Disconnected").waitFor({ timeout: 0 });
+  expect(failedUrls).toEqual([]);
+  await saveScreenshots(tab, "console-frozen");
+  proxy.setState("online");
+  await tab.getByText("Healthy").waitFor({ timeout: 0 });
+  await tab.close();
+});
+
+test("no revocation locks an administrator out", async () => {
+  const subject = "console-operator";
+  const token = await issueToken(cluster, subject, "--admin");
+  const device = await Device.open(new MemoryStorage(), { urls: cluster.urls, token });
+  await device.sync({ timeoutMillis: Infinity });
+  await device.close();
+  await page.goto(`${cluster.urls.at(-1)}/?operator#token=${token}`);
+  const row = await findDeviceRow(subject);
+  await row.getByRole("button", { name: "Revoke" }).click();
+  await expectText(page.getByRole("status"), "would lock you out");
+  await saveScreenshot("own-revocation");
+  expect(await runListing("devices", "list", subject)).toMatchObject([{ revoked: false }]);
+
+  await runCommand("devices", "revoke", subject, "--cluster", cluster.directory);
+  await findDeviceRow(subject);
+  await row.getByRole("button", { name: "Reinstate" }).click();
+  await expectText(row, "active");
 });

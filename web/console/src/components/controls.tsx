@@ -1,7 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { ExactNumber } from "../api.js";
 import { formatTime, toUnixMillis } from "../format.js";
-import type { Notice, usePaging } from "../hooks.js";
+import type { Notice, Paging } from "../hooks.js";
 import type { Value } from "../replies.js";
 
 export type Tone = "good" | "warning" | "bad" | "neutral";
@@ -84,9 +84,7 @@ export function SearchForm(props: {
   );
 }
 
-export function Pager(props: { paging: ReturnType<typeof usePaging>; nextAfter?: string | null }) {
-  const { nextAfter, paging } = props;
-  const { cursors, setCursors } = paging;
+export function Pager({ cursors, setCursors, nextAfter }: Paging) {
   const hasNext = typeof nextAfter === "string" && nextAfter !== cursors.at(-1);
   return cursors.length === 0 && !hasNext ? null : (
     <nav class="pager" aria-label="Pages">

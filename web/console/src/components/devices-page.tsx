@@ -1,6 +1,6 @@
-import { formatTarget, requestText } from "../api.js";
+import { requestText } from "../api.js";
 import { formatAge, formatTime } from "../format.js";
-import { useAction, usePaging, useReply } from "../hooks.js";
+import { useAction, useListing } from "../hooks.js";
 import type { Device, DevicePage } from "../replies.js";
 import { Badge, NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
 
@@ -8,7 +8,8 @@ const PAGE_SIZE = 50;
 
 const ACTIONS = {
   Retire: {
-    effect: "Its pins end, so the history that its unsent work needs can be pruned.",
+    effect:
+      "Its pins end, so the history that its unsent work needs can be pruned. It can still read and write.",
     confirmation: "Retired",
   },
   Revoke: {
@@ -21,10 +22,12 @@ const ACTIONS = {
 type ActionName = keyof typeof ACTIONS;
 
 export function DevicesPage() {
-  const paging = usePaging();
-  const { data, error, reload } = useReply<DevicePage>(
-    formatTarget("/v1/devices", { ...paging.query, limit: PAGE_SIZE }),
+  const { data, error, isEmpty, reload, search, startSearch, paging } = useListing<DevicePage>(
+    "/v1/devices",
+    PAGE_SIZE,
+    ({ devices }) => devices.length,
   );
+  const { subject: searchedSubject } = search;
   const { runAction, isRunning, notice } = useAction(reload);
   const updateDevice = (subject: string, name: ActionName) => {
     if (confirm(`${name} ${subject}? ${ACTIONS[name].effect}`)) {
@@ -41,10 +44,7 @@ export function DevicesPage() {
         <SearchForm
           labels={{ subject: "Exact device name" }}
           buttonText="Search"
-          onSearch={(values) => {
-            paging.startSearch(values);
-            reload();
-          }}
+          onSearch={startSearch}
         />
       </div>
       <NoticeBanner notice={notice} />
@@ -67,13 +67,19 @@ export function DevicesPage() {
             ))}
           </tbody>
         </table>
-        {data?.devices.length === 0 && (
+        {isEmpty && (
           <p class="empty">
-            No device was found. Only those with a pin or a revocation are listed.
+            No device was found. One that has never downloaded is not listed, but its token can
+            still write.{" "}
+            {searchedSubject && (
+              <button onClick={() => updateDevice(searchedSubject, "Revoke")}>
+                Revoke {searchedSubject}
+              </button>
+            )}
           </p>
         )}
       </fieldset>
-      <Pager paging={paging} nextAfter={data?.nextAfter} />
+      <Pager {...paging} />
     </>
   );
 }
@@ -84,13 +90,19 @@ function DeviceRow(props: {
 }) {
   const { subject, revoked, lastSyncTime, stores } = props.device;
   const pinMillis = stores.flatMap(({ pinTime }) => (pinTime === null ? [] : Date.parse(pinTime)));
-  const actionNames: ActionName[] = stores.length > 0 ? ["Retire"] : [];
+  const actionNames: ActionName[] = pinMillis.length > 0 ? ["Retire"] : [];
   actionNames.push(revoked ? "Reinstate" : "Revoke");
   return (
     <tr>
       <th>{subject}</th>
       <td>
-        <Badge tone={revoked ? "bad" : "good"}>{revoked ? "revoked" : "active"}</Badge>
+        {revoked ? (
+          <Badge tone="bad">revoked</Badge>
+        ) : pinMillis.length > 0 ? (
+          <Badge tone="good">active</Badge>
+        ) : (
+          <Badge tone="warning">no pin, can write</Badge>
+        )}
       </td>
       <TimeCell unixMillis={lastSyncTime === null ? undefined : Date.parse(lastSyncTime)} />
       <TimeCell unixMillis={pinMillis.length === 0 ? undefined : Math.min(...pinMillis)} />

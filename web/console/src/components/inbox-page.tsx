@@ -1,6 +1,6 @@
-import { formatTarget, requestJson } from "../api.js";
+import { requestJson } from "../api.js";
 import { explainFailure } from "../explanations.js";
-import { useAction, usePaging, useReply, type Notice } from "../hooks.js";
+import { useAction, useListing, type Notice } from "../hooks.js";
 import type { InboxPage as InboxReply, ResolutionReply } from "../replies.js";
 import { NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
 import { RefusalCard } from "./refusal-card.js";
@@ -8,9 +8,10 @@ import { RefusalCard } from "./refusal-card.js";
 const PAGE_SIZE = 20;
 
 export function InboxPage() {
-  const paging = usePaging();
-  const { data, error, isLoading, reload } = useReply<InboxReply>(
-    formatTarget("/v1/inbox", { ...paging.query, limit: PAGE_SIZE }),
+  const { data, error, isLoading, isEmpty, reload, startSearch, paging } = useListing<InboxReply>(
+    "/v1/inbox",
+    PAGE_SIZE,
+    ({ transactions }) => transactions.length,
   );
   const { runAction, isRunning, notice } = useAction(reload);
   const resolveRefusal = (action: "retry" | "dismiss", request: object) =>
@@ -22,23 +23,18 @@ export function InboxPage() {
         <SearchForm
           labels={{ author: "Exact device name", businessKey: "Business key" }}
           buttonText="Search"
-          onSearch={(values) => {
-            paging.startSearch(values);
-            reload();
-          }}
+          onSearch={startSearch}
         />
       </div>
       <NoticeBanner notice={notice} />
       <ReplyState data={data} error={error} />
-      {data?.transactions.length === 0 && (
-        <p class="card empty">No unresolved transaction was found.</p>
-      )}
+      {isEmpty && <p class="card empty">No unresolved transaction was found.</p>}
       <fieldset class="stack" disabled={isRunning || isLoading}>
         {data?.transactions.map((refusal) => (
           <RefusalCard key={refusal.transaction} refusal={refusal} onResolve={resolveRefusal} />
         ))}
       </fieldset>
-      <Pager paging={paging} nextAfter={data?.nextAfter} />
+      <Pager {...paging} />
     </>
   );
 }
