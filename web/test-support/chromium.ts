@@ -7,14 +7,30 @@ import { chromium, type BrowserContext, type Page } from "playwright-core";
  * Starts the Chromium that is on the PATH, or that CHROMIUM names, with a tablet's screen. The
  * profile is on disk, because an incognito context keeps IndexedDB in memory.
  */
-export function launchChromium(profileDirectory: string): Promise<BrowserContext> {
+export function launchChromium(
+  profileDirectory: string,
+  environment: Record<string, string> = {},
+): Promise<BrowserContext> {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim();
   return chromium.launchPersistentContext(profileDirectory, {
     executablePath,
+    env: { ...process.env, ...environment },
     viewport: { width: 1180, height: 820 },
     locale: "en-US",
   });
+}
+
+/** Saves `page` at its current width and at 360 pixels, if SCREENSHOT_DIRECTORY is set. */
+export async function saveScreenshots(page: Page, name: string): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  const viewport = page.viewportSize();
+  if (directory && viewport) {
+    await page.screenshot({ path: `${directory}/${name}.png` });
+    await page.setViewportSize({ width: 360, height: 780 });
+    await page.screenshot({ path: `${directory}/${name}-360.png` });
+    await page.setViewportSize(viewport);
+  }
 }
 
 /** Opens a blank page on a node's origin, with the exports of `module` in the global `name`. */

@@ -1,15 +1,15 @@
 /** Describes queued and refused transactions in the rep's terms. */
 import {
   Decimal,
+  findCreatedNode,
   type Device,
   type NodeId,
   type Operation,
   type Refusal,
   type Transaction,
-  type TransactionId,
 } from "@nomadtree/sdk";
 import { formatMoney } from "./format.js";
-import { DETAIL_LABELS, type DetailField } from "./sales.js";
+import { DETAIL_LABELS, listOrders, type DetailField } from "./sales.js";
 
 export interface Work {
   readonly title: string;
@@ -22,18 +22,13 @@ export interface Work {
   readonly edit?: { readonly field: DetailField; readonly operationIndex: number };
 }
 
-/** A refusal, and the earlier ones of which it was a retry. */
-export interface FailedWork extends Refusal {
-  readonly earlierIds: readonly TransactionId[];
-}
-
 function listOperations<Kind extends Operation["op"]>({ operations }: Transaction, kind: Kind) {
   return operations.filter(
     (operation): operation is Operation & { op: Kind } => operation.op === kind,
   );
 }
 
-function toText(value: unknown): string {
+export function toText(value: unknown): string {
   return typeof value === "string" || value instanceof Decimal ? value.toString() : "";
 }
 
@@ -64,23 +59,34 @@ export function describeWork(transaction: Transaction): Work {
   return { title: "Discarding a change", content: businessKey, account: undefined };
 }
 
-/** Lists each piece of refused work once, although a failed retry and its original are both refusals. */
-export function listFailedWork(refusals: readonly Refusal[]): FailedWork[] {
-  const failures = refusals.map((refusal) => ({
-    ...refusal,
-    earlierIds: listOperations(refusal.transaction, "resolve").map(
-      ({ transaction }) => transaction,
-    ),
-  }));
-  const earlierIds = new Set(failures.flatMap((failure) => failure.earlierIds));
-  return failures.filter(({ transaction }) => !earlierIds.has(transaction.id));
+/** Describes the hold and the backorders that the operations at `fallbackIndexes` recorded. */
+export function describeFallbacks(order: Transaction, fallbackIndexes: readonly number[]): string {
+  const findTitle = (line: NodeId) => {
+    const insert = order.operations.find(
+      (operation, index) => findCreatedNode(order.id, index, operation) === line,
+    );
+    return insert?.op === "insert" ? toText(insert.fields.title) : "A product";
+  };
+  return fallbackIndexes
+    .map((index) => order.operations[index])
+    .flatMap((operation) => (operation?.op === "add" ? operation.otherwise : []))
+    .map(({ node, field }) =>
+      field === "backorder"
+        ? `${findTitle(node)} is on backorder: there was too little stock.`
+        : "The order is on hold: the account had too little credit.",
+    )
+    .join("\n");
 }
 
-export async function discardFailedWork(device: Device, failure: FailedWork): Promise<void> {
-  const listedIds = new Set(device.getRefusals().map(({ transaction }) => transaction.id));
-  for (const id of [...failure.earlierIds, failure.transaction.id]) {
-    if (listedIds.has(id)) {
-      await device.dismiss(id);
-    }
-  }
+export function listFailedWork(device: Device): Refusal[] {
+  return device.getRefusals().filter(({ transaction }) => !isCommittedOrder(device, transaction));
+}
+
+/** A download can contain the office's retry of an order one sync before its resolution arrives. */
+function isCommittedOrder(device: Device, transaction: Transaction): boolean {
+  const { label, businessKey } = transaction.metadata;
+  const { account } = describeWork(transaction);
+  const orders =
+    label === "order" && account ? device.read((reader) => listOrders(reader, account)) : [];
+  return orders.some(({ number, isCommitted }) => number === businessKey && isCommitted);
 }

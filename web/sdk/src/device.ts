@@ -12,6 +12,7 @@ import { Scope, type Subscription } from "./model/scope.js";
 import {
   getFirstAttempt,
   type Refusal,
+  type ResolvedRefusal,
   type Transaction,
   type Verdict,
 } from "./model/transaction.js";
@@ -218,6 +219,15 @@ export class Device {
   /** Adds a listener for each new verdict, and returns a function that removes it. */
   addVerdictListener(listener: (verdict: Verdict) => void): () => void {
     return this.#local.verdictListeners.add(listener);
+  }
+
+  /**
+   * Adds a listener for each refusal that the server reports as retried or dismissed, and returns
+   * a function that removes it. It runs in the tab that syncs, before the refusal leaves the store,
+   * so a crash can repeat a call but not omit it.
+   */
+  addResolutionListener(listener: (resolved: ResolvedRefusal) => void): () => void {
+    return this.#local.resolutionListeners.add(listener);
   }
 
   /** Ends all syncs, waits for the transactions that are being saved, and closes the storage. */

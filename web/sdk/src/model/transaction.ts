@@ -72,6 +72,17 @@ export interface Refusal {
   readonly verdict: RefusedVerdict | InvalidVerdict;
 }
 
+/** The committed retry or dismissal of a refused or invalid transaction. */
+export interface Resolution {
+  readonly resolvedBy: CommittedOperation;
+  readonly dismissed: boolean;
+}
+
+export interface ResolvedRefusal extends Resolution {
+  /** The latest failed attempt of the work. */
+  readonly transaction: Transaction;
+}
+
 /** Returns the ID that all attempts of the work of `attempt` share. */
 export function getFirstAttempt(attempt: Transaction): TransactionId {
   return attempt.firstAttempt ?? attempt.id;

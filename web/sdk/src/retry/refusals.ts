@@ -4,8 +4,10 @@ import type { TransactionId } from "../model/ids.js";
 import { getFirstAttempt, type Refusal, type Transaction } from "../model/transaction.js";
 
 /** Returns the latest attempt of each piece of work, in the order of the earliest attempts. */
-export function listLatestAttempts(refusals: readonly Refusal[]): Refusal[] {
-  const entries = refusals.map((each) => [getFirstAttempt(each.transaction), each] as const);
+export function listLatestAttempts<T extends { transaction: Transaction }>(
+  attempts: readonly T[],
+): T[] {
+  const entries = attempts.map((each) => [getFirstAttempt(each.transaction), each] as const);
   return [...new Map(entries).values()];
 }
 
