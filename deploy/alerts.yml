@@ -70,6 +70,19 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} spends over 20% of its time collecting garbage"}
+      - alert: WrongClock
+        expr: abs(nomadtree_clock_error_seconds) > 1 and nomadtree_clock_confirmed == 1
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"}
+      - alert: TimeUnknown
+        expr: nomadtree_clock_confirmed == 0 or nomadtree_clock_timestamp_lead_seconds > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot relate timestamps to the time"}
+      - alert: TimeCorrected
+        expr: max(nomadtree_clock_corrections) > max(max_over_time(nomadtree_clock_corrections[1h] offset 1h))
+        labels: {severity: warning}
+        annotations: {summary: "Timestamps had run ahead of the clocks, and their dates were corrected"}
       - alert: BackupOverdue
         expr: >-
           time() - min(nomadtree_shard_last_backup_timestamp_seconds) > 2 * 86400

@@ -10,7 +10,8 @@ import io.nomadtree.protocol.ErrorCode;
 public final class Timestamps {
   public static final int SHARD_BITS = 12;
 
-  private static final int MILLIS_SHIFT = 22;
+  static final int MILLIS_SHIFT = 22;
+
   private static final long EPOCH_MILLIS = 1_735_689_600_000L;
 
   /** Leaves two years of timestamps above the highest wall-clock reading. */
@@ -18,9 +19,10 @@ public final class Timestamps {
 
   private Timestamps() {}
 
-  /** Returns the lowest timestamp of a Unix time. */
+  /** Returns the lowest timestamp of a Unix time, if the {@link Timeline} has no correction. */
   public static long fromUnixMillis(long unixMillis) {
-    return fromDurationMillis(Math.max(1, Math.min(unixMillis - EPOCH_MILLIS, MAX_MILLIS)));
+    return fromDurationMillis(
+        Math.min(Math.max(unixMillis, EPOCH_MILLIS + 1) - EPOCH_MILLIS, MAX_MILLIS));
   }
 
   /** Returns the difference between two timestamps that are {@code millis} apart. */
@@ -28,6 +30,7 @@ public final class Timestamps {
     return millis << MILLIS_SHIFT;
   }
 
+  /** Returns the date of a timestamp, if the {@link Timeline} has no correction. */
   public static long toUnixMillis(long timestamp) {
     return (timestamp >>> MILLIS_SHIFT) + EPOCH_MILLIS;
   }

@@ -36,6 +36,7 @@ class ArchitectureTest {
             "..shard..",
             "..split..",
             "..sync..",
+            "..server.time..",
             "..topology..",
             "..tree..")
         .should()

@@ -2,11 +2,13 @@ package io.nomadtree.cli.backup;
 
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.rpc.KeyRange;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +30,11 @@ record BackupClient(ClientOptions options) implements AutoCloseable {
     return createServer()
         .readPage(ReadRequest.newBuilder().setPath("/").setDepth(0).build())
         .getTimestamp();
+  }
+
+  Instant readDate(long timestamp) {
+    return Instant.ofEpochMilli(
+        new Timeline(createServer().getStatus().getTimeCorrections()).toUnixMillis(timestamp));
   }
 
   /** Runs the action on the shard that owns the first key of {@code range}. */

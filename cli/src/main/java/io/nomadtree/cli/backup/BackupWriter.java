@@ -61,6 +61,7 @@ final class BackupWriter {
         new Manifest(
             Manifest.FORMAT_VERSION,
             Timestamps.format(timestamp),
+            client.readDate(timestamp).toString(),
             Timestamps.format(horizon.get()),
             new Epochs(epochState).getCurrent(),
             epochState.getOriginsList().stream().map(Manifest.Origin::of).toList(),

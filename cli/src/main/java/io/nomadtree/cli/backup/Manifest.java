@@ -13,18 +13,21 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The description of a complete backup. It is written after the data, and its checksum last, so a
  * directory without both is an incomplete backup.
  *
  * @param timestamp the snapshot
+ * @param time its date in ISO 8601. It is null up to version 2, which had no time corrections
  * @param horizon history at or below it can be missing
  * @param origins the restores that led to {@code epoch}, oldest first
  */
 record Manifest(
     int formatVersion,
     String timestamp,
+    @Nullable String time,
     String horizon,
     int epoch,
     List<Origin> origins,
@@ -98,7 +101,9 @@ record Manifest(
     return "timestamp %s (%s), %d files, %d bytes"
         .formatted(
             timestamp,
-            Instant.ofEpochMilli(Timestamps.toUnixMillis(Timestamps.parse(timestamp))),
+            time != null
+                ? time
+                : Instant.ofEpochMilli(Timestamps.toUnixMillis(Timestamps.parse(timestamp))),
             files.size(),
             files.stream().mapToLong(PageFile::byteCount).sum());
   }

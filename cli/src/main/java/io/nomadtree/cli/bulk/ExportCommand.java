@@ -62,7 +62,7 @@ public final class ExportCommand implements Callable<Integer> {
     ReadRequest.Builder request =
         ReadRequest.newBuilder().setPath(path).setMaxNodeCount(PAGE_NODE_COUNT);
     if (timestamp != null) {
-      request.setTimestamp(parseTimestamp(timestamp));
+      setSnapshot(request, timestamp);
     }
     try (ServerClient server =
         new ServerClient(EndpointConnection.createClientOptions(connection))) {
@@ -88,12 +88,14 @@ public final class ExportCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private long parseTimestamp(String text) {
+  private void setSnapshot(ReadRequest.Builder request, String text) {
     try {
-      return text.contains(":")
-          ? Timestamps.fromUnixMillis(Instant.parse(text).toEpochMilli())
-          : Timestamps.parse(text);
-    } catch (DateTimeException | NomadtreeException e) {
+      if (text.contains(":")) {
+        request.setUnixMillis(Instant.parse(text).toEpochMilli());
+      } else {
+        request.setTimestamp(Timestamps.parse(text));
+      }
+    } catch (DateTimeException | ArithmeticException | NomadtreeException e) {
       throw new ParameterException(
           spec.commandLine(),
           "--timestamp " + text + " is neither 16 hexadecimal digits nor an ISO 8601 instant",

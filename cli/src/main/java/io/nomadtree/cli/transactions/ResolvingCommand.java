@@ -71,7 +71,7 @@ abstract class ResolvingCommand implements Callable<Integer> {
           "transaction "
               + id
               + " is already resolved. "
-              + VerdictExplainer.explainResolution(record));
+              + new VerdictExplainer(server).explainResolution(record));
     }
     return record;
   }

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.FieldRules.FieldOperation;
-import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.GuardFailure;
@@ -26,9 +26,11 @@ import java.util.stream.Collectors;
 /** Explains a verdict in sentences, for support staff. */
 final class VerdictExplainer {
   private final NodeNames names;
+  private final Timeline timeline;
 
   VerdictExplainer(ServerClient server) {
     names = new NodeNames(server);
+    timeline = new Timeline(server.getStatus().getTimeCorrections());
   }
 
   /** Returns a heading and indented sentences. Control characters in users' text are replaced. */
@@ -45,7 +47,7 @@ final class VerdictExplainer {
         .collect(Collectors.joining(System.lineSeparator() + "  "));
   }
 
-  static String explainResolution(TransactionRecord record) {
+  String explainResolution(TransactionRecord record) {
     if (!record.hasResolution()) {
       return "Nobody has retried or dismissed it.";
     }
@@ -55,7 +57,7 @@ final class VerdictExplainer {
             describeCommit(record.getResolution().getResolvedBy()));
   }
 
-  private static String formatHeading(TransactionRecord record) {
+  private String formatHeading(TransactionRecord record) {
     Metadata metadata = record.getTransaction().getMetadata();
     return "Transaction %s%s%s%s: %s at %s."
         .formatted(
@@ -184,7 +186,7 @@ final class VerdictExplainer {
         node, record.getTransaction().getBase(), record.getVerdict().getTimestamp());
   }
 
-  private static String describeCommit(CommittedOperation operation) {
+  private String describeCommit(CommittedOperation operation) {
     return "%sin transaction %s at %s"
         .formatted(
             operation.getAuthor().isEmpty() ? "" : "by " + operation.getAuthor() + " ",
@@ -192,8 +194,8 @@ final class VerdictExplainer {
             formatTime(operation.getCommitTimestamp()));
   }
 
-  private static String formatTime(long timestamp) {
-    return Instant.ofEpochMilli(Timestamps.toUnixMillis(timestamp)).toString();
+  private String formatTime(long timestamp) {
+    return Instant.ofEpochMilli(timeline.toUnixMillis(timestamp)).toString();
   }
 
   private static String quote(String text) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
@@ -202,6 +203,11 @@ public final class LocalCluster implements AutoCloseable {
     directory.editManifest(
         manifest -> manifest.nodes().size() > 1 ? manifest.removeEntry(nodeId) : manifest);
     members = Members.read(directory);
+  }
+
+  /** Sets further environment variables for the nodes that this instance starts from now on. */
+  public void setNodeEnvironment(Map<String, String> variables) {
+    processes.setEnvironment(variables);
   }
 
   /** Starts the node unless it is running, and returns when it answers. */

@@ -11,12 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts node processes with the JVM and the class path of the current process. */
-record NodeLauncher(ClusterDirectory directory, Launch launch) {
+record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, String> environment) {
   static final String MAIN_CLASS = NodeMain.class.getName();
 
   /** A new process, and the length that its output file had before it started. */
@@ -54,6 +55,7 @@ record NodeLauncher(ClusterDirectory directory, Launch launch) {
             .directory(nodeDirectory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile));
+    builder.environment().putAll(environment);
     // Java reports only the first 4 KB of a command line, and NodeProcess needs its end.
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     // Otherwise each killed node leaves a copy of RocksDB's library in the temporary directory.

@@ -23,6 +23,7 @@ final class ProcessTable {
   private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
+  private volatile Map<String, String> environment = Map.of();
   private final Map<NodeProcess, Duration> cpuTimesByProcess = new ConcurrentHashMap<>();
 
   ProcessTable(ClusterDirectory directory) {
@@ -45,7 +46,7 @@ final class ProcessTable {
     return DirectoryLock.runLocked(
         directory.path(),
         () -> {
-          NodeLauncher launcher = new NodeLauncher(directory, readLaunch());
+          NodeLauncher launcher = new NodeLauncher(directory, readLaunch(), environment);
           List<StartedNode> startedNodes = new ArrayList<>();
           for (int nodeId : nodeIds) {
             if (findProcess(nodeId).isEmpty()) {
@@ -54,6 +55,10 @@ final class ProcessTable {
           }
           return startedNodes;
         });
+  }
+
+  void setEnvironment(Map<String, String> variables) {
+    environment = Map.copyOf(variables);
   }
 
   void killProcess(int nodeId) throws IOException {

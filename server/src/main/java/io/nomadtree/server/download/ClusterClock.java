@@ -9,6 +9,7 @@ import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.time.ClusterTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's knowledge of the cluster's commit timestamps. No answer depends on a wall clock being
- * right. Thread-safe.
+ * This node's knowledge of the cluster's commit timestamps. No answer at a timestamp depends on a
+ * wall clock being right. Thread-safe.
  */
 public final class ClusterClock {
   private static final int MAX_COVERAGE_SCORE = 8;
@@ -81,19 +82,37 @@ public final class ClusterClock {
 
   private final ShardRouter router;
   private final Environment environment;
+  private final ClusterTime time;
   private final EpochCache epochCache;
   private final Map<Integer, Prober> probers = new ConcurrentHashMap<>();
   private final AtomicLong highestObserved = new AtomicLong();
 
-  public ClusterClock(ShardRouter router, Environment environment) {
+  public ClusterClock(ShardRouter router, Environment environment, ClusterTime time) {
     this.router = router;
     this.environment = environment;
+    this.time = time;
     epochCache = new EpochCache(router);
   }
 
   /** Returns the epochs that give timestamps their meaning. Only the first call asks the shards. */
   public CompletableFuture<Epochs> getEpochs() {
     return epochCache.getEpochs();
+  }
+
+  public ClusterTime getTime() {
+    return time;
+  }
+
+  /** Returns the timestamp of a Unix time. It can be in the future. */
+  public CompletableFuture<Long> resolveInstant(long unixMillis) {
+    // The probes reveal timestamps that have run ahead. A shard that is down fails only its reads.
+    return probeAll()
+        .exceptionally(_ -> 0L)
+        .thenCompose(
+            latest -> {
+              time.observeTimestamp(latest);
+              return new InstantResolver(router, time).resolveInstant(unixMillis);
+            });
   }
 
   long getMonotonicMillis() {
@@ -107,8 +126,7 @@ public final class ClusterClock {
 
   /** Returns a timestamp that is not in the future. */
   public long getKnownPast() {
-    return Math.max(
-        highestObserved.get(), Timestamps.fromUnixMillis(environment.getWallClockMillis()));
+    return Math.max(highestObserved.get(), time.getCurrentTimestamp());
   }
 
   /**
@@ -163,6 +181,16 @@ public final class ClusterClock {
                 throw Futures.toError(error);
               }
               return getKnownPast();
+            });
+  }
+
+  /** Completes with {@code timestamp}, or fails if that is in the future. */
+  public CompletableFuture<Long> requirePast(long timestamp) {
+    return confirmPast(timestamp)
+        .thenApply(
+            knownPast -> {
+              checkPast(timestamp, knownPast);
+              return timestamp;
             });
   }
 

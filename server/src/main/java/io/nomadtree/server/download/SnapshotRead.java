@@ -122,24 +122,29 @@ public final class SnapshotRead {
   }
 
   private CompletableFuture<Void> start() {
-    CompletableFuture<Long> knownPast =
-        request.hasTimestamp()
-            ? services.clock().confirmPast(request.getTimestamp())
-            : services.clock().probeAll();
     Scope scope =
         Scope.ofDepth(
             request.hasDepth() && request.getDepth() >= 0
                 ? request.getDepth()
                 : Scope.UNLIMITED_DEPTH);
-    return knownPast
+    return findTimestamp()
         .thenCompose(
-            past -> {
-              ClusterClock.checkPast(request.getTimestamp(), past);
-              response.setTimestamp(request.hasTimestamp() ? request.getTimestamp() : past);
+            timestamp -> {
+              response.setTimestamp(timestamp);
               return findTarget();
             })
         .thenAccept(
             target -> target.ifPresent(node -> tasks.add(ScanTask.createFullWalk(node, scope))));
+  }
+
+  private CompletableFuture<Long> findTimestamp() {
+    ClusterClock clock = services.clock();
+    if (request.hasTimestamp()) {
+      return clock.requirePast(request.getTimestamp());
+    }
+    return request.hasUnixMillis()
+        ? clock.resolveInstant(request.getUnixMillis()).thenCompose(clock::requirePast)
+        : clock.probeAll();
   }
 
   private CompletableFuture<Optional<NodeId>> findTarget() {

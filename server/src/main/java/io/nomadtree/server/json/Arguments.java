@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -68,17 +69,35 @@ public final class Arguments {
     return checkType(getValue(key), quote(key), JsonNode::isNumber, "a number").decimalValue();
   }
 
-  /** Parses a timestamp or an ISO 8601 instant. The result is empty for "latest" or no value. */
-  public OptionalLong findTimestamp(String key) {
-    String text = getText(key, LATEST);
-    if (text.equals(LATEST)) {
-      return OptionalLong.empty();
+  /**
+   * Parses a timestamp or an ISO 8601 instant. The result is empty for "latest" or no value.
+   *
+   * @param instantResolver returns the timestamp of a Unix time in milliseconds
+   */
+  public OptionalLong findTimestamp(String key, LongUnaryOperator instantResolver) {
+    OptionalLong unixMillis = findUnixMillis(key);
+    if (unixMillis.isPresent()) {
+      return OptionalLong.of(instantResolver.applyAsLong(unixMillis.getAsLong()));
     }
+    return isLatest(key) ? OptionalLong.empty() : OptionalLong.of(getTimestamp(key));
+  }
+
+  /** Returns whether the value is "latest" or absent. */
+  public boolean isLatest(String key) {
+    return getText(key, LATEST).equals(LATEST);
+  }
+
+  long getTimestamp(String key) {
+    return Timestamps.parse(getText(key));
+  }
+
+  /** Parses an ISO 8601 instant. The result is empty for a timestamp, "latest" or no value. */
+  OptionalLong findUnixMillis(String key) {
+    String text = getText(key, LATEST);
     try {
-      return OptionalLong.of(
-          text.contains(":")
-              ? Timestamps.fromUnixMillis(Instant.parse(text).toEpochMilli())
-              : Timestamps.parse(text));
+      return text.contains(":")
+          ? OptionalLong.of(Instant.parse(text).toEpochMilli())
+          : OptionalLong.empty();
     } catch (DateTimeParseException | ArithmeticException e) {
       throw createMalformed(
           "%s is \"%s\"; expected a timestamp, or an instant such as 2027-01-07T08:00:00Z"

@@ -69,7 +69,10 @@ public final class NodeJson {
     } else {
       read.setNode(NodeId.parse(target).toBytes());
     }
-    request.findTimestamp("at").ifPresent(read::setTimestamp);
+    request.findUnixMillis("at").ifPresent(read::setUnixMillis);
+    if (!read.hasUnixMillis() && !request.isLatest("at")) {
+      read.setTimestamp(request.getTimestamp("at"));
+    }
     return request.hasValue("depth") ? read.setDepth(request.getCount("depth", 0)) : read;
   }
 

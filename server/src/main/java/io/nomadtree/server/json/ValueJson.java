@@ -12,7 +12,6 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
-import java.time.Instant;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +50,6 @@ public final class ValueJson {
 
   public static @Nullable String formatTimestamp(long timestamp) {
     return timestamp == 0 ? null : Timestamps.format(timestamp);
-  }
-
-  /** Returns the wall-clock part of a timestamp in ISO 8601. */
-  public static @Nullable String formatTime(long timestamp) {
-    return timestamp == 0
-        ? null
-        : Instant.ofEpochMilli(Timestamps.toUnixMillis(timestamp)).toString();
   }
 
   public static @Nullable String formatOptional(String text) {

@@ -6,18 +6,20 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.download.PageCache;
+import io.nomadtree.server.time.ClusterTime;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
 /** All Prometheus metrics of one node, as docs/operations.md lists them. Thread-safe. */
@@ -34,9 +36,11 @@ public final class NodeMetrics {
     return api;
   }
 
-  /** Adds the metrics of the node's replicas, disk and JVM. */
-  public void addProcess(Supplier<List<ReplicaStatus>> replicas, Path dataDirectory) {
-    registry.register(new ReplicaMetrics(replicas));
+  /** Adds the metrics of the node's replicas, clock, disk and JVM. */
+  public void addProcess(
+      Supplier<List<ReplicaStatus>> replicas, ClusterTime time, Path dataDirectory) {
+    registry.register(new ReplicaMetrics(replicas, time));
+    addClock(time);
     File directory = dataDirectory.toFile();
     addGauge(
         "nomadtree_disk_available_bytes",
@@ -47,6 +51,25 @@ public final class NodeMetrics {
         "The size of the file system of the data directory.",
         directory::getTotalSpace);
     JvmMetrics.builder().register(registry);
+  }
+
+  private void addClock(ClusterTime time) {
+    addGauge(
+        "nomadtree_clock_error_seconds",
+        "How far the wall clock of this node is ahead of the time of the cluster.",
+        () -> Unit.millisToSeconds(time.getClockErrorMillis()));
+    addGauge(
+        "nomadtree_clock_confirmed",
+        "1 if a majority of the clocks has confirmed the time, and none contradicts it.",
+        () -> time.findConfirmedMillis().isPresent() ? 1 : 0);
+    addGauge(
+        "nomadtree_clock_timestamp_lead_seconds",
+        "How far the highest timestamp is ahead of the time of the cluster.",
+        () -> Unit.millisToSeconds(time.getLeadMillis()));
+    addGauge(
+        "nomadtree_clock_corrections",
+        "How often the dates of timestamps have been corrected.",
+        () -> (double) time.getTimeline().getVersion());
   }
 
   /** Adds the counts of what happens to the download pages that devices share. */
@@ -66,11 +89,11 @@ public final class NodeMetrics {
   }
 
   /** Exports {@code value}, which each scrape reads on any thread. */
-  public void addGauge(String name, String help, LongSupplier value) {
+  public void addGauge(String name, String help, DoubleSupplier value) {
     GaugeWithCallback.builder()
         .name(name)
         .help(help)
-        .callback(callback -> callback.call((double) value.getAsLong()))
+        .callback(callback -> callback.call(value.getAsDouble()))
         .register(registry);
   }
 

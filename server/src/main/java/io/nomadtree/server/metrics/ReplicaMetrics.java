@@ -1,7 +1,7 @@
 package io.nomadtree.server.metrics;
 
-import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.server.time.ClusterTime;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -11,16 +11,35 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * One gauge series for each replica of a node, computed at each scrape.
  *
  * @param replicas is thread-safe and does not block
  */
-record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas) implements MultiCollector {
+record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas, ClusterTime time)
+    implements MultiCollector {
   /** A {@code value} of NaN omits the series. */
-  private record Definition(String name, String help, ToDoubleFunction<ReplicaStatus> value) {}
+  private record Definition(
+      String name, String help, ToDoubleBiFunction<ReplicaStatus, ClusterTime> value) {
+    Definition(String name, String help, ToDoubleFunction<ReplicaStatus> value) {
+      this(name, help, (status, _) -> value.applyAsDouble(status));
+    }
+
+    /** Exports the date of {@code timestamp} in Unix seconds, unless the timestamp is 0. */
+    static Definition ofDate(String name, String help, ToLongFunction<ReplicaStatus> timestamp) {
+      return new Definition(
+          name,
+          help,
+          (status, time) ->
+              timestamp.applyAsLong(status) == 0
+                  ? Double.NaN
+                  : Unit.millisToSeconds(time.getDateMillis(timestamp.applyAsLong(status))));
+    }
+  }
 
   private static final List<Definition> DEFINITIONS =
       List.of(
@@ -49,18 +68,18 @@ record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas) implements MultiCo
               "stored_bytes",
               "The size that decides a split, on the leader.",
               status -> status.getServing() ? (double) status.getStoredBytes() : Double.NaN),
-          new Definition(
+          Definition.ofDate(
               "horizon_timestamp_seconds",
               "History before this Unix time is pruned.",
-              status -> toUnixSeconds(status.getHorizon())),
-          new Definition(
+              ReplicaStatus::getHorizon),
+          Definition.ofDate(
               "last_backup_timestamp_seconds",
               "The Unix time of the snapshot in the last complete backup.",
-              status -> toUnixSeconds(status.getLastBackup())),
-          new Definition(
+              ReplicaStatus::getLastBackup),
+          Definition.ofDate(
               "oldest_pin_timestamp_seconds",
               "The Unix time of the oldest device pin, on the leader.",
-              status -> toUnixSeconds(status.getOldestPin())));
+              ReplicaStatus::getOldestPin));
 
   @Override
   public MetricSnapshots collect() {
@@ -69,11 +88,11 @@ record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas) implements MultiCo
         DEFINITIONS.stream().map(definition -> createGauge(definition, statuses)).toList());
   }
 
-  private static MetricSnapshot createGauge(Definition definition, List<ReplicaStatus> statuses) {
+  private MetricSnapshot createGauge(Definition definition, List<ReplicaStatus> statuses) {
     GaugeSnapshot.Builder gauge =
         GaugeSnapshot.builder().name("nomadtree_shard_" + definition.name).help(definition.help);
     for (ReplicaStatus status : statuses) {
-      double value = definition.value.applyAsDouble(status);
+      double value = definition.value.applyAsDouble(status, time);
       if (!Double.isNaN(value)) {
         gauge.dataPoint(
             GaugeDataPointSnapshot.builder()
@@ -83,9 +102,5 @@ record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas) implements MultiCo
       }
     }
     return gauge.build();
-  }
-
-  private static double toUnixSeconds(long timestamp) {
-    return timestamp == 0 ? Double.NaN : Unit.millisToSeconds(Timestamps.toUnixMillis(timestamp));
   }
 }

@@ -22,7 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -162,10 +162,16 @@ final class Node implements AutoCloseable {
                     new BackOffice(service, service.getReadServices()).listEndpoints(),
                     watches::watch,
                     new CorsPolicy(configuration.allowedOrigins())),
-                new TokenVerifier(key, configuration.oidc(), InstantSource.system()),
+                new TokenVerifier(
+                    key,
+                    configuration.oidc(),
+                    () -> Instant.ofEpochMilli(service.getTime().estimateUnixMillis())),
                 Objects.requireNonNullElseGet(configuration.limits(), ApiLimits::createDefault)));
     api.getMetrics()
-        .addProcess(service.getTopology()::describeReplicas, configuration.dataDirectory());
+        .addProcess(
+            service.getTopology()::describeReplicas,
+            service.getTime(),
+            configuration.dataDirectory());
     api.getMetrics().addPageCache(service.getReadServices().pages());
     monitor.start(api.getMetrics().getApi());
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), configuration.tls());

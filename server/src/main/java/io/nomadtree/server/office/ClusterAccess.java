@@ -10,7 +10,6 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
-import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.inspection.NodePositions;
@@ -25,6 +24,7 @@ import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -103,13 +103,24 @@ record ClusterAccess(
 
   /** Returns the timestamp under {@code key}, or else the latest one. */
   long getTimestamp(Arguments request, String key) {
-    OptionalLong timestamp = request.findTimestamp(key);
+    OptionalLong timestamp = findTimestamp(request, key);
     return timestamp.isPresent() ? checkPast(timestamp.getAsLong()) : getLatestTimestamp();
   }
 
+  /** Returns the timestamp under {@code key}, which can be in the future, unless it is latest. */
+  OptionalLong findTimestamp(Arguments request, String key) {
+    return request.findTimestamp(key, millis -> await(reads.clock().resolveInstant(millis)));
+  }
+
+  /** Returns the date of {@code timestamp} in ISO 8601, or null for 0. */
+  @Nullable String formatTime(long timestamp) {
+    return timestamp == 0
+        ? null
+        : Instant.ofEpochMilli(reads.clock().getTime().getDateMillis(timestamp)).toString();
+  }
+
   long checkPast(long timestamp) {
-    ClusterClock.checkPast(timestamp, await(reads.clock().confirmPast(timestamp)));
-    return timestamp;
+    return await(reads.clock().requirePast(timestamp));
   }
 
   void checkAdministrator() {

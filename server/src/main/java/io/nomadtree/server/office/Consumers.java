@@ -9,7 +9,6 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
-import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.ConsumerUpdate;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.StoredConsumer;
@@ -27,7 +26,7 @@ final class Consumers {
     ObjectNode reply = Json.createObject();
     ArrayNode consumers = reply.putArray("consumers");
     update(cluster, ConsumerUpdate.Action.LIST, StoredConsumer.newBuilder())
-        .forEach(consumer -> consumers.add(formatConsumer(consumer)));
+        .forEach(consumer -> consumers.add(formatConsumer(cluster, consumer)));
     return reply;
   }
 
@@ -47,7 +46,7 @@ final class Consumers {
           "consumer \"%s\" exists for the subject \"%s\""
               .formatted(created.getName(), created.getSubject()));
     }
-    return formatConsumer(created);
+    return formatConsumer(cluster, created);
   }
 
   static ObjectNode acknowledge(ClusterAccess cluster, Arguments request) {
@@ -57,7 +56,7 @@ final class Consumers {
     long timestamp = FeedCursor.parse(request.getText("cursor"), cluster).timestamp();
     setCursor(consumer, new FeedCursor(cluster.getEpoch(), timestamp));
     updateOwn(cluster, ConsumerUpdate.Action.GET, consumer);
-    return formatConsumer(updateOwn(cluster, ConsumerUpdate.Action.ADVANCE, consumer));
+    return formatConsumer(cluster, updateOwn(cluster, ConsumerUpdate.Action.ADVANCE, consumer));
   }
 
   static ObjectNode deleteConsumer(ClusterAccess cluster, Arguments request) {
@@ -111,11 +110,11 @@ final class Consumers {
     consumer.setEpoch(cursor.epoch()).setPosition(cursor.timestamp());
   }
 
-  private static ObjectNode formatConsumer(StoredConsumer consumer) {
+  private static ObjectNode formatConsumer(ClusterAccess cluster, StoredConsumer consumer) {
     return Json.createObject()
         .put("name", consumer.getName())
         .put("subject", consumer.getSubject())
         .put("cursor", getCursor(consumer).format())
-        .put("time", ValueJson.formatTime(consumer.getPosition()));
+        .put("time", cluster.formatTime(consumer.getPosition()));
   }
 }

@@ -6,7 +6,6 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.inspection.DeviceLister;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
-import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.DeviceEntry;
 import io.nomadtree.server.proto.DeviceQuery;
 import io.nomadtree.server.proto.DeviceRecord;
@@ -48,11 +47,13 @@ final class DeviceListing {
     cluster.reserveReplyMemory(
         page.stream().mapToLong(entry -> entry.build().getSerializedSize()).sum(), 0);
     ObjectNode reply = Json.createObject();
-    reply.putArray("devices").addAll(page.stream().map(DeviceListing::formatDevice).toList());
+    reply
+        .putArray("devices")
+        .addAll(page.stream().map(entry -> formatDevice(cluster, entry)).toList());
     return reply.put("nextAfter", entries.size() > maxCount ? page.getLast().getSubject() : null);
   }
 
-  private static ObjectNode formatDevice(DeviceEntry.Builder entry) {
+  private static ObjectNode formatDevice(ClusterAccess cluster, DeviceEntry.Builder entry) {
     Map<Long, DeviceRecord> recordsByHomeKey =
         new TreeMap<>(DeviceLister.removeOldStores(entry).getStoresMap());
     long lastSync =
@@ -61,7 +62,7 @@ final class DeviceListing {
         Json.createObject()
             .put("subject", entry.getSubject())
             .put("revoked", entry.getIsRevoked())
-            .put("lastSyncTime", ValueJson.formatTime(lastSync));
+            .put("lastSyncTime", cluster.formatTime(lastSync));
     ArrayNode stores = device.putArray("stores");
     recordsByHomeKey.forEach(
         (homeKey, record) ->
@@ -69,8 +70,8 @@ final class DeviceListing {
                 .addObject()
                 .put("homeKey", HexFormat.of().toHexDigits(homeKey))
                 .put("pin", Timestamps.format(record.getPin()))
-                .put("pinTime", ValueJson.formatTime(record.getPin()))
-                .put("lastSyncTime", ValueJson.formatTime(DeviceLister.getLastSync(record))));
+                .put("pinTime", cluster.formatTime(record.getPin()))
+                .put("lastSyncTime", cluster.formatTime(DeviceLister.getLastSync(record))));
     return device;
   }
 }

@@ -24,7 +24,6 @@ import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
-import io.nomadtree.server.json.ValueJson;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -212,7 +211,7 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
             .put("transaction", TransactionIds.format(verdict.getTransaction()))
             .put("status", verdictJson.get("status").textValue())
             .put("timestamp", Timestamps.format(verdict.getTimestamp()))
-            .put("time", ValueJson.formatTime(verdict.getTimestamp()))
+            .put("time", cluster.formatTime(verdict.getTimestamp()))
             .put("author", record.getAuthor());
     event.set("metadata", TransactionJson.formatMetadata(record.getTransaction().getMetadata()));
     event.set("verdict", verdictJson);

@@ -66,7 +66,7 @@ final class TransactionListing {
             cluster,
             find.setAuthor(request.getText("author", ""))
                 .setBusinessKey(request.getText("businessKey", ""))
-                .setAfterTimestamp(request.findTimestamp("after").orElse(0))
+                .setAfterTimestamp(cluster.findTimestamp(request, "after").orElse(0))
                 .setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
     cluster.reserveReplyMemory(page.getSerializedSize(), 0);
     List<Conflict> loaded = new ArrayList<>();

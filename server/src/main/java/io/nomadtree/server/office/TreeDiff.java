@@ -50,7 +50,7 @@ final class TreeDiff {
     subtree = cluster.checkReadable(request.getText("path"));
     maxCount = request.getLimit(DEFAULT_CHANGE_COUNT, MAX_CHANGE_COUNT);
     after = request.hasValue("after") ? NodeId.parse(request.getText("after")) : null;
-    if (after != null && request.findTimestamp("to").isEmpty()) {
+    if (after != null && request.isLatest("to")) {
       throw Arguments.createMalformed("\"after\" needs the \"to\" of the previous page");
     }
     from = cluster.getTimestamp(request, "from");

@@ -102,7 +102,7 @@ final class TreeRequests {
       earlier = change.getWriter().getTimestamp() - 1;
       ObjectNode version = formatter.formatChange(node, change, earlier, earlier + 1);
       if (version != null) {
-        versions.add(formatWriter(change.getWriter()).setAll(version));
+        versions.add(formatWriter(cluster, change.getWriter()).setAll(version));
         pathCharCount += ChangeFormatter.countPathChars(version);
       }
       if (formatter.findVisiblePath(node, earlier) == null) {
@@ -112,11 +112,11 @@ final class TreeRequests {
     return history.getHasMore() ? reply.put("nextTo", Timestamps.format(earlier)) : reply;
   }
 
-  private static ObjectNode formatWriter(StoredWriter writer) {
+  private static ObjectNode formatWriter(ClusterAccess cluster, StoredWriter writer) {
     TransactionId id = TransactionIds.create(writer.getHomeKey(), writer.getNonce());
     return Json.createObject()
         .put("timestamp", Timestamps.format(writer.getTimestamp()))
-        .put("time", ValueJson.formatTime(writer.getTimestamp()))
+        .put("time", cluster.formatTime(writer.getTimestamp()))
         .put("transaction", TransactionIds.format(id))
         .put("author", writer.getAuthor());
   }

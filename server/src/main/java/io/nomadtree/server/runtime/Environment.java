@@ -7,7 +7,9 @@ import java.util.concurrent.Executor;
  * deterministic simulation run the same code. All methods are thread-safe.
  */
 public interface Environment {
-  /** Returns the Unix time. It can be skewed and can jump. */
+  /**
+   * Returns the Unix time. It can be wrong and can jump, so it serves only as one clock reading.
+   */
   long getWallClockMillis();
 
   /** Returns a time that never decreases and has an arbitrary origin. */

@@ -14,7 +14,8 @@ public interface Transport {
     COMMIT,
     BULK,
     CLUSTER,
-    MONITORING
+    MONITORING,
+    CLOCK
   }
 
   /** Called on a network thread, so it must not block. */

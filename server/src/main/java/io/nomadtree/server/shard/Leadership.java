@@ -8,6 +8,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.time.ClusterTime;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -23,6 +24,7 @@ public final class Leadership {
   private final ReplicatedLog log;
   private final Scheduler scheduler;
   private final Environment environment;
+  private final ClusterTime time;
   private volatile KeyRange range;
   private long clock;
   private boolean isClosed;
@@ -34,7 +36,8 @@ public final class Leadership {
       ShardState state,
       ReplicatedLog log,
       Scheduler scheduler,
-      Environment environment) {
+      Environment environment,
+      ClusterTime time) {
     this.shardId = shardId;
     this.range = range;
     this.term = term;
@@ -42,8 +45,9 @@ public final class Leadership {
     this.log = log;
     this.scheduler = scheduler;
     this.environment = environment;
+    this.time = time;
     // Earlier leaders can have served reads up to the ceiling.
-    clock = state.getCounters().getCeiling();
+    observe(Math.max(state.getCounters().getCeiling(), state.getCounters().getClock()));
   }
 
   public int getShardId() {
@@ -71,18 +75,20 @@ public final class Leadership {
     return environment;
   }
 
+  public ClusterTime getTime() {
+    return time;
+  }
+
   /** Returns a timestamp above all that this shard has applied, served or observed. */
   public long issueTimestamp() {
-    observe(
-        Math.max(
-            state.getCounters().getClock(),
-            Timestamps.fromUnixMillis(environment.getWallClockMillis())));
+    observe(Math.max(state.getCounters().getClock(), time.getCurrentTimestamp()));
     clock = Timestamps.getNext(clock, shardId);
     return clock;
   }
 
   public void observe(long timestamp) {
     clock = Math.max(clock, timestamp);
+    time.observeTimestamp(clock);
   }
 
   /** Completes on the scheduler once the entry is applied. It fails only if the term has ended. */

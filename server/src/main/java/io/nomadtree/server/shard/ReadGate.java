@@ -5,6 +5,7 @@ import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,8 +24,14 @@ import java.util.stream.LongStream;
  * above the logged ceiling. Confined to the shard's scheduler.
  */
 public final class ReadGate {
-  /** How far the ceiling is logged ahead, so that few reads wait for the log. */
-  private static final long CEILING_LEAD = Timestamps.fromDurationMillis(1000);
+  /**
+   * How far the ceiling is logged ahead of the cluster's time, so that few reads wait for the log.
+   * The next leader starts at the ceiling, so this also bounds the error of its first dates.
+   */
+  private static final long CEILING_LEAD_MILLIS = 1000;
+
+  /** Applies above a timestamp that is itself ahead. It is 4,096 steps of the logical counter. */
+  private static final long MIN_CEILING_LEAD = Timestamps.fromDurationMillis(4);
 
   private static final long WAIT_TIMEOUT_MILLIS = 3000;
 
@@ -90,10 +97,10 @@ public final class ReadGate {
   private CompletableFuture<Admission> admit(long timestamp, Predicate<LockHolder> overlapsRead) {
     leadership.observe(timestamp);
     List<CompletableFuture<Void>> conditions = new ArrayList<>(0);
-    if (timestamp
-        > Math.max(requestedCeiling, leadership.getState().getCounters().getCeiling())
-            - CEILING_LEAD / 2) {
-      requestedCeiling = timestamp + CEILING_LEAD;
+    long lead = getCeilingLead(timestamp);
+    if (timestamp + lead / 2
+        > Math.max(requestedCeiling, leadership.getState().getCounters().getCeiling())) {
+      requestedCeiling = timestamp + lead;
       ceilingLogged =
           leadership.append(
               ShardEntry.newBuilder()
@@ -132,6 +139,15 @@ public final class ReadGate {
           result.complete(new Admission(getBlockers(timestamp)));
         });
     return result;
+  }
+
+  /** The leads of successive leaders must not add up, so they are measured from the time. */
+  private long getCeilingLead(long timestamp) {
+    ClusterTime time = leadership.getTime();
+    return Math.max(
+        MIN_CEILING_LEAD,
+        time.getTimestampAfter(CEILING_LEAD_MILLIS)
+            - Math.max(timestamp, time.getCurrentTimestamp()));
   }
 
   /** Keeps the history above {@code timestamp} for the next page of a read. */

@@ -28,6 +28,7 @@ import java.util.List;
  * 33                            the last SplitRecord whose foreign records are deleted
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
+ * 42                            TimeCorrections, on the root's shard
  * </pre>
  */
 public final class ShardKeys {
@@ -132,6 +133,10 @@ public final class ShardKeys {
 
   public static byte[] getIdempotencySecretKey() {
     return new byte[] {41};
+  }
+
+  public static byte[] getTimelineKey() {
+    return new byte[] {42};
   }
 
   public static byte[] getRetentionKey() {

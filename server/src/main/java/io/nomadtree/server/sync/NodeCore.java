@@ -6,6 +6,7 @@ import io.nomadtree.core.Placement;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.ClusterMap;
+import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
@@ -37,6 +38,8 @@ import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.time.ClockExchange;
+import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.topology.ClusterMaps;
 import io.nomadtree.server.topology.NodeResources;
 import io.nomadtree.server.topology.Topology;
@@ -61,6 +64,7 @@ public final class NodeCore implements NodeService {
   private final ShardRouter router;
   private final ReadServices services;
   private final Topology topology;
+  private final ClusterTime time;
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
@@ -68,24 +72,48 @@ public final class NodeCore implements NodeService {
     environment = node.environment();
     topology = new Topology(node);
     router = topology.getRouter();
+    time = new ClusterTime(environment);
+    int founderCount = node.foundingMap().getNodesCount();
+    new ClockExchange(
+            nodeId, environment, node.transport(), () -> listClockNodeIds(founderCount), time)
+        .start();
     long downloadCacheBytes = settings.cacheBytes() / 5;
     PageCache pages = new PageCache(downloadCacheBytes / 2);
     services =
         new ReadServices(
             router,
-            new ClusterClock(router, environment),
+            new ClusterClock(router, environment, time),
             new TokenSigner(clusterKey),
             pages,
             environment.getCommitPool());
     ShardLeader.Shared shared =
         new ShardLeader.Shared(
             router,
+            time,
             new AncestorCache(router),
             new StepCache(downloadCacheBytes / 2, pages),
             new TreeCaches(settings.cacheBytes() - downloadCacheBytes),
             settings.retention(),
             settings.isRestoreTarget());
     topology.start(context -> new ShardReplica(context, environment, shared));
+  }
+
+  /** Returns the nodes whose clocks count. An added node counts once it has run. */
+  private List<Integer> listClockNodeIds(int founderCount) {
+    return topology.getMap().getNodesList().stream()
+        .filter(
+            member ->
+                switch (member.getState()) {
+                  case ACTIVE, DRAINING -> true;
+                  case JOINING -> member.getId() <= founderCount;
+                  case DEAD, REMOVED, STATE_UNSPECIFIED, UNRECOGNIZED -> false;
+                })
+        .map(ClusterNode::getId)
+        .toList();
+  }
+
+  public ClusterTime getTime() {
+    return time;
   }
 
   public Topology getTopology() {
@@ -213,6 +241,10 @@ public final class NodeCore implements NodeService {
         status.addReplicas(replica);
       }
     }
+    if (time.findConfirmedMillis().isPresent()) {
+      status.setClockErrorMillis(time.getClockErrorMillis());
+    }
+    status.setTimeCorrections(time.getTimeline().toMessage());
     ClusterMap map = topology.getMap();
     return status.setMap(map).setShardCount(map.getShardsCount() - 1).build();
   }

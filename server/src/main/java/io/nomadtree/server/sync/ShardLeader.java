@@ -24,6 +24,7 @@ import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.split.ShardMeter;
 import io.nomadtree.server.split.Splitter;
+import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.TreeCaches;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +35,7 @@ final class ShardLeader {
   /** What the leaders on one node share. */
   record Shared(
       ShardRouter router,
+      ClusterTime time,
       AncestorCache ancestors,
       StepCache stepCache,
       TreeCaches treeCaches,
@@ -66,6 +68,7 @@ final class ShardLeader {
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
       new HorizonPlanner(leadership, router, shared.retention).start();
+      new TimelineKeeper(leadership, backups::awaitsRestore).start();
     }
   }
 

@@ -32,6 +32,7 @@ final class ShardReplica extends GroupReplica {
   @Override
   public void load(KeyValueStore store) {
     state = new ShardState(store, shared.treeCaches());
+    shared.time().updateTimeline(TimelineKeeper.loadTimeline(store));
   }
 
   @Override
@@ -47,7 +48,14 @@ final class ShardReplica extends GroupReplica {
     leader =
         new ShardLeader(
             new Leadership(
-                shardId, range, term, current, getLog(), getContext().scheduler(), environment),
+                shardId,
+                range,
+                term,
+                current,
+                getLog(),
+                getContext().scheduler(),
+                environment,
+                shared.time()),
             shared);
   }
 

@@ -13,6 +13,7 @@ import io.nomadtree.server.rpc.LocalReplica;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.time.ClusterTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,7 @@ final class ScanClientTest {
               ReadServices services =
                   new ReadServices(
                       router,
-                      new ClusterClock(router, process),
+                      new ClusterClock(router, process, new ClusterTime(process)),
                       new TokenSigner(new byte[32]),
                       new PageCache(1 << 20),
                       Runnable::run);

@@ -12,6 +12,7 @@ import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.TreeCaches;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,8 @@ final class ReadGateTest {
                       state,
                       new ImmediateLog(),
                       process.createScheduler("shard"),
-                      process);
+                      process,
+                      new ClusterTime(process));
               ShardMap shardMap = ShardMap.createUniform(List.of(1), 1, 1);
               Participant participant =
                   new Participant(leadership, new ShardRouter(1, shardMap, process, process));

@@ -11,7 +11,11 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.proto.ClockMessage;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.simulation.SimulatedProcess;
+import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +35,7 @@ class ProtocolScriptTest extends ScriptedTestBase {
   @Test
   void commitsAboveTimestampThatEarlierLeaderServed() {
     setClockOffsets(CLOCK_ERROR_MILLIS);
+    simulation.runFor(3000);
     long timestamp =
         office.getDevice().getWatermark() + Timestamps.fromDurationMillis(CLOCK_ERROR_MILLIS / 2);
     ReadRequest request = ReadRequest.newBuilder().setPath("/").setTimestamp(timestamp).build();
@@ -66,10 +71,12 @@ class ProtocolScriptTest extends ScriptedTestBase {
     NodeId price = insertOnShard(3, NodeId.ROOT);
     SimulatedDevice writer = addDeviceOnShard(3);
     rep = addDeviceOnShard(2);
-    simulation.getNode(2).setClockOffset(CLOCK_ERROR_MILLIS);
+    advanceTimeOfNode(2);
     long readTimestamp =
         getVerdict(queue(tx -> tx.expectEquals(price, "amount", null))).getTimestamp();
-    simulation.getNode(2).setClockOffset(0);
+    assertThat(readTimestamp)
+        .isGreaterThan(
+            writer.getDevice().getWatermark() + Timestamps.fromDurationMillis(CLOCK_ERROR_MILLIS));
 
     rep = writer;
     assertThat(getVerdict(queue(tx -> tx.set(price, "amount", 1))).getTimestamp())
@@ -195,6 +202,24 @@ class ProtocolScriptTest extends ScriptedTestBase {
         .filter(replica -> replica.getShardId() == shardId && replica.getServing())
         .mapToInt(ReplicaStatus::getPreparedAttemptCount)
         .sum();
+  }
+
+  /** Sets all clocks ahead, and lets only one node read those of the others. */
+  private void advanceTimeOfNode(int nodeId) {
+    SimulatedProcess process = simulation.getNode(nodeId).getProcess();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, bytes) -> {
+              if (channel != Transport.Channel.CLOCK) {
+                return false;
+              }
+              ClockMessage message = Messages.parse(ClockMessage.parser(), bytes);
+              return message.hasRequest()
+                  && message.getRequest().getMonotonicMillis() != process.getMonotonicMillis();
+            });
+    setClockOffsets(CLOCK_ERROR_MILLIS);
+    simulation.runFor(3000);
   }
 
   private void setClockOffsets(long offsetMillis) {
