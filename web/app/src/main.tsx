@@ -22,7 +22,10 @@ async function createPage() {
       return <SignInPage />;
     }
     // Without persistence, a browser that is short of space may evict the outbox.
-    void navigator.storage.persist();
+    // WebKitGTK has no storage manager.
+    if ("storage" in navigator) {
+      void navigator.storage.persist();
+    }
     return (
       <SessionContext.Provider value={session}>
         <App />

@@ -1,4 +1,4 @@
-/** The example app in Chromium, as `nomadtree demo --keep-running` serves it. */
+/** The example app in Chromium and WebKit, as `nomadtree demo --keep-running` serves it. */
 import {
   createLiveReference,
   Device,
@@ -7,6 +7,8 @@ import {
 } from "@nomadtree/sdk";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { startDemo, type Demo } from "../../test-support/demo.js";
+import { NodeProxy } from "../../test-support/node-proxy.js";
+import { WebKit } from "../../test-support/webkit.js";
 import { Rep } from "./rep.js";
 
 interface FeedEvent {
@@ -467,4 +469,43 @@ test("Sign out removes every rep's token and accounts, in every tab", async () =
   await rep.page.getByLabel("Sign-in link or token").fill(getSignInUrl("ana"));
   await rep.pressButton("Sign in");
   await rep.main.getByText("No accounts yet").waitFor();
+});
+
+test("in WebKit, a rep works offline through a reload, syncs, and repairs a conflict", async () => {
+  await createAccount("WebKit");
+  const [url = "", token] = getSignInUrl("ben").split("/app/");
+  const proxy = await NodeProxy.start(url);
+  const browser = await WebKit.launch();
+  const waitForText = (text: string) => browser.waitForElement(`//body[contains(., "${text}")]`);
+  await browser.openUrl(`${proxy.url}/app/${token}`);
+  await browser.clickElement('//nav/a[strong="WebKit"]');
+  await browser.runScript("return navigator.serviceWorker.ready.then(() => null)");
+  proxy.setState("offline");
+
+  await browser.clickElement('//main[.//h1="WebKit"]//button[@aria-label="Edit phone"]');
+  await browser.pressKeys("//form//input", " ext. 4");
+  await browser.clickElement('//button[.="Save"]');
+  await waitForText("1 saved on tablet");
+  await browser.clickElement('//a[.="New order"]');
+  await browser.pressKeys('//input[@aria-label="Quantity of Bread flour"]', "2.5");
+  await waitForText("must be a whole number");
+  const [backspace, enter] = ["\uE003", "\uE007"];
+  await browser.pressKeys("//input[@aria-invalid='true']", `${backspace}${backspace}${enter}4`);
+  await browser.clickElement('//button[.="Place order"]');
+  await waitForText("2 saved on tablet");
+  await browser.reloadPage();
+  await waitForText("24 × Bread flour");
+  await waitForText("Offline");
+
+  await commitInOffice((tx) => tx.set(tx.resolve("/sales/accounts/WebKit"), "phone", "555-0222"));
+  proxy.setState("online");
+  await browser.clickElement('//header/a[contains(., "1 needs attention")]');
+  await waitForText("It is now “555-0222”");
+  await browser.saveScreenshot("outbox");
+  await browser.clickElement('//button[.="Send again"]');
+  await waitForText("All your work is committed.");
+  await office.sync({ timeoutMillis: Infinity });
+  const account = office.read((reader) => reader.getNode("/sales/accounts/WebKit"));
+  expect(account.getText("phone")).toBe("555-0100 ext. 4");
+  expect(account.getDecimal("revenue")?.compare("513.6")).toBe(0);
 });
