@@ -1,7 +1,6 @@
 package io.nomadtree.cli.bulk;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import io.nomadtree.core.Limits;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
@@ -17,13 +16,17 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the text of a cell to a field value. It never guesses a format. */
 final class ColumnType {
-  private static final Pattern DECIMAL =
-      Pattern.compile("[+-]?([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][+-]?[0-9]{1,3})?");
+  /** Group 1 is a year in a date pattern. A quoted literal matches without it. */
+  private static final Pattern YEAR_LETTERS = Pattern.compile("'[^']*'|(y+|u+)");
+
+  private static final Pattern FIRST_YEAR = Pattern.compile("(.*) from ([0-9]{4})");
   private static final DateTimeFormatter ISO_FORMAT =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -36,22 +39,30 @@ final class ColumnType {
           .withResolverStyle(ResolverStyle.STRICT);
 
   private final String specification;
+  private final @Nullable NumberParser numberParser;
   private final Function<String, @Nullable Value> parser;
 
   /** Parses a type such as {@code decimal} or {@code date:dd/MM/yyyy}. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   ColumnType(String specification) {
     this.specification = specification;
+    numberParser = NumberParser.create(specification);
     parser =
         switch (specification) {
           case "text", "ignore" -> Values::ofText;
-          case "decimal" -> ColumnType::parseDecimal;
-          case "decimal:," ->
-              text -> text.contains(".") ? null : parseDecimal(text.replace(',', '.'));
-          case "integer" -> ColumnType::parseInteger;
           case "boolean" -> ColumnType::parseBoolean;
-          default -> createTimeParser(specification);
+          default -> numberParser != null ? numberParser::parse : createTimeParser(specification);
         };
+  }
+
+  boolean isNumber() {
+    return numberParser != null;
+  }
+
+  /** Returns the cell that stands for a JSON {@code number}, whose notation is fixed. */
+  String formatNumber(BigDecimal number) {
+    String text = Values.formatDecimal(number);
+    return numberParser == null ? text : numberParser.convertSeparators(text);
   }
 
   boolean isIgnored() {
@@ -67,23 +78,14 @@ final class ColumnType {
     Value value = parser.apply(isText() ? text : text.strip());
     if (value == null) {
       throw new BadRowException(
-          "column %s: %s is not a valid %s; correct it, or the column's type or \"nullValues\""
-              .formatted(column, BadRowException.quote(text), specification));
+          "column %s: %s is not a valid %s; correct it, or the column's type or \"nullValues\"%s"
+              .formatted(
+                  column,
+                  BadRowException.quote(text),
+                  specification,
+                  numberParser == null ? "" : numberParser.describeAlternatives(text.strip())));
     }
     return value;
-  }
-
-  private static @Nullable Value parseDecimal(String text) {
-    return text.length() <= Limits.MAX_DECIMAL_LENGTH && DECIMAL.matcher(text).matches()
-        ? Values.ofDecimal(new BigDecimal(text))
-        : null;
-  }
-
-  /** Rejects {@code 1.000}, in which the point can be a thousands separator. */
-  private static @Nullable Value parseInteger(String text) {
-    Value decimal = text.endsWith(".000") ? null : parseDecimal(text);
-    BigDecimal number = decimal == null ? null : Values.toNumber(decimal).stripTrailingZeros();
-    return number == null || number.scale() > 0 ? null : Values.ofDecimal(number);
   }
 
   private static @Nullable Value parseBoolean(String text) {
@@ -102,15 +104,7 @@ final class ColumnType {
           "column type \"%s\" is not text, decimal, integer, boolean, date, dateTime or ignore"
               .formatted(specification));
     }
-    DateTimeFormatter format =
-        parts.length == 1
-            ? ISO_FORMAT
-            : new DateTimeFormatterBuilder()
-                .parseCaseInsensitive()
-                .appendPattern(parts[1])
-                .parseDefaulting(ChronoField.ERA, 1)
-                .toFormatter(Locale.ENGLISH)
-                .withResolverStyle(ResolverStyle.STRICT);
+    DateTimeFormatter format = parts.length == 1 ? ISO_FORMAT : createTimeFormat(parts[1]);
     return text -> {
       try {
         return convertTime(format.parse(text), isDate);
@@ -118,6 +112,33 @@ final class ColumnType {
         return null;
       }
     };
+  }
+
+  /** A year has four digits, or two if {@code specification} ends in " from YEAR". */
+  private static DateTimeFormatter createTimeFormat(String specification) {
+    Matcher firstYear = FIRST_YEAR.matcher(specification);
+    boolean hasFirstYear = firstYear.matches();
+    String pattern = hasFirstYear ? firstYear.group(1) : specification;
+    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    int end = 0;
+    for (MatchResult year :
+        YEAR_LETTERS.matcher(pattern).results().filter(match -> match.group(1) != null).toList()) {
+      builder.appendPattern(pattern.substring(end, year.start()));
+      end = year.end();
+      if (year.group().length() != 2) {
+        builder.appendValue(ChronoField.YEAR, 4);
+      } else if (hasFirstYear) {
+        builder.appendValueReduced(ChronoField.YEAR, 2, 2, Integer.parseInt(firstYear.group(2)));
+      } else {
+        throw new IllegalArgumentException(
+            "pattern \"%s\" has a two-digit year, whose century is ambiguous; add the first possible year, as in \"%s from 1950\""
+                .formatted(pattern, pattern));
+      }
+    }
+    return builder
+        .appendPattern(pattern.substring(end))
+        .toFormatter(Locale.ENGLISH)
+        .withResolverStyle(ResolverStyle.STRICT);
   }
 
   /** Returns ISO 8601 text, or null if that would lose a part of {@code parsed}. */

@@ -12,21 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /**
- * Reads a CSV file whose columns are known. The header is the first row that names exactly those
- * columns, which also determines the delimiter and whether spaces follow it.
+ * Reads a CSV file whose columns are known. The header is the first row that names each of those
+ * columns once, which also determines the delimiter and whether spaces follow it.
  */
 final class CsvFile {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW_NUMBER = 20;
-  private static final Pattern TOTAL_LABEL =
-      Pattern.compile("(grand |sub)?totals?:?|sum:?", Pattern.CASE_INSENSITIVE);
 
   private final Path file;
   private final Charset encoding;
@@ -43,6 +40,12 @@ final class CsvFile {
   /** Passes each row that is not blank to {@code handler}, as its cells by column name. */
   void read(Consumer<Map<String, String>> handler) throws IOException {
     Header header = findHeader();
+    List<String> extraColumns = findExtraColumns(header);
+    if (!extraColumns.isEmpty()) {
+      report.reportNote(
+          file.toString(),
+          "skipped the columns that \"columns\" does not list: " + quoteNames(extraColumns));
+    }
     long lastLineNumber = 0;
     InputReader input = new InputReader(file, encoding);
     try (CSVParser parser = header.format().parse(input)) {
@@ -77,33 +80,14 @@ final class CsvFile {
                 .formatted(i + 1, BadRowException.quote(row.get(i))));
       }
     }
-    if (cells.size() < table.columns().size()) {
+    if (names.stream().skip(row.size()).anyMatch(name -> !name.isEmpty())) {
       throw new BadRowException(
           "the row has " + row.size() + " cells; the header has " + names.size());
     }
     if (repeatsHeader) {
       throw new BadRowException("the row repeats the header");
     }
-    if (!table.keepTotalRows() && isTotalRow(cells)) {
-      throw new BadRowException(
-          "the row appears to hold totals; remove it, or set the table's \"keepTotalRows\"");
-    }
     return cells;
-  }
-
-  /** Returns whether the only text in the row is a label such as "Total". */
-  private boolean isTotalRow(Map<String, String> cells) {
-    List<String> texts = new ArrayList<>();
-    table
-        .columns()
-        .forEach(
-            (column, type) -> {
-              String cell = cells.getOrDefault(column, "").strip();
-              if (type.isText() && !cell.isEmpty()) {
-                texts.add(cell);
-              }
-            });
-    return texts.size() == 1 && TOTAL_LABEL.matcher(texts.getFirst()).matches();
   }
 
   private Header findHeader() throws IOException {
@@ -116,7 +100,8 @@ final class CsvFile {
           boolean isPadded = row.size() > 1 && row.get(1).startsWith(" ");
           CSVFormat rowFormat = format.builder().setIgnoreSurroundingSpaces(isPadded).get();
           Header header = new Header(rowFormat, row.getRecordNumber(), names);
-          if (findMissingColumns(header).isEmpty() && findExtraColumns(header).isEmpty()) {
+          if (findMissingColumns(header).isEmpty()
+              && findExtraColumns(header).stream().noneMatch(table.columns()::containsKey)) {
             return header;
           }
           candidates.add(header);
@@ -138,7 +123,10 @@ final class CsvFile {
     throw new IOException(
         "%s: no header matches the mapping's \"columns\"; in row %d, missing: %s, unlisted or repeated: %s"
             .formatted(
-                file, closest.rowNumber(), findMissingColumns(closest), findExtraColumns(closest)));
+                file,
+                closest.rowNumber(),
+                findMissingColumns(closest),
+                quoteNames(findExtraColumns(closest))));
   }
 
   private List<String> findMissingColumns(Header header) {
@@ -147,15 +135,16 @@ final class CsvFile {
         .toList();
   }
 
+  /** Returns the names that are not in the mapping, or that the header has more than once. */
   private List<String> findExtraColumns(Header header) {
     Set<String> unmatched = new HashSet<>(table.columns().keySet());
-    List<String> extra = new ArrayList<>();
-    for (String name : header.names()) {
-      if (!name.isEmpty() && !unmatched.remove(name)) {
-        extra.add(BadRowException.quote(name));
-      }
-    }
-    return extra;
+    return header.names().stream()
+        .filter(name -> !name.isEmpty() && !unmatched.remove(name))
+        .toList();
+  }
+
+  private static List<String> quoteNames(List<String> names) {
+    return names.stream().map(BadRowException::quote).toList();
   }
 
   private record Header(CSVFormat format, long rowNumber, List<String> names) {}

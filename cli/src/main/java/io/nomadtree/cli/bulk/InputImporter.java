@@ -4,6 +4,8 @@ import io.nomadtree.client.ServerClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -78,9 +80,15 @@ record InputImporter(
       planner.finish(reader::resolveExternalReference);
       return;
     }
-    for (Mapping.Table table : mapping.tables()) {
-      new TableReader(mapping, table, planner, report).read(input.resolve(table.file()));
+    List<TableReader> readers = new ArrayList<>();
+    for (int index = 0; index < mapping.tables().size(); index++) {
+      readers.add(new TableReader(mapping, index, planner, report));
+      readers.getLast().read(input);
     }
+    planner.drainDeferredRows(
+        row ->
+            report.runRowAction(
+                row.location(), () -> readers.get(row.tableIndex()).resumeRow(row)));
     planner.finish(_ -> null);
   }
 }

@@ -7,11 +7,16 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.Charsets;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /**
  * The text of an input file, decompressed if its name ends in {@code .gz}. It bounds the size of a
@@ -22,22 +27,53 @@ final class InputReader extends Reader {
   private static final int GZIP_BUFFER_BYTES = 1 << 16;
 
   private final Reader delegate;
+  private final BoundedInputStream content;
+  private final boolean hasByteOrderMark;
   private final Charset encoding;
   private long rowLength;
 
-  InputReader(Path file, Charset encoding) throws IOException {
-    this.encoding = encoding;
+  /** A byte order mark overrides {@code declaredEncoding}. */
+  InputReader(Path file, Charset declaredEncoding) throws IOException {
     InputStream bytes = Files.newInputStream(file);
     try {
-      InputStream content =
-          isCompressed(file) ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes;
-      delegate =
-          new InputStreamReader(
-              BOMInputStream.builder().setInputStream(content).get(), encoding.newDecoder());
+      content =
+          BoundedInputStream.builder()
+              .setInputStream(
+                  isCompressed(file) ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes)
+              .get();
+      BOMInputStream text =
+          BOMInputStream.builder()
+              .setInputStream(content)
+              .setByteOrderMarks(
+                  ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+              .get();
+      hasByteOrderMark = text.hasBOM();
+      encoding = Charsets.toCharset(text.getBOMCharsetName(), declaredEncoding);
+      delegate = new InputStreamReader(text, encoding.newDecoder());
     } catch (IOException e) {
       bytes.close();
       throw createFailure(file, 1, e);
     }
+  }
+
+  /**
+   * Throws if {@code file} is UTF-8 that {@code declaredEncoding} would decode as other text. A
+   * single-byte encoding accepts almost any bytes, so its own decoder cannot report that.
+   */
+  static void checkEncoding(Path file, Charset declaredEncoding) throws IOException {
+    if (declaredEncoding.equals(StandardCharsets.UTF_8)) {
+      return;
+    }
+    try (InputReader utf8 = new InputReader(file, StandardCharsets.UTF_8)) {
+      if (utf8.hasByteOrderMark || IOUtils.consume(utf8.delegate) == utf8.content.getCount()) {
+        return;
+      }
+    } catch (CharacterCodingException _) {
+      return;
+    }
+    throw new IOException(
+        "%s: the text is valid UTF-8, but the mapping's \"encoding\" is %s; remove that setting, or save the file with a byte order mark"
+            .formatted(file, declaredEncoding));
   }
 
   static boolean isCompressed(Path file) {

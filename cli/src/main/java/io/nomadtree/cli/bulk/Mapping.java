@@ -18,7 +18,8 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.text.Normalizer;
+import java.text.Normalizer.Form;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +113,10 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
       return columns.containsKey(stripped)
           ? stripped
           : columns.keySet().stream()
-              .filter(stripped::equalsIgnoreCase)
+              .filter(
+                  column ->
+                      Normalizer.normalize(column, Form.NFC)
+                          .equalsIgnoreCase(Normalizer.normalize(stripped, Form.NFC)))
               .findFirst()
               .orElse(stripped);
     }
@@ -173,15 +177,37 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
     }
 
     Stream<String> getColumns() {
-      List<String> names = new ArrayList<>(fields.values());
-      Stream.of(
-              Stream.ofNullable(key),
-              Stream.ofNullable(name),
-              path.stream(),
-              getForeignKeys().flatMap(key -> key.getTemplates().stream()))
-          .flatMap(Function.identity())
-          .forEach(template -> names.addAll(template.getColumns()));
-      return Stream.concat(names.stream(), Stream.ofNullable(pathColumn));
+      return Stream.concat(fields.values().stream(), getTemplateColumns());
+    }
+
+    /** Returns the columns that identify or locate a node. */
+    Stream<String> getTemplateColumns() {
+      Stream<String> columns =
+          Stream.of(
+                  Stream.ofNullable(key),
+                  Stream.ofNullable(name),
+                  path.stream(),
+                  getForeignKeys().flatMap(key -> key.getTemplates().stream()))
+              .flatMap(Function.identity())
+              .flatMap(template -> template.getColumns().stream());
+      return Stream.concat(columns, Stream.ofNullable(pathColumn));
+    }
+
+    @Nullable NodeKey expandKey(Map<String, Value> row) {
+      return NodeKey.expand(type, key, row);
+    }
+
+    /**
+     * Returns the parent of the node of {@code row}, or null for the target of the import. In a
+     * hierarchy of one type, a top node has a null parent or is its own parent.
+     */
+    @Nullable ForeignKey selectParent(Map<String, Value> row) {
+      boolean isTop =
+          parent != null
+              && type != null
+              && type.equals(parent.type())
+              && (parent.isNull(row) || Objects.equals(parent.expandKey(row), expandKey(row)));
+      return isTop ? null : parent;
     }
   }
 
@@ -208,7 +234,7 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
 
     /** Returns null if this selects an existing node. */
     @Nullable NodeKey expandKey(Map<String, Value> row) {
-      return type == null || key == null ? null : new NodeKey(type, key.expand(row));
+      return NodeKey.expand(type, key, row);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.nomadtree.cli.bulk;
 
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Insert;
@@ -83,7 +84,7 @@ final class NewTarget implements ImportTarget {
     Insert.Builder insert =
         Insert.newBuilder()
             .setParent(parent.getNodes(0).getId())
-            .setName(names.getLast())
+            .setName(NodeNames.normalize(names.getLast()))
             .setPlacementKey(id.placementKey());
     Transaction transaction =
         Transaction.newBuilder()

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.TreePaths;
@@ -47,7 +48,9 @@ final class PathResolver {
         Optional<Map<String, NodeId>> children = childrenByParent.get(node);
         node =
             children.isPresent()
-                ? children.get().get(names.get(i))
+                ? children
+                    .get()
+                    .get(NodeNames.selectSpelling(names.get(i), children.get()::containsKey))
                 : unlistedNodesByPath.get(names.subList(0, i + 1)).orElse(null);
       }
     } catch (NomadtreeException e) {

@@ -3,7 +3,10 @@ package io.nomadtree.cli.bulk;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -15,6 +18,7 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,9 @@ final class PlanStore implements AutoCloseable {
       CREATE TEMP TABLE nodes (scope, name, id, batch, wave, depth, hash,
         PRIMARY KEY (scope, name)) WITHOUT ROWID;
       CREATE TEMP TABLE deferred (id, batch, wave, field, type, key, pinned, pinned_at, location);
+      CREATE TEMP TABLE deferred_rows (type, key, table_index, rule_index, cells, location, blocked);
+      CREATE INDEX rows_by_parent ON deferred_rows (type, key);
+      CREATE INDEX rows_by_state ON deferred_rows (blocked);
       CREATE TEMP TABLE batches (wave, batch, location, content, PRIMARY KEY (wave, batch));
       BEGIN
       """;
@@ -46,6 +53,8 @@ final class PlanStore implements AutoCloseable {
 
   /** The keys that are in the table, or null while it is empty. */
   private @Nullable Cache<NodeKey, PlannedNode> storedNodes;
+
+  private boolean hasDeferredRows;
 
   /** Keys go to the table only when there are more than {@code maxBufferedNodeCount}. */
   PlanStore(int maxBufferedNodeCount) throws SQLException {
@@ -119,6 +128,52 @@ final class PlanStore implements AutoCloseable {
     }
   }
 
+  void addDeferredRow(DeferredRow row) {
+    hasDeferredRows = true;
+    Node.Builder cells = Node.newBuilder();
+    row.cells().forEach((column, value) -> cells.addFields(NodeContent.createField(column, value)));
+    update(
+        "INSERT INTO deferred_rows VALUES (?, ?, ?, ?, ?, ?, TRUE)",
+        row.parent().type(),
+        row.parent().value(),
+        row.tableIndex(),
+        row.ruleIndex(),
+        cells.build().toByteArray(),
+        row.location());
+  }
+
+  void unblockDeferredRows(NodeKey parent) {
+    if (hasDeferredRows) {
+      update(
+          "UPDATE deferred_rows SET blocked = FALSE WHERE type = ? AND key = ?",
+          parent.type(),
+          parent.value());
+    }
+  }
+
+  /** Removes and returns the first unblocked row, or else the first blocked one, or else null. */
+  @Nullable DeferredRow takeDeferredRow() {
+    String sql =
+        """
+        DELETE FROM deferred_rows
+        WHERE rowid = (SELECT rowid FROM deferred_rows ORDER BY blocked, rowid LIMIT 1)
+        RETURNING *
+        """;
+    try (ResultSet rows = prepare(sql).executeQuery()) {
+      return rows.next()
+          ? new DeferredRow(
+              new NodeKey(rows.getString("type"), rows.getString("key")),
+              rows.getInt("table_index"),
+              rows.getInt("rule_index"),
+              Node.parseFrom(rows.getBytes("cells")).getFieldsList().stream()
+                  .collect(Collectors.toMap(Field::getName, Field::getValue)),
+              rows.getString("location"))
+          : null;
+    } catch (SQLException | IOException e) {
+      throw createFailure(e);
+    }
+  }
+
   void addBatch(int wave, long batchIndex, StoredBatch batch) {
     update(
         "INSERT INTO batches VALUES (?, ?, ?, ?)",
@@ -184,7 +239,7 @@ final class PlanStore implements AutoCloseable {
     return statement;
   }
 
-  private static IllegalStateException createFailure(SQLException cause) {
+  private static IllegalStateException createFailure(Exception cause) {
     return new IllegalStateException(
         "the temporary file in SQLITE_TMPDIR or TMPDIR failed: " + cause.getMessage(), cause);
   }
@@ -192,6 +247,10 @@ final class PlanStore implements AutoCloseable {
   /** A reference whose target was not in the plan when the row at {@code location} was read. */
   record DeferredReference(
       PlannedNode source, NodeContent.KeyReference reference, String location) {}
+
+  /** A row whose entry {@code ruleIndex} of "nodes" needs a {@code parent} that was not defined. */
+  record DeferredRow(
+      NodeKey parent, int tableIndex, int ruleIndex, Map<String, Value> cells, String location) {}
 
   /** A transaction without its base, and the location of its first row. */
   record StoredBatch(String location, Transaction transaction) {}

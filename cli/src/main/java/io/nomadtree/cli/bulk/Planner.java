@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ final class Planner {
   /**
    * Increase it when the same input would give other transactions. It is part of the fingerprint.
    */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private final ImportTarget importTarget;
   private final PlannedNode root;
@@ -63,6 +64,18 @@ final class Planner {
 
   void defineKey(NodeKey key, PlannedNode node) {
     store.addNode(key, node);
+    store.unblockDeferredRows(key);
+  }
+
+  void deferRow(PlanStore.DeferredRow row) {
+    store.addDeferredRow(row);
+  }
+
+  /** Passes each deferred row to {@code action}; last those whose parent no row defines. */
+  void drainDeferredRows(Consumer<PlanStore.DeferredRow> action) {
+    for (var row = store.takeDeferredRow(); row != null; row = store.takeDeferredRow()) {
+      action.accept(row);
+    }
   }
 
   PlannedNode getOrEnsureChild(PlannedNode parent, String name) {

@@ -31,6 +31,11 @@ final class Report {
   /** Counts the row at {@code location}, and reports it if {@code action} rejects it. */
   void processRow(String location, Runnable action) {
     rowCount++;
+    runRowAction(location, action);
+  }
+
+  /** Like {@link #processRow}, for a row that is already counted. */
+  void runRowAction(String location, Runnable action) {
     this.location = location;
     try {
       action.run();

@@ -2,6 +2,7 @@ package io.nomadtree.cli.bulk;
 
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TreePaths;
@@ -53,7 +54,9 @@ final class SharedTarget {
     ReadResponse parent = NewTarget.readParent(server, names);
     SecureRandom random = new SecureRandom();
     Ensure.Builder ensure =
-        Ensure.newBuilder().setParent(parent.getNodes(0).getId()).setName(names.getLast());
+        Ensure.newBuilder()
+            .setParent(parent.getNodes(0).getId())
+            .setName(NodeNames.normalize(names.getLast()));
     Transaction transaction =
         Transaction.newBuilder()
             .setId(TransactionIds.create(random.nextLong() | 1, random.nextLong() | 1))

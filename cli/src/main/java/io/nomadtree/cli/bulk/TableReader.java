@@ -1,9 +1,9 @@
 package io.nomadtree.cli.bulk;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.TreePaths;
-import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Value;
 import java.io.IOException;
@@ -18,20 +18,26 @@ import org.jspecify.annotations.Nullable;
 /** Adds the rows of one table of a mapping to the plan. */
 final class TableReader {
   private final Mapping mapping;
+  private final int tableIndex;
   private final Mapping.Table table;
+  private final @Nullable TotalRowDetector totalRows;
   private final Map<String, String> lastNodeFields;
   private final Planner planner;
   private final Report report;
 
-  TableReader(Mapping mapping, Mapping.Table table, Planner planner, Report report) {
+  TableReader(Mapping mapping, int tableIndex, Planner planner, Report report) {
     this.mapping = mapping;
-    this.table = table;
+    this.tableIndex = tableIndex;
+    table = mapping.tables().get(tableIndex);
+    totalRows = table.isJsonLines() || table.keepTotalRows() ? null : new TotalRowDetector(table);
     this.planner = planner;
     this.report = report;
     lastNodeFields = table.getLastNodeFields();
   }
 
-  void read(Path file) throws IOException {
+  void read(Path inputDirectory) throws IOException {
+    Path file = inputDirectory.resolve(table.file());
+    InputReader.checkEncoding(file, mapping.encoding());
     long previousRowCount = report.getRowCount();
     if (table.isJsonLines()) {
       JsonLines.read(
@@ -54,7 +60,9 @@ final class TableReader {
       JsonNode value = property.getValue();
       if (type == null || cells.containsKey(column)) {
         throw new BadRowException(
-            "property " + BadRowException.quote(column) + " is repeated or not in \"columns\"");
+            "property "
+                + BadRowException.quote(column)
+                + " is repeated or not in \"columns\"; to skip it, list it with the type \"ignore\"");
       }
       if (type.isIgnored() || value.isNull()) {
         continue;
@@ -63,7 +71,7 @@ final class TableReader {
         throw new BadRowException("column " + column + " holds an object or an array");
       }
       cells.put(
-          column, value.isNumber() ? Values.formatDecimal(value.decimalValue()) : value.asText());
+          column, value.isNumber() ? type.formatNumber(value.decimalValue()) : value.asText());
     }
     return cells;
   }
@@ -79,13 +87,40 @@ final class TableReader {
                 row.put(column, type.parse(column, text));
               }
             });
+    if (totalRows != null) {
+      totalRows.checkRow(row);
+    }
+    addNodes(row, 0);
+  }
+
+  /** Continues a row that waited for its parent, or rejects it if no row has defined that. */
+  void resumeRow(PlanStore.DeferredRow row) {
+    if (planner.findNode(row.parent()) == null) {
+      throw new BadRowException(
+          "the parent, "
+              + row.parent()
+              + ", is not defined by a valid row, or its ancestors form a cycle");
+    }
+    addNodes(row.cells(), row.ruleIndex());
+  }
+
+  /** Adds the nodes of the entries from {@code firstRuleIndex} on, until one lacks its parent. */
+  private void addNodes(Map<String, Value> row, int firstRuleIndex) {
     // Expanding every entry first keeps a row with a bad cell out of the plan altogether.
     List<RowNode> nodes = new ArrayList<>();
     for (Mapping.NodeRule rule : table.nodes()) {
       boolean isLast = nodes.size() + 1 == table.nodes().size();
       nodes.add(expandRule(rule, isLast ? lastNodeFields : rule.fields(), row));
     }
-    nodes.forEach(this::addNode);
+    for (int index = firstRuleIndex; index < nodes.size(); index++) {
+      NodeKey parent = nodes.get(index).parent();
+      if (parent != null && planner.findNode(parent) == null) {
+        planner.deferRow(
+            new PlanStore.DeferredRow(parent, tableIndex, index, row, report.getLocation()));
+        return;
+      }
+      addNode(nodes.get(index));
+    }
   }
 
   private boolean isNull(ColumnType type, String text) {
@@ -125,16 +160,13 @@ final class TableReader {
       String cell = Template.formatCell(row, rule.pathColumn());
       path.addAll(TreePaths.parse(cell.startsWith("/") ? cell : "/" + cell));
     }
-    String name = rule.name() == null ? "" : rule.name().expand(row);
-    path.forEach(TransactionFormat::checkNodeName);
-    TransactionFormat.checkNodeName(name);
-    Mapping.ForeignKey parent = rule.parent();
+    path.replaceAll(NodeNames::normalize);
+    String name = rule.name() == null ? "" : NodeNames.normalize(rule.name().expand(row));
+    Mapping.ForeignKey parent = rule.selectParent(row);
     NodeKey parentKey = parent == null ? null : parent.expandKey(row);
     return new RowNode(
         rule,
-        rule.type() == null || rule.key() == null
-            ? null
-            : new NodeKey(rule.type(), rule.key().expand(row)),
+        rule.expandKey(row),
         parentKey,
         parent == null || parentKey != null ? null : getExistingNode(parent, row),
         path,
@@ -153,11 +185,11 @@ final class TableReader {
     PlannedNode existing = node.key() == null ? null : planner.findNode(node.key());
     if (existing != null) {
       if (!node.rule().shared()) {
-        throw new BadRowException(node.key() + " is already defined by an earlier row");
+        throw new BadRowException(node.key() + " is already defined by another row");
       }
       if (existing.contentHash() != contentHash) {
         throw new BadRowException(
-            node.key() + " has another parent, name or field value in an earlier row");
+            node.key() + " has another parent, name or field value in another row");
       }
       return;
     }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,6 +68,18 @@ abstract class BulkTestBase {
   static String assertExitCode(CommandResult result, int expectedExitCode) {
     assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(expectedExitCode);
     return result.output() + result.errorOutput();
+  }
+
+  Stream<String> getImportArguments() {
+    String mappingFile = directory.resolve("mapping.json").toString();
+    return Stream.of(directory.toString(), "--mapping", mappingFile, "--into", target);
+  }
+
+  CommandResult runImport(String... options) {
+    return runOnCluster(
+        Stream.of(Stream.of("import"), getImportArguments(), Stream.of(options))
+            .flatMap(Function.identity())
+            .toArray());
   }
 
   static List<Node> readSubtree(String path) {

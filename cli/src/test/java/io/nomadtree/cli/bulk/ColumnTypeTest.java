@@ -16,6 +16,18 @@ class ColumnTypeTest {
           decimal                   | +.50                    | 0.50
           decimal                   | 1.5E-3                  | 0.0015
           decimal:,                 | -1,50                   | -1.50
+          decimal                   | 1,219.25                | 1219.25
+          decimal                   | 12,34,567               | 1234567
+          decimal                   | \u22121\u2019219.5      | -1219.5
+          decimal grouped           | 1,234                   | 1234
+          decimal:,                 | 1.219,25                | 1219.25
+          decimal:,                 | 1\u202f219              | 1219
+          decimal:, grouped         | 1.234                   | 1234
+          integer                   | 1,700,000               | 1700000
+          integer:, grouped         | 1.000                   | 1000
+          date:dd/MM/yy from 1950   | 02/01/96                | 1996-01-02
+          date:yyMMdd from 1950     | 000229                  | 2000-02-29
+          date:yyyyMMdd             | 19960102                | 1996-01-02
           integer                   | 17850.0                 | 17850
           date                      | 1996-07-04 00:00:00.000 | 1996-07-04
           date:d MMM yyyy           | 4 JUL 1996              | 1996-07-04
@@ -37,6 +49,10 @@ class ColumnTypeTest {
           """
           decimal                  | 1,234
           decimal                  | NaN
+          decimal grouped          | 0,125
+          decimal grouped          | 1,23
+          decimal                  | 1.219,25
+          date:d/M/y               | 2/1/96
           decimal:,                | 1.234
           integer                  | 1.5
           integer                  | 1.000

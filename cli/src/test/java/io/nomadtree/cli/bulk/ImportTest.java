@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import io.nomadtree.cli.CommandResult;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
@@ -26,10 +25,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,7 +152,7 @@ class ImportTest extends BulkTestBase {
 
         b,"1,5",,
         a,2,,
-        ,3,,
+        ,9,,
         c/d,4,,
         e,5
         f,6,,,extra
@@ -316,18 +313,6 @@ class ImportTest extends BulkTestBase {
         .map(field -> Integer.valueOf(field.getValue().getDecimal()))
         .sorted()
         .toList();
-  }
-
-  private Stream<String> getImportArguments() {
-    String mappingFile = directory.resolve("mapping.json").toString();
-    return Stream.of(directory.toString(), "--mapping", mappingFile, "--into", target);
-  }
-
-  private CommandResult runImport(String... options) {
-    return runOnCluster(
-        Stream.of(Stream.of("import"), getImportArguments(), Stream.of(options))
-            .flatMap(Function.identity())
-            .toArray());
   }
 
   /** Returns false if the run aborted, after the server had decided {@code uploadLimit} uploads. */

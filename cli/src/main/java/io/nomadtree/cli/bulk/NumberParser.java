@@ -1,0 +1,91 @@
+package io.nomadtree.cli.bulk;
+
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Value;
+import java.math.BigDecimal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the cells of a {@code decimal} or {@code integer} column.
+ *
+ * @param hasDecimalComma whether a comma precedes the fraction, so that a point groups digits
+ * @param isGrouped whether the mapping confirms that a lone separator, as in 1,234, groups digits
+ */
+record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGrouped) {
+  private static final Pattern SPECIFICATION =
+      Pattern.compile("(?:decimal|(integer))(:,)?( grouped)?");
+
+  // These patterns match text with a decimal point.
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][+-]?[0-9]{1,3})?");
+  private static final Pattern GROUPED_DECIMAL =
+      Pattern.compile("[+-]?[1-9][0-9]{0,2}([,'\u2019\\h])([0-9]{2,3}\\1)*[0-9]{3}(\\.[0-9]*)?");
+  private static final Pattern AMBIGUOUS_GROUP = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
+
+  /** Returns null if {@code specification} is not a numeric column type. */
+  static @Nullable NumberParser create(String specification) {
+    Matcher match = SPECIFICATION.matcher(specification);
+    return match.matches()
+        ? new NumberParser(match.group(1) != null, match.group(2) != null, match.group(3) != null)
+        : null;
+  }
+
+  /** Returns null if {@code cell} is not a number of this type, or is ambiguous. */
+  @Nullable Value parse(String cell) {
+    if (cell.length() > Limits.MAX_DECIMAL_LENGTH) {
+      return null;
+    }
+    String text = convertSeparators(cell).replace('\u2212', '-');
+    if (!DECIMAL.matcher(text).matches()) {
+      Matcher grouped = GROUPED_DECIMAL.matcher(text);
+      if (!grouped.matches() || (!isGrouped && AMBIGUOUS_GROUP.matcher(text).matches())) {
+        return null;
+      }
+      text = text.replace(grouped.group(1), "");
+    } else if (isInteger && !isGrouped && text.endsWith(".000")) {
+      // The separator can group digits as well.
+      return null;
+    }
+    BigDecimal number = new BigDecimal(text);
+    if (!isInteger) {
+      return Values.ofDecimal(number);
+    }
+    BigDecimal stripped = number.stripTrailingZeros();
+    return stripped.scale() > 0 ? null : Values.ofDecimal(stripped);
+  }
+
+  /** Converts between this column's notation and that with a decimal point, in both directions. */
+  String convertSeparators(String text) {
+    if (!hasDecimalComma) {
+      return text;
+    }
+    char[] characters = text.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      characters[i] = characters[i] == ',' ? '.' : characters[i] == '.' ? ',' : characters[i];
+    }
+    return new String(characters);
+  }
+
+  /** Returns the settings under which {@code cell} is valid, as the end of an error message. */
+  String describeAlternatives(String cell) {
+    StringBuilder alternatives = new StringBuilder();
+    for (String separator : new String[] {"", ":,"}) {
+      boolean hasComma = !separator.isEmpty();
+      boolean needsGrouped = new NumberParser(isInteger, hasComma, false).parse(cell) == null;
+      Value value = new NumberParser(isInteger, hasComma, needsGrouped).parse(cell);
+      if (value != null) {
+        alternatives.append(
+            "; the type \"%s%s%s\" reads it as %s"
+                .formatted(
+                    isInteger ? "integer" : "decimal",
+                    separator,
+                    needsGrouped ? " grouped" : "",
+                    value.getDecimal()));
+      }
+    }
+    return alternatives.toString();
+  }
+}
