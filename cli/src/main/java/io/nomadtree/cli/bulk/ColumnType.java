@@ -14,11 +14,13 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the text of a cell to a field value. It never guesses a format. */
@@ -27,16 +29,15 @@ final class ColumnType {
   private static final Pattern YEAR_LETTERS = Pattern.compile("'[^']*'|(y+|u+)");
 
   private static final Pattern FIRST_YEAR = Pattern.compile("(.*) from ([0-9]{4})");
-  private static final DateTimeFormatter ISO_FORMAT =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE)
-          .optionalStart()
-          .appendPattern("['T'][' ']")
-          .append(DateTimeFormatter.ISO_LOCAL_TIME)
-          .appendPattern("[XXX][X]")
-          .toFormatter(Locale.ENGLISH)
-          .withResolverStyle(ResolverStyle.STRICT);
+
+  /** ISO 8601, and then the other notations in which day and month cannot be confused. */
+  private static final List<DateTimeFormatter> DEFAULT_TIME_FORMATS =
+      Stream.of(
+              DateTimeFormatter.ISO_LOCAL_DATE,
+              DateTimeFormatter.ofPattern(
+                  "[uuuu/M/d][uuuu.M.d][d-MMM-uuuu][d MMMM uuuu][d MMM uuuu][MMMM d, uuuu][MMM d, uuuu]"))
+          .map(ColumnType::addOptionalTime)
+          .toList();
 
   private final String specification;
   private final @Nullable NumberParser numberParser;
@@ -83,9 +84,18 @@ final class ColumnType {
                   column,
                   BadRowException.quote(text),
                   specification,
-                  numberParser == null ? "" : numberParser.describeAlternatives(text.strip())));
+                  describeAlternatives(text.strip())));
     }
     return value;
+  }
+
+  private String describeAlternatives(String cell) {
+    if (numberParser != null) {
+      return numberParser.describeAlternatives(cell);
+    }
+    return specification.equals("date") || specification.equals("dateTime")
+        ? "; other notations need a pattern, as in \"" + specification + ":dd/MM/yyyy\""
+        : "";
   }
 
   private static @Nullable Value parseBoolean(String text) {
@@ -104,14 +114,30 @@ final class ColumnType {
           "column type \"%s\" is not text, decimal, integer, boolean, date, dateTime or ignore"
               .formatted(specification));
     }
-    DateTimeFormatter format = parts.length == 1 ? ISO_FORMAT : createTimeFormat(parts[1]);
+    List<DateTimeFormatter> formats =
+        parts.length == 1 ? DEFAULT_TIME_FORMATS : List.of(createTimeFormat(parts[1]));
     return text -> {
-      try {
-        return convertTime(format.parse(text), isDate);
-      } catch (DateTimeException _) {
-        return null;
+      for (DateTimeFormatter format : formats) {
+        try {
+          return convertTime(format.parse(text), isDate);
+        } catch (DateTimeException _) {
+          // The next format can match.
+        }
       }
+      return null;
     };
+  }
+
+  private static DateTimeFormatter addOptionalTime(DateTimeFormatter dateFormat) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .append(dateFormat)
+        .optionalStart()
+        .appendPattern("['T'][' ']")
+        .append(DateTimeFormatter.ISO_LOCAL_TIME)
+        .appendPattern("[XXX][X]")
+        .toFormatter(Locale.ENGLISH)
+        .withResolverStyle(ResolverStyle.STRICT);
   }
 
   /** A year has four digits, or two if {@code specification} ends in " from YEAR". */

@@ -38,7 +38,8 @@ final class JsonLines {
     try {
       value = Json.parse(line.getBytes(StandardCharsets.UTF_8));
     } catch (JsonProcessingException e) {
-      throw new BadRowException("invalid JSON: " + e.getOriginalMessage());
+      throw new BadRowException(
+          "invalid JSON; each line must hold one object: " + e.getOriginalMessage());
     } catch (IOException | NumberFormatException e) {
       throw new BadRowException("invalid JSON: " + Failures.describe(e));
     }

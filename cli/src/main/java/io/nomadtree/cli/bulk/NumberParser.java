@@ -18,6 +18,8 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
   private static final Pattern SPECIFICATION =
       Pattern.compile("(?:decimal|(integer))(:,)?( grouped)?");
 
+  private static final Pattern ACCOUNTING_NEGATIVE = Pattern.compile("^\\((.*)\\)$|^(.*)-$");
+
   // These patterns match text with a decimal point.
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][+-]?[0-9]{1,3})?");
@@ -38,15 +40,12 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
     if (cell.length() > Limits.MAX_DECIMAL_LENGTH) {
       return null;
     }
-    String text = convertSeparators(cell).replace('\u2212', '-');
+    String text = convertSeparators(cell);
     if (!DECIMAL.matcher(text).matches()) {
-      Matcher grouped = GROUPED_DECIMAL.matcher(text);
-      if (!grouped.matches() || (!isGrouped && AMBIGUOUS_GROUP.matcher(text).matches())) {
-        return null;
-      }
-      text = text.replace(grouped.group(1), "");
-    } else if (isInteger && !isGrouped && text.endsWith(".000")) {
-      // The separator can group digits as well.
+      text = removeFormatting(text);
+    }
+    // In the integer 1.000, the separator can group digits as well.
+    if (text == null || (isInteger && !isGrouped && text.endsWith(".000"))) {
       return null;
     }
     BigDecimal number = new BigDecimal(text);
@@ -55,6 +54,16 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
     }
     BigDecimal stripped = number.stripTrailingZeros();
     return stripped.scale() > 0 ? null : Values.ofDecimal(stripped);
+  }
+
+  /** Returns {@code text} with a leading minus and no groups, or null if it is not a number. */
+  private @Nullable String removeFormatting(String text) {
+    String signed = ACCOUNTING_NEGATIVE.matcher(text.replace('\u2212', '-')).replaceFirst("-$1$2");
+    Matcher grouped = GROUPED_DECIMAL.matcher(signed);
+    if (grouped.matches() && (isGrouped || !AMBIGUOUS_GROUP.matcher(signed).matches())) {
+      return signed.replace(grouped.group(1), "");
+    }
+    return DECIMAL.matcher(signed).matches() ? signed : null;
   }
 
   /** Converts between this column's notation and that with a decimal point, in both directions. */

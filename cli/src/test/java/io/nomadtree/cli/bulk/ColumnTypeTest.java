@@ -19,6 +19,11 @@ class ColumnTypeTest {
           decimal                   | 1,219.25                | 1219.25
           decimal                   | 12,34,567               | 1234567
           decimal                   | \u22121\u2019219.5      | -1219.5
+          decimal                   | (1,219.25)              | -1219.25
+          decimal:,                 | 3,75-                   | -3.75
+          date                      | 1996/7/4                | 1996-07-04
+          date                      | 4 Jul 1996              | 1996-07-04
+          dateTime                  | July 4, 1996 08:26      | 1996-07-04T08:26:00
           decimal grouped           | 1,234                   | 1234
           decimal:,                 | 1.219,25                | 1219.25
           decimal:,                 | 1\u202f219              | 1219
@@ -49,6 +54,8 @@ class ColumnTypeTest {
           """
           decimal                  | 1,234
           decimal                  | NaN
+          decimal                  | (-1)
+          date                     | 4 Jul 96
           decimal grouped          | 0,125
           decimal grouped          | 1,23
           decimal                  | 1.219,25
