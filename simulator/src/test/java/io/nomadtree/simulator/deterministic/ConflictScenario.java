@@ -1,167 +1,154 @@
 package io.nomadtree.simulator.deterministic;
 
-import io.nomadtree.client.Device;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
-import io.nomadtree.protocol.Subscription;
-import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.Simulation;
-import io.nomadtree.simulator.checker.CheckResult;
-import io.nomadtree.simulator.checker.HistoryEvent;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
- * A short run on one node without faults, weighted to merges, retries and conflicts. It reaches the
- * evaluator's rare paths at a fraction of the cost of a {@link Scenario}. It records its steps, so
- * that a failure can be reduced to a script.
+ * A short run on one node without faults, weighted to merges, retries and conflicts. Some seeds
+ * have expired pins, a restore, or a device that observes nothing. It reaches the evaluator's rare
+ * paths at a fraction of the cost of a {@link Scenario}.
  */
 final class ConflictScenario {
-  static final String OFFICE = "office";
+  private static final int MAX_DEVICE_COUNT = 5;
+  private static final RetentionPolicy SHORT_PINS =
+      new RetentionPolicy(Duration.ofSeconds(1), Duration.ofSeconds(2));
 
-  /** What one device does. */
-  sealed interface Step {
-    String deviceName();
-  }
-
-  /** {@code isChecked} tells whether the device picked every node from its local view. */
-  record Save(String deviceName, Transaction transaction, boolean isChecked) implements Step {}
-
-  /** Any other step. It must draw no random number. */
-  record Command(String deviceName, String description, Consumer<ConflictScenario> action)
-      implements Step {}
-
-  private final Simulation simulation;
-  private final SimulatedFleet fleet;
   private final Random random;
-  private final Map<String, SimulatedDevice> devicesByName = new LinkedHashMap<>();
-  private final List<Step> steps = new ArrayList<>();
+  private final RandomTransactions transactions;
+  private final RandomRepairs repairs;
+  private final boolean pinsCanEnd;
+  private final SimulatedFleet fleet;
+  private final List<SimulatedDevice> devices;
+  private final Set<SimulatedDevice> releasedDevices = new HashSet<>();
+  private Simulation simulation;
+  private SimulatedCluster cluster;
 
-  ConflictScenario(long seed) {
-    simulation = new Simulation(seed);
-    int shardCount = 1 + simulation.getRandom().nextInt(2);
-    fleet =
-        new SimulatedFleet(
-            simulation, new SimulatedCluster(simulation, 1, shardCount, RetentionPolicy.DEFAULT));
-    addDevice(Principal.createAdministrator(OFFICE));
-    random = new Random(simulation.getRandom().nextLong());
+  private ConflictScenario(long seed) {
+    random = new Random(new Simulation(seed).getRandom().nextLong());
+    transactions = new RandomTransactions(random);
+    transactions.concentrateConflicts();
+    repairs = new RandomRepairs(random, transactions);
+    pinsCanEnd = random.nextInt(10) == 0;
+    startCluster(/* isRestoreTarget= */ false);
+    fleet = new SimulatedFleet(simulation, cluster);
+    devices = fleet.getDevices();
   }
 
-  /** Performs the random steps of the seed. */
-  void runRandomSteps() {
+  static RunResult run(long seed) {
+    ConflictScenario scenario = new ConflictScenario(seed);
+    scenario.populate();
+    scenario.runSteps();
+    return scenario.fleet.finishRun();
+  }
 
-    RandomTransactions transactions = new RandomTransactions(random);
-    transactions.concentrateConflicts();
-    recordSaves(OFFICE, _ -> findDevice(OFFICE).getDevice().transact(transactions::populate));
-    sync(OFFICE);
+  private void startCluster(boolean isRestoreTarget) {
+    simulation = new Simulation(random.nextLong());
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            1,
+            1 + random.nextInt(2),
+            pinsCanEnd ? SHORT_PINS : RetentionPolicy.DEFAULT,
+            isRestoreTarget);
+  }
+
+  private void populate() {
+    addDevice(Principal.createAdministrator("office")).getDevice().transact(transactions::populate);
+    fleet.drain(devices);
     boolean usesGrants = random.nextInt(6) == 0;
     for (int i = 1 + random.nextInt(3); i > 0; i--) {
       String name = "rep" + i;
-      Principal principal =
-          usesGrants ? transactions.createPrincipal(name) : Principal.createAdministrator(name);
-      perform(name, "add " + principal, scenario -> scenario.addDevice(principal));
-    }
-    int syncPercent = List.of(10, 20, 35).get(random.nextInt(3));
-    boolean changesScopes = random.nextInt(3) == 0;
-    for (int step = 30 + random.nextInt(120); step > 0; step--) {
-      List<String> names = List.copyOf(devicesByName.keySet());
-      String name = names.get(random.nextInt(names.size()));
-      SimulatedDevice device = findDevice(name);
-      int choice = random.nextInt(100);
-      if (random.nextInt(100) < syncPercent) {
-        startSync(name, choice < 20, choice % 3 > 0);
-      } else if (choice < 8) {
-        recordSaves(
-            name, _ -> transactions.resolve(device.getDevice(), device.getDevice().getRefusals()));
-      } else if (choice < 14 && changesScopes && !device.isSyncing()) {
-        List<Subscription> subscriptions = transactions.createSubscriptions();
-        perform(
-            name,
-            "subscribe " + subscriptions,
-            scenario -> scenario.findDevice(name).getDevice().subscribe(subscriptions));
-      } else if (choice == 14 && names.size() < 5) {
-        String cloneName = "clone" + names.size();
-        perform(name, "clone as " + cloneName, scenario -> scenario.addClone(name, cloneName));
-      } else {
-        recordSaves(name, onChecked -> transactions.transact(device.getDevice(), onChecked));
+      SimulatedDevice rep =
+          addDevice(
+              usesGrants
+                  ? transactions.createPrincipal(name)
+                  : Principal.createAdministrator(name));
+      if (random.nextInt(8) == 0) {
+        releasedDevices.add(rep);
       }
     }
   }
 
-  /** Has the checker judge the history, after every outbox has drained. */
-  CheckResult finish() {
-    return fleet.finish();
-  }
-
-  List<HistoryEvent> getEvents() {
-    return fleet.getEvents();
-  }
-
-  List<Step> getSteps() {
-    return steps;
-  }
-
-  /** Returns null if there is no such device. */
-  SimulatedDevice findDevice(String name) {
-    return devicesByName.get(name);
-  }
-
-  private void addDevice(Principal principal) {
+  private SimulatedDevice addDevice(Principal principal) {
     SimulatedDevice device = fleet.addDevice(principal, new MemoryStore());
-    devicesByName.put(principal.subject(), device);
+    if (pinsCanEnd) {
+      device.getMonitor().allowPinLoss();
+    }
     device.getDevice().subscribe("/");
     fleet.drain(List.of(device));
+    return device;
   }
 
-  private void addClone(String originalName, String cloneName) {
-    devicesByName.put(cloneName, fleet.addClone(findDevice(originalName)));
-  }
-
-  private void sync(String name) {
-    startSync(name, false, true);
-  }
-
-  /** Unless {@code waits}, no time passes, so the next saves are made during the sync. */
-  private void startSync(String name, boolean skipsDownload, boolean waits) {
-    SyncSession.Mode mode =
-        skipsDownload ? SyncSession.Mode.UPLOAD_ONLY : SyncSession.Mode.UPLOAD_AND_DOWNLOAD;
-    perform(name, "start " + mode, scenario -> scenario.findDevice(name).startSync(mode, 0));
-    if (waits) {
-      perform(OFFICE, "wait for all syncs", ConflictScenario::awaitSyncs);
+  private void runSteps() {
+    int syncPercent = List.of(10, 20, 35).get(random.nextInt(3));
+    boolean changesScopes = random.nextInt(3) == 0;
+    int stepCount = 30 + random.nextInt(120);
+    int backupStep = random.nextInt(4) == 0 ? random.nextInt(stepCount - 10) : stepCount;
+    int restoreStep = backupStep + 1 + random.nextInt(50);
+    BackupOperator.Backup backup = null;
+    for (int step = 0; step < stepCount; step++) {
+      if (step == backupStep) {
+        backup = new BackupOperator(simulation, cluster).createBackup();
+      } else if (step == restoreStep) {
+        startCluster(/* isRestoreTarget= */ true);
+        new BackupOperator(simulation, cluster).restoreBackup(backup);
+        fleet.switchCluster(simulation, cluster);
+      }
+      SimulatedDevice device = devices.get(random.nextInt(devices.size()));
+      if (random.nextInt(100) < syncPercent) {
+        startSync(device);
+      } else {
+        act(device, changesScopes);
+      }
     }
   }
 
-  private void awaitSyncs() {
-    fleet.awaitSyncs(fleet.getDevices());
+  private void act(SimulatedDevice device, boolean changesScopes) {
+    int choice = random.nextInt(100);
+    if (choice < 12) {
+      boolean takesOthers = device.getPrincipal().isAdministrator() && choice < 3;
+      repairs.resolveRefusal(
+          device, takesOthers ? devices.get(random.nextInt(devices.size())) : device);
+    } else if (choice < 18 && changesScopes && !device.isSyncing()) {
+      device.getDevice().subscribe(transactions.createSubscriptions());
+    } else if (choice == 18 && devices.size() < MAX_DEVICE_COUNT) {
+      fleet.addClone(device);
+    } else if (choice >= 96 && pinsCanEnd) {
+      expirePins();
+    } else {
+      transactions.transact(device.getDevice());
+    }
   }
 
-  private void perform(String name, String description, Consumer<ConflictScenario> action) {
-    steps.add(new Command(name, description, action));
-    action.accept(this);
+  /** Lets time pass in which only the office syncs. */
+  private void expirePins() {
+    for (int second = 0; second < 6; second++) {
+      simulation.runFor(1000);
+      transactions.transact(devices.getFirst().getDevice());
+      fleet.drain(devices.subList(0, 1));
+    }
   }
 
-  /** Runs {@code work}, which reports the transactions that it made from the local view. */
-  private void recordSaves(String name, Consumer<Consumer<TransactionId>> work) {
-    SimulatedDevice simulated = findDevice(name);
-    Device device = simulated.getDevice();
-    int previousCount = device.getPendingTransactions().size();
-    Set<TransactionId> checkedIds = new HashSet<>();
-    work.accept(
-        id -> {
-          checkedIds.add(id);
-          simulated.getMonitor().onSave(device, id);
-        });
-    device.getPendingTransactions().stream()
-        .skip(previousCount)
-        .forEach(saved -> steps.add(new Save(name, saved, checkedIds.contains(saved.getId()))));
+  /** If it does not wait, no time passes, so the next saves are made during the sync. */
+  private void startSync(SimulatedDevice device) {
+    if (releasedDevices.contains(device) && !device.isSyncing()) {
+      device.removeUnsentObservations();
+    }
+    device.startSync(
+        random.nextInt(5) == 0
+            ? SyncSession.Mode.UPLOAD_ONLY
+            : SyncSession.Mode.UPLOAD_AND_DOWNLOAD,
+        0);
+    if (random.nextInt(3) > 0) {
+      fleet.awaitSyncs(devices);
+    }
   }
 }

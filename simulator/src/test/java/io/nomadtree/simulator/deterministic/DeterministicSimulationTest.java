@@ -8,10 +8,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Seeds;
-import io.nomadtree.simulator.checker.CheckResult;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +17,6 @@ class DeterministicSimulationTest {
   private static final int SEED_COUNT = 300;
   private static final int CONFLICT_SEED_COUNT = 300;
   private static final int RESTORE_SEED_COUNT = 20;
-  private static final int MIN_EVENT_COUNT = 10;
 
   /** A change that stops the seeds from reaching one of these would leave the test vacuous. */
   private static final List<String> REQUIRED_EVENTS =
@@ -51,6 +47,22 @@ class DeterministicSimulationTest {
           "drainedNodes",
           "momentsWithDeadNode");
 
+  private static final List<String> REQUIRED_CONFLICT_EVENTS =
+      List.of(
+          "operationsCheckedAgainstView",
+          "mergesWithChildren",
+          "savesDuringSync",
+          "unobservedTransactions",
+          "unchangedRetries",
+          "consentedOrAmendedRetries",
+          "automaticRetries",
+          "committedRetries",
+          "restores",
+          "verdictsBASE_LOST",
+          "verdictsHISTORY_PRUNED");
+
+  private final RunTotals totals = new RunTotals();
+
   @Test
   void keepsEveryPromiseAndRecoversAfterTheFaultsEnd() {
     // A pool task reports an invariant violation as a logged error, and the request is retried.
@@ -59,46 +71,25 @@ class DeterministicSimulationTest {
     Logger logger = (Logger) LoggerFactory.getLogger(Futures.class);
     logger.setLevel(Level.ERROR);
     logger.addAppender(errors);
-    Map<String, Long> counts = new ConcurrentSkipListMap<>();
     try {
-      Seeds.runEach(
-          SEED_COUNT,
-          seed -> {
-            Scenario.Result result = Scenario.run(seed);
-            assertThat(result.check().isPassed()).as(result.check()::formatSummary).isTrue();
-            result.counts().forEach((name, count) -> counts.merge(name, count, Long::sum));
-          });
-
+      Seeds.runEach(SEED_COUNT, seed -> totals.addRun(Scenario.run(seed)));
     } finally {
       logger.detachAppender(errors);
     }
-    System.out.println("Checked: " + counts);
     assertThat(errors.list).isEmpty();
-    if (Long.getLong("seedCount", SEED_COUNT) >= SEED_COUNT) {
-      assertThat(REQUIRED_EVENTS)
-          .allSatisfy(
-              event ->
-                  assertThat(counts.getOrDefault(event, 0L))
-                      .as(event)
-                      .isGreaterThanOrEqualTo(MIN_EVENT_COUNT));
-    }
+    totals.assertReached(REQUIRED_EVENTS, SEED_COUNT);
   }
 
   @Test
   void justifiesEveryVerdictUnderConcentratedConflicts() {
-    Seeds.runEach(
-        CONFLICT_SEED_COUNT,
-        seed -> {
-          ConflictScenario scenario = new ConflictScenario(seed);
-          scenario.runRandomSteps();
-          CheckResult result = scenario.finish();
-          assertThat(result.isPassed()).as(result::formatSummary).isTrue();
-        });
+    Seeds.runEach(CONFLICT_SEED_COUNT, seed -> totals.addRun(ConflictScenario.run(seed)));
+    totals.assertReached(REQUIRED_CONFLICT_EVENTS, CONFLICT_SEED_COUNT);
   }
 
   @Test
   void decidesEveryTransactionOnceThroughRepeatedRestores() {
-    Seeds.runEach(RESTORE_SEED_COUNT, RestoreScenario::run);
+    Seeds.runEach(RESTORE_SEED_COUNT, seed -> totals.addRun(RestoreScenario.run(seed)));
+    totals.assertReached(List.of("restores", "verdictsBASE_LOST"), RESTORE_SEED_COUNT);
   }
 
   @Test

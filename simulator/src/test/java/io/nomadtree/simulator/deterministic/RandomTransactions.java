@@ -6,7 +6,6 @@ import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.client.NodeReference;
-import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.client.view.TreeReader;
@@ -15,8 +14,6 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Subscription;
-import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -49,12 +46,18 @@ public final class RandomTransactions {
     DELETE,
     EXPECT,
     EXPECT_CHILDREN,
-    MERGE
+    MERGE,
+    EXPANDED_MERGE
   }
 
   private final Random random;
   private final List<Kind> kinds = new ArrayList<>(List.of(Kind.INSERT));
   private final int maxOperationCount;
+  private final int orderPercent;
+
+  /** Nodes that some view has displayed. Another can lack them, or show them as ended. */
+  private final List<NodeId> knownNodes = new ArrayList<>();
+
   private List<String> fields = FIELDS;
   private int topCount = NAMES.size();
 
@@ -63,12 +66,13 @@ public final class RandomTransactions {
     for (Kind kind : Kind.values()) {
       kinds.addAll(
           Collections.nCopies(
-              kind == Kind.BULK_INSERT
+              kind == Kind.BULK_INSERT || kind == Kind.EXPANDED_MERGE
                   ? random.nextInt(4) / 3
                   : List.of(0, 1, 2, 6).get(random.nextInt(4)),
               kind));
     }
     maxOperationCount = 1 + random.nextInt(5);
+    orderPercent = List.of(0, 5, 30).get(random.nextInt(3));
   }
 
   /** Narrows the operations to a few kinds around forwarding or counters, often on one field. */
@@ -103,19 +107,28 @@ public final class RandomTransactions {
   }
 
   /** Queues a transaction, unless every operation that it tries is false on the local view. */
-  public void transact(Device device, Consumer<TransactionId> onSave) {
-    ignoreLocalFailure(
-        () ->
-            onSave.accept(
-                device
-                    .transact(
-                        transaction -> {
-                          List<NodeId> inserted = new ArrayList<>();
-                          for (int i = random.nextInt(maxOperationCount); i >= 0; i--) {
-                            ignoreLocalFailure(() -> addOperation(transaction, inserted));
-                          }
-                        })
-                    .id()));
+  public void transact(Device device) {
+    Consumer<TransactionBuilder> body =
+        random.nextInt(100) < orderPercent ? this::addOrder : this::addOperations;
+    ignoreLocalFailure(() -> device.transact(body));
+  }
+
+  private void addOperations(TransactionBuilder transaction) {
+    List<NodeId> inserted = new ArrayList<>();
+    for (int i = random.nextInt(maxOperationCount); i >= 0; i--) {
+      ignoreLocalFailure(() -> addOperation(transaction, inserted));
+    }
+  }
+
+  /** Adds an order as the modeling guide makes it, with a fallback for each guard. */
+  private void addOrder(TransactionBuilder transaction) {
+    NodeId account = pickTarget(transaction.snapshot());
+    NodeId month = transaction.ensure(transaction.ensure(account, pick(NAMES)), pick(NAMES));
+    NodeId order = transaction.insert(month, "", Map.of("x", 0));
+    Fallback hold = Fallback.set(order, "x", "fallback");
+    transaction.expectEquals(account, "x", 1, hold);
+    transaction.add(account, "count", -1 - random.nextInt(9), Bounds.atLeast(0), hold);
+    transaction.add(month, "count", 1);
   }
 
   /** Queues many additions to one node, which makes its partition's change index long. */
@@ -144,17 +157,6 @@ public final class RandomTransactions {
                         createFallbacks(transaction, node));
                   }
                 }));
-  }
-
-  /** Retries or dismisses one of {@code refusals}. */
-  void resolve(Device device, List<TransactionRecord> refusals) {
-    if (!refusals.isEmpty()) {
-      TransactionId id = pick(refusals).getVerdict().getTransaction();
-      ignoreLocalFailure(
-          random.nextBoolean()
-              ? () -> device.dismiss(id, refusals)
-              : () -> device.retry(Retry.of(id, refusals)));
-    }
   }
 
   List<Subscription> createSubscriptions() {
@@ -201,9 +203,15 @@ public final class RandomTransactions {
     return node;
   }
 
+  /** Mostly a node of the view, and sometimes an ID from another device or an earlier screen. */
+  private NodeId pickTarget(TreeReader reader) {
+    knownNodes.add(pickNode(reader));
+    return random.nextInt(25) == 0 ? pick(knownNodes) : knownNodes.getLast();
+  }
+
   private void addOperation(TransactionBuilder transaction, List<NodeId> inserted) {
-    NodeId node = pickNode(transaction.snapshot());
-    NodeId other = pickNode(transaction.snapshot());
+    NodeId node = pickTarget(transaction.snapshot());
+    NodeId other = pickTarget(transaction.snapshot());
     String field = pick(fields);
     switch (pick(kinds)) {
       case INSERT ->
@@ -264,15 +272,29 @@ public final class RandomTransactions {
                   createFallbacks(transaction, other));
         }
       }
-      case EXPECT_CHILDREN -> transaction.expectChildren(node);
+      case EXPECT_CHILDREN -> transaction.readValidatedChildren(node);
       case MERGE -> {
-        if (random.nextBoolean()) {
+        if (random.nextInt(3) == 0) {
           transaction.merge(node, other);
         } else {
           transaction.mergeWithChildren(node, other);
         }
       }
+      case EXPANDED_MERGE -> addExpandedMerge(transaction, node, other);
     }
+  }
+
+  /** Moves or copies the children that the view shows, as version 0.1 did, and then merges. */
+  private static void addExpandedMerge(TransactionBuilder transaction, NodeId node, NodeId into) {
+    for (TreeNode child : transaction.snapshot().getChildren(node)) {
+      if (child.id().isEnsured()) {
+        NodeId copy = transaction.ensure(into, child.name());
+        child.fields().forEach((name, value) -> transaction.set(copy, name, value));
+      } else {
+        transaction.move(child.id(), into);
+      }
+    }
+    transaction.merge(node, into);
   }
 
   private Fallback[] createFallbacks(TransactionBuilder transaction, NodeId parent) {
@@ -291,7 +313,7 @@ public final class RandomTransactions {
     return switch (random.nextInt(10)) {
       case 0 -> pick(NAMES);
       case 1 -> new NodeReference(target, random.nextBoolean());
-      case 2 -> new BigDecimal("1.00");
+      case 2 -> random.nextInt(3) == 0 ? pick(NAMES).repeat(40) : new BigDecimal("1.00");
       default -> random.nextInt(3);
     };
   }
@@ -300,7 +322,7 @@ public final class RandomTransactions {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private static void ignoreLocalFailure(Runnable action) {
+  static void ignoreLocalFailure(Runnable action) {
     try {
       action.run();
     } catch (NomadtreeException e) {

@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
@@ -71,6 +72,26 @@ class RetentionScriptTest extends ScriptedTestBase {
     TransactionId delete = queueDuringSync(tx -> tx.delete(survivor));
     runWhileOfficeWorks(80);
     assertInvalid(delete, ErrorCode.HISTORY_PRUNED);
+  }
+
+  @Test
+  void reportsPrunedHistoryForAnOrderOnAReassignedAccountAfterThePinEnded() {
+    restrictRepToWest();
+    rep.getMonitor().allowPinLoss();
+    TransactionId order = queue(tx -> tx.insert(acme, "4711", Map.of()));
+    commit(office, tx -> tx.move(acme, east));
+    runWhileOfficeWorks(80);
+    assertInvalid(order, ErrorCode.HISTORY_PRUNED);
+  }
+
+  @Test
+  void namesNoRepointToTheSameTargetWhosePreviousVersionIsPruned() {
+    rep.getMonitor().allowPinLoss();
+    TransactionId edit = queue(tx -> tx.repoint(acme, "partner", NodeReference.live(east)));
+    commit(office, tx -> tx.repoint(acme, "partner", NodeReference.live(bolt)));
+    commit(office, tx -> tx.repoint(acme, "partner", NodeReference.live(bolt)));
+    runWhileOfficeWorks(80);
+    assertInvalid(edit, ErrorCode.HISTORY_PRUNED);
   }
 
   @Override

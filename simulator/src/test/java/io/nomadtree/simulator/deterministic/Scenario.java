@@ -16,15 +16,12 @@ import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.simulator.checker.CheckResult;
-import io.nomadtree.simulator.checker.HistoryEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * One seeded run: devices work, sync and fail while the cluster suffers faults. Then the faults
@@ -34,14 +31,11 @@ final class Scenario {
 
   private static final int MAX_DEVICE_COUNT = 8;
 
-  /** {@code counts} has the checker's counts and those of {@link Coverage}. */
-  record Result(
-      CheckResult check, List<HistoryEvent> events, Map<String, Long> counts, long traceHash) {}
-
   private final Simulation simulation;
   private final Random random;
   private final SimulatedCluster cluster;
   private final RandomTransactions transactions;
+  private final RandomRepairs repairs;
   private final SimulatedFleet fleet;
   private final List<SimulatedDevice> devices;
   private final List<Long> watermarks = new ArrayList<>();
@@ -70,11 +64,12 @@ final class Scenario {
             1 + random.nextInt(4),
             retention);
     transactions = new RandomTransactions(random);
+    repairs = new RandomRepairs(random, transactions);
     fleet = new SimulatedFleet(simulation, cluster);
     devices = fleet.getDevices();
   }
 
-  static Result run(long seed) {
+  static RunResult run(long seed) {
     Scenario scenario = new Scenario(seed);
     scenario.populate();
     scenario.runWithFaults();
@@ -169,7 +164,7 @@ final class Scenario {
           simulated.getPrincipal().isAdministrator()
               ? devices.get(random.nextInt(devices.size()))
               : simulated;
-      transactions.resolve(device, owner.getDevice().getRefusals());
+      repairs.resolveRefusal(simulated, owner);
     } else if (choice == 36 && random.nextInt(4) == 0 && simulated != devices.getFirst()) {
       revoke(simulated.getPrincipal().subject());
     } else if (choice == 37 && random.nextInt(2) == 0) {
@@ -177,8 +172,10 @@ final class Scenario {
       pickNode().setClockOffset(Duration.ofDays(random.nextInt(-200, 200)).toMillis());
     } else if (choice >= 38 && choice < 42) {
       contendForCounter(device.read(transactions::pickNode));
+    } else if (choice >= 42 && choice < 46 && !simulated.isSyncing()) {
+      simulated.removeUnsentObservations();
     } else {
-      transactions.transact(device, id -> simulated.getMonitor().onSave(device, id));
+      transactions.transact(device);
     }
   }
 
@@ -237,13 +234,11 @@ final class Scenario {
     return (random.nextInt(4) == 0 ? request.setDepth(random.nextInt(3)) : request).build();
   }
 
-  private Result finish() {
+  private RunResult finish() {
     CheckResult check = fleet.finish();
     if (operator != null) {
       operator.awaitSettled();
     }
-    Map<String, Long> counts = new TreeMap<>(check.counts());
-    counts.putAll(cluster.getCoverage().getCounts());
-    return new Result(check, fleet.getEvents(), counts, simulation.getTraceHash());
+    return fleet.createResult(check);
   }
 }

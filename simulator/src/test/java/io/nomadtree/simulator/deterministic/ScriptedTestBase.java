@@ -2,10 +2,12 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
+import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
@@ -37,8 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class ScriptedTestBase {
   private static final long SHARD_KEY_RANGE = Long.divideUnsigned(-1, 3);
 
-  final Simulation simulation = new Simulation(1);
-  final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 3, getRetention());
+  Simulation simulation = new Simulation(1);
+  SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 3, getRetention());
   final SimulatedFleet fleet = new SimulatedFleet(simulation, cluster);
   final SimulatedDevice office = addDevice(Principal.createAdministrator("office"));
   SimulatedDevice rep;
@@ -70,7 +72,9 @@ abstract class ScriptedTestBase {
   @AfterEach
   void checkHistory() {
     CheckResult result = fleet.finish();
-    assertThat(result.isPassed()).as(result::formatSummary).isTrue();
+    assertThat(result.isPassed())
+        .as(() -> result.formatSummary() + "\n" + HistoryPrinter.formatHistory(fleet.getEvents()))
+        .isTrue();
   }
 
   final SimulatedDevice addDevice(Principal principal) {
@@ -104,6 +108,18 @@ abstract class ScriptedTestBase {
   final void upload(SimulatedDevice device) {
     device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
     fleet.awaitSyncs(List.of(device));
+  }
+
+  final BackupOperator.Backup createBackup() {
+    return new BackupOperator(simulation, cluster).createBackup();
+  }
+
+  /** Replaces the cluster with a new one that is restored from {@code backup}. */
+  final void restoreBackup(BackupOperator.Backup backup) {
+    simulation = new Simulation(simulation.getRandom().nextLong());
+    cluster = new SimulatedCluster(simulation, 3, 3, getRetention(), /* isRestoreTarget= */ true);
+    new BackupOperator(simulation, cluster).restoreBackup(backup);
+    fleet.switchCluster(simulation, cluster);
   }
 
   /** Queues a transaction of the rep. */
@@ -161,6 +177,29 @@ abstract class ScriptedTestBase {
     assertThat(getVerdict(id))
         .returns(code, verdict -> verdict.getError().getCode())
         .returns(false, Verdict::hasDependsOn);
+  }
+
+  /** Plans the retry of one of the rep's refusals. */
+  final Retry createRetry(TransactionId id) {
+    return Retry.of(id, rep.getDevice().getRefusals());
+  }
+
+  final TransactionId queueRetry(Retry retry) {
+    return rep.getDevice().retry(retry).getFirst().id();
+  }
+
+  /** Reads the rep's view, like {@link #findId} and {@link #getNumber}. */
+  final TreeNode getNode(String path) {
+    return rep.getDevice().read(view -> view.getNode(path));
+  }
+
+  final NodeId findId(String path) {
+    TreeNode node = rep.getDevice().read(view -> view.findNode(path));
+    return node == null ? null : node.id();
+  }
+
+  final int getNumber(String path, String field) {
+    return getNode(path).getDecimal(field).intValueExact();
   }
 
   private long createKey(int shardId) {

@@ -9,16 +9,20 @@ import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Clock;
 import io.nomadtree.client.connection.Connection;
+import io.nomadtree.client.state.ChangeCause;
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Simulation;
@@ -28,15 +32,17 @@ import io.nomadtree.simulator.checker.DeviceRecorder;
 import io.nomadtree.simulator.checker.ReadRecorder;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The production SDK on a store in the heap. It records its history for the checker. */
 final class SimulatedDevice {
-  private final Simulation simulation;
-  private final SimulatedCluster cluster;
+  private final Coverage coverage;
+  private final ViewRecorder views;
   private final SyncMonitor monitor;
   private final MemoryStore store;
   private final ClientOptions options;
@@ -44,6 +50,10 @@ final class SimulatedDevice {
   /** A request of a former subject can still arrive, because a restart does not recall it. */
   private final Map<String, List<Transaction>> pendingByFormerSubject = new HashMap<>();
 
+  private final Set<TransactionId> sentIds = new HashSet<>();
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private long savedCount;
   private Principal principal;
   private Device device;
   private SyncSession session;
@@ -54,22 +64,55 @@ final class SimulatedDevice {
   SimulatedDevice(
       Simulation simulation,
       SimulatedCluster cluster,
+      Coverage coverage,
       DeviceRecorder recorder,
       Principal principal,
       MemoryStore store) {
     this.simulation = simulation;
     this.cluster = cluster;
-    monitor = new SyncMonitor(recorder, store, cluster.getCoverage());
+    this.coverage = coverage;
+    monitor = new SyncMonitor(recorder, store, coverage);
     this.principal = principal;
     this.store = store;
     options =
         new ClientOptions(
-            cluster::getUrls,
+            () -> this.cluster.getUrls(),
             () -> "token",
             new UnusedConnection(),
             new SimulatedClock(),
             new Random(simulation.getRandom().nextLong()));
+    views = new ViewRecorder(recorder, store, options);
+    openDevice();
+  }
+
+  private void openDevice() {
     device = Device.open(store, options);
+    device.addChangeListener(
+        cause -> {
+          if (cause == ChangeCause.TRANSACTION_SAVED || cause == ChangeCause.RETRY_QUEUED) {
+            views.recordNewEntries().forEach(entry -> countSave(entry.transaction(), cause));
+          }
+        });
+  }
+
+  private void countSave(Transaction transaction, ChangeCause cause) {
+    savedCount++;
+    List<Operation> operations = transaction.getOperationsList();
+    if (cause == ChangeCause.RETRY_QUEUED) {
+      coverage.count("automaticRetries");
+    } else if (transaction.hasFirstAttempt()) {
+      boolean isUnchanged = operations.stream().skip(1).allMatch(Operation::getIsReplayed);
+      coverage.count(isUnchanged ? "unchangedRetries" : "consentedOrAmendedRetries");
+    } else if (isSyncing()) {
+      coverage.count("savesDuringSync");
+    }
+    if (operations.stream().anyMatch(operation -> operation.getMerge().getWithChildren())) {
+      coverage.count("mergesWithChildren");
+    }
+  }
+
+  long getSavedCount() {
+    return savedCount;
   }
 
   static Credentials toCredentials(Principal principal) {
@@ -123,7 +166,34 @@ final class SimulatedDevice {
     }
     session = null;
     device.close();
-    device = Device.open(store, options);
+    openDevice();
+  }
+
+  void switchCluster(Simulation newSimulation, SimulatedCluster newCluster) {
+    restart();
+    simulation = newSimulation;
+    cluster = newCluster;
+    monitor.allowRestore();
+  }
+
+  /** Restarts with an outbox in which version 0.1 has queued the transactions that are unsent. */
+  void removeUnsentObservations() {
+    for (OutboxEntry entry : store.readEntries(0, Integer.MAX_VALUE)) {
+      if (entry.verdict() == null && !sentIds.contains(entry.transaction().getId())) {
+        Transaction released = ReleasedTransactions.removeObservations(entry.transaction());
+        if (!released.equals(entry.transaction())) {
+          coverage.count("unobservedTransactions");
+          store.writeEntries(
+              store.readState(), List.of(new OutboxEntry(entry.sequence(), released, null)));
+        }
+      }
+    }
+    restart();
+  }
+
+  /** Declares that the cluster can have the pending transactions, so that they must not change. */
+  void markPendingAsSent() {
+    device.getPendingTransactions().forEach(pending -> sentIds.add(pending.getId()));
   }
 
   /** Returns a store with the same outbox and replica, as a backup or a cloned tablet has. */
@@ -165,6 +235,7 @@ final class SimulatedDevice {
 
       return;
     }
+    markPendingAsSent();
     link =
         new SimulatedLink(
             simulation,

@@ -14,19 +14,30 @@ import io.nomadtree.simulator.checker.InMemoryHistory;
 import io.nomadtree.simulator.checker.ReadRecorder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The devices of one run, with the history that they record. */
 final class SimulatedFleet {
   private static final long DRAIN_TIMEOUT_MILLIS = 120_000;
 
-  private final Simulation simulation;
-  private final SimulatedCluster cluster;
+  private final Coverage coverage;
   private final InMemoryHistory history = new InMemoryHistory();
   private final List<SimulatedDevice> devices = new ArrayList<>();
+  private Simulation simulation;
+  private SimulatedCluster cluster;
 
   SimulatedFleet(Simulation simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
     this.cluster = cluster;
+    coverage = cluster.getCoverage();
+  }
+
+  /** Restarts every device, and aims it at a restored cluster. The former one stops for good. */
+  void switchCluster(Simulation newSimulation, SimulatedCluster newCluster) {
+    simulation = newSimulation;
+    cluster = newCluster;
+    devices.forEach(device -> device.switchCluster(newSimulation, newCluster));
   }
 
   List<SimulatedDevice> getDevices() {
@@ -41,7 +52,7 @@ final class SimulatedFleet {
   SimulatedDevice addDevice(Principal principal, MemoryStore store) {
     DeviceRecorder recorder =
         history.openDevice("device-" + devices.size(), SimulatedDevice.toCredentials(principal));
-    devices.add(new SimulatedDevice(simulation, cluster, recorder, principal, store));
+    devices.add(new SimulatedDevice(simulation, cluster, coverage, recorder, principal, store));
     return devices.getLast();
   }
 
@@ -52,7 +63,11 @@ final class SimulatedFleet {
     SimulatedDevice clone = addDevice(original.getPrincipal(), original.copyStore());
     original.getMonitor().allowPinLoss();
     clone.getMonitor().allowPinLoss();
-    clone.getMonitor().getCheckedGuards().copyFrom(original.getMonitor().getCheckedGuards());
+    original.markPendingAsSent();
+    clone.markPendingAsSent();
+    if (original.getMonitor().canMeetRestore()) {
+      clone.getMonitor().allowRestore();
+    }
     return clone;
   }
 
@@ -70,6 +85,20 @@ final class SimulatedFleet {
     }
   }
 
+  /** Syncs all devices, until a round in which none has had anything to upload. */
+  void drainAll() {
+    drain(devices);
+    long savedCount;
+    do {
+      savedCount = countSavedTransactions();
+      drain(devices);
+    } while (countSavedTransactions() > savedCount);
+  }
+
+  private long countSavedTransactions() {
+    return devices.stream().mapToLong(SimulatedDevice::getSavedCount).sum();
+  }
+
   void awaitSyncs(List<SimulatedDevice> selected) {
     simulation.runUntil(
         "syncs to end",
@@ -79,8 +108,7 @@ final class SimulatedFleet {
 
   /** Requires progress on a cluster without faults, and has the checker judge the history. */
   CheckResult finish() {
-    drain(devices);
-    drain(devices);
+    drainAll();
     ReadRequest request = ReadRequest.newBuilder().setPath("/").setMaxNodeCount(100_000).build();
     ReadRecorder read = devices.getFirst().getMonitor().getRecorder().startRead(request);
     read.addPage(cluster.call((node, operator) -> node.read(operator, request)));
@@ -91,5 +119,15 @@ final class SimulatedFleet {
       simulation.runFor(1000);
     }
     return HistoryChecker.check(history.getEvents());
+  }
+
+  RunResult finishRun() {
+    return createResult(finish());
+  }
+
+  RunResult createResult(CheckResult check) {
+    Map<String, Long> counts = new TreeMap<>(check.counts());
+    counts.putAll(coverage.getCounts());
+    return new RunResult(check, getEvents(), counts, simulation.getTraceHash());
   }
 }

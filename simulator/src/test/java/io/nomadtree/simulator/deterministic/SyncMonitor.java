@@ -2,11 +2,8 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.store.MemoryStore;
-import io.nomadtree.client.view.TreeNode;
-import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -14,6 +11,7 @@ import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
@@ -21,9 +19,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.DeviceRecorder;
 import io.nomadtree.simulator.checker.ReplicaDigest;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,9 +27,8 @@ import java.util.stream.Collectors;
 
 /**
  * Watches the syncs of one device. It records them for the checker, and asserts the promises that a
- * history does not show: pins hold history, a revocation takes effect, a guard that the device
- * checked is never false at the base, and the local view of a device without pending work is its
- * replica.
+ * history does not show: pins hold history, a revocation takes effect, and the local view of a
+ * device without pending work is its replica.
  */
 final class SyncMonitor {
   private final DeviceRecorder recorder;
@@ -43,7 +38,7 @@ final class SyncMonitor {
   /** The chunks of the current download, whose watermark only the end frame tells. */
   private final List<Changes> downloadedChanges = new ArrayList<>();
 
-  private final CheckedGuards checkedGuards = new CheckedGuards();
+  private SyncEnd lastEnd;
   private SyncRequest request;
   private boolean canLosePin;
   private boolean canMeetRestore;
@@ -67,10 +62,6 @@ final class SyncMonitor {
     return recorder;
   }
 
-  CheckedGuards getCheckedGuards() {
-    return checkedGuards;
-  }
-
   void allowPinLoss() {
     canLosePin = true;
     recorder.allowError(ErrorCode.HISTORY_PRUNED);
@@ -78,6 +69,10 @@ final class SyncMonitor {
 
   void allowRestore() {
     canMeetRestore = true;
+  }
+
+  boolean canMeetRestore() {
+    return canMeetRestore;
   }
 
   void allowRevocation() {
@@ -94,26 +89,6 @@ final class SyncMonitor {
     idsBeforeRevocation = pending.stream().map(Transaction::getId).collect(Collectors.toSet());
   }
 
-  /**
-   * Declares that the device picked every node of {@code transaction} from its local view. That
-   * view lacks the pending work which a downloaded merge will forward.
-   */
-  void onSave(Device device, TransactionId transaction) {
-    if (device.getPendingTransactions().stream()
-            .allMatch(pending -> pending.getBase() == device.getWatermark())
-        && store
-            .readState()
-            .getScopeList()
-            .contains(Subscription.newBuilder().setPath("/").build())) {
-      checkedGuards.addTransaction(
-          device.getPendingTransactions().stream()
-              .filter(pending -> pending.getId().equals(transaction))
-              .findFirst()
-              .orElseThrow(),
-          node -> device.read(view -> view.findNode(node)));
-    }
-  }
-
   void onRequest(SyncRequest sent) {
     request = sent;
     isRequestRevoked = idsBeforeRevocation != null;
@@ -128,17 +103,19 @@ final class SyncMonitor {
     if (frame.hasVerdicts()) {
       recorder.recordVerdicts(frame.getVerdicts());
       frame.getVerdicts().getVerdictsList().forEach(this::checkRevocation);
-      frame.getVerdicts().getVerdictsList().forEach(this::checkFalseAtBase);
+      frame.getVerdicts().getVerdictsList().forEach(this::countError);
+    } else if (frame.hasEnd()) {
+      lastEnd = frame.getEnd();
     } else if (frame.hasChunk()) {
       assertThat(isRequestRevoked).as("a revoked device got a download").isFalse();
       downloadedChanges.add(Chunks.decode(frame.getChunk()));
     }
   }
 
-  private void checkFalseAtBase(Verdict verdict) {
-    request.getTransactionsList().stream()
-        .filter(transaction -> transaction.getId().equals(verdict.getTransaction()))
-        .forEach(transaction -> checkedGuards.checkVerdict(transaction, verdict));
+  private void countError(Verdict verdict) {
+    if (verdict.hasError() && !verdict.hasDependsOn()) {
+      coverage.count("verdicts" + verdict.getError().getCode());
+    }
   }
 
   private void checkRevocation(Verdict verdict) {
@@ -155,6 +132,7 @@ final class SyncMonitor {
       return;
     }
     long watermark = device.getWatermark();
+    recorder.recordEpoch(lastEnd);
     downloadedChanges.forEach(changes -> recorder.recordDownload(watermark, changes));
     downloadedChanges.clear();
     if (!request.getResumeToken().isEmpty()) {
@@ -168,7 +146,8 @@ final class SyncMonitor {
     }
     recorder.recordSyncEnd(watermark, scope, replica);
     if (!replica.isEmpty() && device.getPendingTransactions().isEmpty()) {
-      assertThat(device.read(SyncMonitor::hashView))
+      assertThat(
+              ReplicaDigest.hashNodes(device.read(view -> ViewRecorder.listNodes(view, List.of()))))
           .as("digest of the local view at watermark %x", watermark)
           .isEqualTo(ReplicaDigest.hashNodes(replica));
       coverage.count("localViews");
@@ -197,25 +176,5 @@ final class SyncMonitor {
       nodes.addAll(store.getChildren(NodeId.of(nodes.get(i).getId())));
     }
     return nodes;
-  }
-
-  private static long hashView(TreeReader view) {
-    long digest = 0;
-    Deque<TreeNode> remaining = new ArrayDeque<>(List.of(view.getNode(NodeId.ROOT)));
-    while (!remaining.isEmpty()) {
-      TreeNode shown = remaining.removeFirst();
-      Node.Builder node =
-          Node.newBuilder()
-              .setId(shown.id().toBytes())
-              .setParent(shown.parent() == null ? ByteString.EMPTY : shown.parent().toBytes())
-              .setName(shown.name())
-              .setValidFrom(shown.validFrom());
-      shown
-          .fields()
-          .forEach((name, value) -> node.addFieldsBuilder().setName(name).setValue(value));
-      digest += ReplicaDigest.hashNode(node.build());
-      remaining.addAll(view.getChildren(shown.id()));
-    }
-    return digest;
   }
 }

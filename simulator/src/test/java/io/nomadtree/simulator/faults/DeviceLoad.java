@@ -90,7 +90,7 @@ final class DeviceLoad {
             device.transact(transactions::populate);
           }
           for (int i = 0; i < 3; i++) {
-            transactions.transact(device.getSdk(), _ -> {});
+            transactions.transact(device.getSdk());
           }
           device.sync();
         });

@@ -1,0 +1,92 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.NodeReference;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.TransactionId;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Work behind a transaction that was saved during a download is judged on what its view showed. */
+class SaveDuringSyncScriptTest extends ScriptedTestBase {
+  private NodeId order;
+  private NodeId cole;
+
+  @Test
+  void ownMergeMovesAnOrderThatADownloadedMergeForwards() {
+    share(tx -> cole = tx.insert(east, "cole", Map.of()));
+    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+    TransactionId sale = queueDuringSync(tx -> order = tx.insert(acme, "4711", Map.of()));
+    TransactionId merge = queue(tx -> tx.mergeWithChildren(bolt, cole));
+
+    assertCommitted(sale);
+    assertCommitted(merge);
+    assertThat(findId("/east/cole/4711")).isEqualTo(order);
+  }
+
+  @Test
+  void validatedReadCoversAChildThatTheDownloadBrought() {
+    commit(office, tx -> order = tx.insert(bolt, "primary", Map.of()));
+    queueDuringSync(tx -> tx.insert(bolt, "note", Map.of()));
+    TransactionId count =
+        queue(tx -> tx.set(bolt, "childCount", tx.readValidatedChildren(bolt).size()));
+    TransactionId delete = commit(office, tx -> tx.delete(order));
+
+    assertRefused(count, GuardFailure.CHILDREN_CHANGED, delete);
+  }
+
+  @Test
+  void deleteEndsNoOrderThatTheViewShowedElsewhere() {
+    share(tx -> order = tx.insert(acme, "4711", Map.of()));
+    commit(office, tx -> tx.move(order, bolt));
+    queueDuringSync(tx -> tx.set(acme, "phone", "2"));
+    TransactionId delete = queue(tx -> tx.delete(acme));
+    TransactionId move = commit(office, tx -> tx.move(order, acme));
+
+    assertRefused(delete, GuardFailure.UNSEEN_CHANGE, move);
+    assertThat(findId("/west/acme/4711")).isEqualTo(order);
+  }
+
+  @Test
+  void pinnedReferenceResolvesToTheQuotedPrice() {
+    share(tx -> tx.set(contact, "price", 10));
+    commit(office, tx -> tx.set(contact, "price", 12));
+    queueDuringSync(tx -> order = tx.insert(bolt, "4711", Map.of()));
+    assertCommitted(
+        queue(
+            tx ->
+                tx.insert(
+                    order,
+                    "1",
+                    Map.of(
+                        "price", tx.snapshot().getNode(contact).getDecimal("price"),
+                        "product", NodeReference.pinned(contact)))));
+
+    Reference product = getNode("/east/bolt/4711/1").getValue("product").getReference();
+    ReadRequest request =
+        ReadRequest.newBuilder()
+            .setNode(product.getNode())
+            .setTimestamp(product.getPinnedTimestamp())
+            .build();
+    Node pinned =
+        cluster.call((node, operator) -> node.read(operator, request)).getNodesList().getLast();
+    assertThat(getNumber("/east/bolt/4711/1", "price")).isEqualTo(12);
+    assertThat(pinned.getFields(0).getValue().getDecimal()).isEqualTo("12");
+  }
+
+  @Test
+  void editDoesNotOverwriteAValueThatAFailedPendingWriteHid() {
+    TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "office"));
+    TransactionId first = queueDuringSync(tx -> tx.set(acme, "phone", "first"));
+    TransactionId second = queue(tx -> tx.set(acme, "phone", "second"));
+
+    assertRefused(first, GuardFailure.VALUE_CHANGED, edit);
+    assertDepends(second, first);
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("office");
+  }
+}
