@@ -1,287 +1,272 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.protocol.Ensure;
-import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Redirect;
-import io.nomadtree.protocol.SetField;
-import io.nomadtree.protocol.Value;
+import io.nomadtree.simulator.checker.Evaluation.Requirement;
 import io.nomadtree.simulator.checker.Grants.Permission;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges one operation against its author's grants. A history does not show which token the server
- * had recorded, so an operation can be neither certainly authorized nor certainly forbidden.
+ * Judges the operations of one transaction against its author's grants. A history does not always
+ * show which token reached the server first, or which one the server had recorded, so a requirement
+ * can be possibly but not certainly met.
  */
-record Authorization(HistoryIndex history, Evaluation evaluation) {
-  /**
-   * A permission on a node.
-   *
-   * @param childName the child that the operation creates or moves there, on which a grant may also
-   *     suffice
-   * @param isCertain false if docs/concepts.md leaves open whether the operation needs it
-   */
-  private record Requirement(
-      ByteString nodeId, Permission permission, String childName, boolean isCertain) {}
+final class Authorization {
+  /** How sure the history is. Each is stronger than the ones before it. */
+  enum Certainty {
+    NO,
+    POSSIBLY,
+    CERTAINLY;
 
-  /** Returns whether no token of the author allows the operation, now or at its base. */
-  boolean isCertainlyForbidden() {
-    List<Grants> allGrants = history.getGrantsOfAuthors(getEntry());
-    if (allGrants.stream().anyMatch(Grants::isAdministrator)) {
-      return false;
+    static Certainty of(boolean isPossible, boolean isCertain) {
+      if (!isPossible) {
+        return NO;
+      }
+      return isCertain ? CERTAINLY : POSSIBLY;
     }
-    return listRequirements().stream()
-        .anyMatch(requirement -> requirement.isCertain() && !isPossiblyMet(requirement, allGrants));
+
+    Certainty and(Certainty other) {
+      return compareTo(other) < 0 ? this : other;
+    }
+
+    Certainty or(Certainty other) {
+      return compareTo(other) > 0 ? this : other;
+    }
   }
 
-  /** Returns whether the current grants, or those recorded at the base, allow the operation. */
-  boolean isCertainlyAllowed() {
-    List<Grants> sentGrants = listSentGrants();
-    if (evaluation.getOperation().hasResolve()) {
-      return sentGrants.stream().allMatch(Grants::isAdministrator);
+  private final HistoryIndex history;
+  private final ModelTree tree;
+  private final Chain chain;
+  private final TransactionEntry entry;
+  private final List<Grants> sentGrants;
+
+  Authorization(HistoryIndex history, ModelTree tree, Chain chain) {
+    this.history = history;
+    this.tree = tree;
+    this.chain = chain;
+    entry = chain.getEntry();
+    sentGrants = entry.getSenders().stream().map(TransactionEntry.Sender::grants).toList();
+  }
+
+  /** Returns whether the token allows the operation on the current tree, which needs no pin. */
+  boolean isAllowedWithoutPin(Evaluation evaluation) {
+    for (Requirement requirement : evaluation.getRequirements()) {
+      if (checkWithoutPin(requirement) != Certainty.CERTAINLY) {
+        return false;
+      }
     }
-    long base = evaluation.getKnown().base();
-    List<Grants> recordedGrants =
-        getEntry().getSenders().stream()
-            .flatMap(sender -> sender.device().listGrantsUpTo(base).stream())
-            .toList();
-    return (evaluation.getRedirects().isEmpty()
-            && areAllMet(sentGrants, TreeView.CURRENT, Long.MAX_VALUE))
-        || (!recordedGrants.isEmpty()
-            && !history.isBelowPin(getEntry(), base)
-            && !canHaveLostPin()
-            && areAllMet(recordedGrants, evaluation.getKnown(), base));
+    return true;
+  }
+
+  /** Returns whether the operation is allowed, provided that the store's pin has not ended. */
+  Certainty checkOperation(Evaluation evaluation) {
+    Certainty result = Certainty.CERTAINLY;
+    for (Requirement requirement : evaluation.getRequirements()) {
+      result = result.and(checkWithoutPin(requirement).or(checkAtBase(evaluation, requirement)));
+    }
+    return result;
+  }
+
+  /** Returns whether the author may resolve {@code failed}. */
+  Certainty checkResolve(TransactionEntry failed) {
+    Predicate<Grants> isAllowed =
+        grants -> grants.isAdministrator() || failed.getSubjects().contains(grants.getAuthor());
+    return Certainty.of(
+        sentGrants.stream().anyMatch(isAllowed) || entry.sharesStoreWith(failed),
+        sentGrants.stream().anyMatch(Grants::isAdministrator)
+            ? sentGrants.stream().allMatch(isAllowed)
+            : sentGrants.stream().allMatch(isAllowed) && failed.getSubjects().size() == 1);
   }
 
   /**
-   * Returns whether some token of the author may read the node that {@code write} names: now, or
-   * directly before or after that write.
+   * Returns whether some token of the author may read {@code node}: now, or directly before or
+   * after {@code write}.
    */
-  boolean canPossiblyRead(Write write) {
-    ModelNode node = evaluation.getTree().findNode(write.nodeId());
-    List<Grants> allGrants = history.getGrantsOfAuthors(getEntry());
-    return node == null
-        || LongStream.of(
-                getEntry().getTimestamp() - 1, write.getTimestamp(), write.getTimestamp() - 1)
-            .mapToObj(timestamp -> getPathAt(node, timestamp))
-            .anyMatch(
-                path ->
-                    allGrants.stream().anyMatch(grants -> grants.allows(Permission.READ, path)));
+  boolean canPossiblyRead(Write write, ModelNode node) {
+    List<Grants> allGrants = history.getGrantsOfAuthors(entry);
+    return LongStream.of(Long.MAX_VALUE, write.getTimestamp(), write.getTimestamp() - 1)
+        .mapToObj(timestamp -> getPathAt(node, timestamp))
+        .anyMatch(
+            path -> allGrants.stream().anyMatch(grants -> grants.allows(Permission.READ, path)));
   }
 
-  /** Returns whether each token that sent the transaction may read that node. */
-  boolean canCertainlyRead(Write write) {
-    ModelNode node = evaluation.getTree().findNode(write.nodeId());
-    List<String> path = node == null ? List.of() : getPathAt(node, getEntry().getTimestamp() - 1);
-    return listSentGrants().stream()
+  /** Returns whether each token that sent the transaction may read {@code node}, or everything. */
+  boolean canCertainlyRead(@Nullable ModelNode node) {
+    return sentGrants.stream()
         .allMatch(
             grants ->
-                node == null ? grants.isAdministrator() : grants.allows(Permission.READ, path));
+                node == null
+                    ? grants.isAdministrator()
+                    : grants.allows(Permission.READ, node.getPath()));
   }
 
-  /** The recorded grants end with the pin. */
-  private boolean canHaveLostPin() {
-    return getEntry().getSenders().stream()
-        .anyMatch(sender -> sender.device().allowsError(ErrorCode.HISTORY_PRUNED, getEntry()));
-  }
-
-  private TransactionEntry getEntry() {
-    return evaluation.getKnown().transaction();
-  }
-
-  private List<Grants> listSentGrants() {
-    return getEntry().getSenders().stream().map(TransactionEntry.Sender::grants).toList();
-  }
-
-  private boolean isPossiblyMet(Requirement requirement, List<Grants> allGrants) {
-    ModelNode node = evaluation.getTree().findNode(requirement.nodeId());
-    if (node == null || isMetByAny(requirement, node, allGrants) || wasForwarded(node)) {
-      return true;
+  private Certainty checkWithoutPin(Requirement requirement) {
+    ModelNode node = requirement.node();
+    if (!node.isEnsured() && node.getCreation().transaction().equals(entry)) {
+      return Certainty.CERTAINLY;
     }
-    return evaluation.getRedirects().stream()
-        .filter(redirect -> redirect.getFrom().equals(requirement.nodeId()))
-        .map(redirect -> evaluation.getTree().findNode(redirect.getTo()))
-        .anyMatch(target -> target != null && isMetByAny(requirement, target, allGrants));
+    return checkGrants(sentGrants, sentGrants, requirement, node.getPath());
   }
 
-  /** Returns whether a merge took the node, which its author put elsewhere, to where it is. */
-  private boolean wasForwarded(ModelNode node) {
-    return evaluation.getKnown().getLineage(node).stream()
-        .flatMap(ModelNode::streamVersions)
-        .map(PositionVersion::write)
-        .anyMatch(
-            write -> !write.merges().isEmpty() && getEntry().isOrFollows(write.transaction()));
+  private Certainty checkAtBase(Evaluation evaluation, Requirement requirement) {
+    long base = chain.getBase();
+    List<String> path = findPathAtBase(requirement.node(), new HashSet<>());
+    if (base == 0 || path == null) {
+      return Certainty.NO;
+    }
+    List<Grants> pinnedGrants =
+        entry.getSenders().stream()
+            .flatMap(
+                sender ->
+                    sender.device().listGrantsUpTo(base).stream()
+                        .filter(grants -> grants.getAuthor().equals(sender.grants().getAuthor())))
+            .toList();
+    boolean isPinCertain =
+        !pinnedGrants.isEmpty()
+            && entry.getSubjects().size() == 1
+            && !history.isBelowPin(entry, base, base);
+    Certainty recorded =
+        checkGrants(history.getGrantsOfAuthors(entry), pinnedGrants, requirement, path)
+            .and(checkWithdrawnGrantApplies(evaluation, requirement));
+    return checkGrants(sentGrants, sentGrants, requirement, path)
+        .or(recorded)
+        .and(Certainty.of(true, isPinCertain));
   }
 
-  private boolean isMetByAny(Requirement requirement, ModelNode node, List<Grants> allGrants) {
-    Predicate<List<String>> isGranted =
-        path -> {
-          List<String> childPath = new ArrayList<>(path);
-          childPath.add(requirement.childName());
-          return allGrants.stream()
-              .anyMatch(grants -> grants.allows(requirement.permission(), childPath));
+  /** A withdrawn grant overwrites, moves or ends nothing but the author's own pending nodes. */
+  private Certainty checkWithdrawnGrantApplies(Evaluation evaluation, Requirement requirement) {
+    Operation operation = chain.getOperation();
+    boolean isDestructive =
+        switch (operation.getKindCase()) {
+          case SET, REPOINT, MOVE, RENAME, DELETE, MERGE -> true;
+          default -> false;
         };
-    return isGranted.test(TreeView.CURRENT.getPath(node))
-        || isGranted.test(evaluation.getKnown().getPath(node))
-        || isGranted.test(getPathAt(node, evaluation.getKnown().base()));
+    if (!isDestructive || requirement.permission() != Permission.WRITE) {
+      return Certainty.CERTAINLY;
+    }
+    ModelNode node = evaluation.getRequirements().getFirst().node();
+    boolean isOwnPending =
+        node.streamVersions()
+            .filter(PositionVersion::opensInterval)
+            .limit(1)
+            .map(PositionVersion::write)
+            .anyMatch(
+                write ->
+                    write.getTimestamp() > chain.getBase()
+                        && chain.isOwn(write)
+                        && !write.isExpansion());
+    if (!isOwnPending || evaluation.getFailure() != null || !node.isLive()) {
+      return Certainty.of(isOwnPending, true);
+    }
+    List<FactHistory> histories =
+        listOverwrittenFacts(node).stream().map(tree::getHistory).toList();
+    return Certainty.of(
+        histories.stream()
+            .filter(versions -> !ModelValues.isAbsent(versions.getValue()))
+            .allMatch(
+                versions ->
+                    chain.isOwn(Objects.requireNonNull(versions.findLastWrite()))
+                        || !versions.getVersionsAbove(0).getLast().isChange()),
+        histories.stream()
+                .flatMap(versions -> versions.getVersionsAbove(chain.getBase()).stream())
+                .allMatch(version -> chain.isOwn(version.write()))
+            && histories.stream()
+                .allMatch(
+                    versions ->
+                        ModelValues.isAbsent(versions.getValue())
+                            || !versions.getVersionsAbove(chain.getBase()).isEmpty()));
+  }
+
+  private List<Fact> listOverwrittenFacts(ModelNode node) {
+    Operation operation = chain.getOperation();
+    if (!ModelOperations.isEnding(operation)) {
+      Outcome plain = Outcome.createPlain(chain.getTransaction(), chain.getIndex());
+      return ModelOperations.listNamedFacts(plain).subList(0, 1);
+    }
+    Merge merge = operation.getMerge();
+    Expansion expansion =
+        merge.getWithChildren()
+            ? Expansion.create(tree, node, tree.getNode(merge.getInto()))
+            : null;
+    return List.copyOf(new DiscardGuard(tree, chain, node, expansion).getDiscardedFacts());
+  }
+
+  private Certainty checkGrants(
+      List<Grants> possibleTokens,
+      List<Grants> certainTokens,
+      Requirement requirement,
+      List<String> nodePath) {
+    List<String> path = new ArrayList<>(nodePath);
+    if (requirement.childName() != null) {
+      if (chain.getOperation().hasRename()) {
+        path.removeLast();
+      }
+      path.add(requirement.childName());
+    }
+    Predicate<Grants> allows = grants -> grants.allows(requirement.permission(), path);
+    return Certainty.of(
+        possibleTokens.stream().anyMatch(allows), certainTokens.stream().allMatch(allows));
   }
 
   /**
-   * Returns the path at {@code timestamp}, continued through the nodes that were created there
-   * since.
+   * Returns the path at the base. A node that was created above it is where the author aimed it,
+   * and otherwise has no path.
    */
-  private static List<String> getPathAt(ModelNode node, long timestamp) {
+  private @Nullable List<String> findPathAtBase(ModelNode node, Set<ModelNode> visitedNodes) {
+    if (node.getParent() == null) {
+      return new ArrayList<>();
+    }
     Position position =
-        node.streamVersions()
-            .filter(
-                version ->
-                    version.write().getTimestamp() <= timestamp || version.previous() == null)
-            .findFirst()
-            .orElseThrow()
-            .actual();
+        node.isEnsured() ? node.getPosition() : node.findPositionAt(chain.getBase());
+    if (position == null) {
+      position = findAimedPosition(node);
+    }
+    List<String> path =
+        position == null || !visitedNodes.add(node)
+            ? null
+            : findPathAtBase(Objects.requireNonNull(position.parent()), visitedNodes);
+    if (position != null && path != null) {
+      path.add(position.name());
+    }
+    return path;
+  }
+
+  /** Returns the position that the own insert, or else the first own move, named. */
+  private @Nullable Position findAimedPosition(ModelNode node) {
+    for (PositionVersion version : node.streamVersions().toList().reversed()) {
+      Write write = version.write();
+      if (chain.isOwn(write)
+          && (write.kind() == OperationKind.INSERT || write.kind() == OperationKind.MOVE)) {
+        ByteString usedId = Objects.requireNonNull(version.position().parent()).getId();
+        return version
+            .position()
+            .withParent(
+                tree.getNode(write.transaction().getNamedParentId(write.operationIndex(), usedId)));
+      }
+    }
+    return null;
+  }
+
+  /** Returns the path at {@code timestamp}, continued through nodes that were created later. */
+  private static List<String> getPathAt(ModelNode node, long timestamp) {
+    Position position = node.findPositionAt(timestamp);
+    if (position == null) {
+      position = node.streamVersions().toList().getLast().position();
+    }
     if (position.parent() == null) {
       return new ArrayList<>();
     }
     List<String> path = getPathAt(position.parent(), timestamp);
     path.add(position.name());
     return path;
-  }
-
-  /**
-   * The author's own moves can make the path in {@code view} differ from that at {@code timestamp}.
-   */
-  private boolean areAllMet(List<Grants> allGrants, TreeView view, long timestamp) {
-    for (Requirement requirement : listRequirements()) {
-      ModelNode node = evaluation.getTree().findNode(requirement.nodeId());
-      if (node != null && isInsertedByThisTransaction(node)) {
-        continue;
-      }
-      ModelNode aimedAt = view.equals(TreeView.CURRENT) ? node : findAimedAncestor(node);
-      for (Grants grants : allGrants) {
-        Predicate<@Nullable ModelNode> isGranted =
-            candidate ->
-                candidate != null
-                    && view.isLive(candidate)
-                    && (view.equals(TreeView.CURRENT) || !wasForwarded(candidate))
-                    && grants.allows(requirement.permission(), view.getPath(candidate))
-                    && grants.allows(requirement.permission(), getPathAt(candidate, timestamp));
-        if (!grants.isAdministrator() && !isGranted.test(node) && !isGranted.test(aimedAt)) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** The grant that allowed the insert covers the node, wherever a merge forwarded it to. */
-  private boolean isInsertedByThisTransaction(ModelNode node) {
-    Write insert = findSoleInsert(node);
-    return insert != null && insert.transaction().equals(getEntry());
-  }
-
-  /**
-   * Follows the parents that the author's predecessors named in their inserts above the base, and
-   * returns the first other node, or null if it never existed.
-   */
-  private @Nullable ModelNode findAimedAncestor(@Nullable ModelNode node) {
-    Write insert = node == null ? null : findSoleInsert(node);
-    KnownView known = evaluation.getKnown();
-    if (node == null
-        || insert == null
-        || insert.getTimestamp() <= known.base()
-        || !known.hasSeen(insert)) {
-      return node;
-    }
-    ByteString parentId = Objects.requireNonNull(node.getPosition().parent()).getId();
-    List<ByteString> namedIds =
-        insert.transaction().getVerdict().getRedirectsList().stream()
-            .filter(redirect -> redirect.getOperationIndex() == insert.operationIndex())
-            .filter(redirect -> redirect.getTo().equals(parentId))
-            .map(Redirect::getFrom)
-            .toList();
-    // A forwarded reference in the node's fields can have the same target as its parent.
-    boolean isAmbiguous = namedIds.size() > 1;
-    return isAmbiguous
-        ? null
-        : findAimedAncestor(
-            evaluation.getTree().findNode(namedIds.isEmpty() ? parentId : namedIds.getFirst()));
-  }
-
-  /** Returns the insert of a node whose position nothing else has written, or else null. */
-  private static @Nullable Write findSoleInsert(ModelNode node) {
-    List<Write> writes = node.streamVersions().map(PositionVersion::write).limit(2).toList();
-    return writes.size() == 1 && writes.getFirst().kind() == OperationKind.INSERT
-        ? writes.getFirst()
-        : null;
-  }
-
-  private List<Requirement> listRequirements() {
-    Operation operation = evaluation.getOperation();
-    List<Requirement> list = new ArrayList<>(2);
-    switch (operation.getKindCase()) {
-      case INSERT -> {
-        Insert insert = operation.getInsert();
-        list.add(new Requirement(insert.getParent(), Permission.WRITE, insert.getName(), true));
-        insert.getFieldsList().forEach(field -> addTarget(list, field.getValue()));
-      }
-      case ENSURE -> {
-        Ensure ensure = operation.getEnsure();
-        list.add(new Requirement(ensure.getParent(), Permission.WRITE, ensure.getName(), true));
-      }
-      case SET -> addFieldWrite(list, operation.getSet());
-      case REPOINT -> addFieldWrite(list, operation.getRepoint());
-      case MAX -> addFieldWrite(list, operation.getMax());
-      case MIN -> addFieldWrite(list, operation.getMin());
-      case ADD -> addNode(list, operation.getAdd().getNode(), Permission.ADD);
-      case EXPECT -> addNode(list, operation.getExpect().getNode(), Permission.READ);
-      case EXPECT_CHILDREN ->
-          addNode(list, operation.getExpectChildren().getNode(), Permission.READ);
-      case MOVE -> {
-        addPositionWrite(list, operation.getMove().getNode());
-        ModelNode node = evaluation.getTree().findNode(operation.getMove().getNode());
-        String name = node == null ? "" : node.getPosition().name();
-        list.add(new Requirement(operation.getMove().getParent(), Permission.WRITE, name, true));
-      }
-      case RENAME -> addPositionWrite(list, operation.getRename().getNode());
-      case DELETE -> addPositionWrite(list, operation.getDelete().getNode());
-      case MERGE -> {
-        addPositionWrite(list, operation.getMerge().getNode());
-        list.add(new Requirement(operation.getMerge().getInto(), Permission.WRITE, "", false));
-      }
-      case RESOLVE, KIND_NOT_SET -> {}
-    }
-    return list;
-  }
-
-  private void addPositionWrite(List<Requirement> list, ByteString nodeId) {
-    addNode(list, nodeId, Permission.WRITE);
-    ModelNode node = evaluation.getTree().findNode(nodeId);
-    ModelNode parent = node == null ? null : node.getPosition().parent();
-    if (parent != null) {
-      list.add(new Requirement(parent.getId(), Permission.WRITE, "", false));
-    }
-  }
-
-  private static void addFieldWrite(List<Requirement> list, SetField write) {
-    addNode(list, write.getNode(), Permission.WRITE);
-    addTarget(list, write.getValue());
-  }
-
-  private static void addNode(List<Requirement> list, ByteString nodeId, Permission permission) {
-    list.add(new Requirement(nodeId, permission, "", true));
-  }
-
-  private static void addTarget(List<Requirement> list, Value value) {
-    if (value.hasReference()) {
-      list.add(new Requirement(value.getReference().getNode(), Permission.READ, "", false));
-    }
   }
 }

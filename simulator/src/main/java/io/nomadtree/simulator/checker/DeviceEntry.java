@@ -1,16 +1,21 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.ErrorCode;
-import java.util.HashSet;
+import io.nomadtree.protocol.TransactionId;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What the replay needs to know about one device. Equality is identity. Not thread-safe. */
 final class DeviceEntry {
   private final String name;
-  private final Set<ExpectedErrorEvent> expectedErrors = new HashSet<>();
+
+  /** By transaction. The default ID stands for every transaction of the device. */
+  private final Map<TransactionId, Set<ErrorCode>> allowedErrors = new HashMap<>();
 
   /** The first watermark that the device received with each token. */
   private final Map<Grants, Long> firstWatermarks = new LinkedHashMap<>();
@@ -24,13 +29,16 @@ final class DeviceEntry {
   }
 
   void addExpectedError(ExpectedErrorEvent error) {
-    expectedErrors.add(error);
+    allowedErrors
+        .computeIfAbsent(error.getTransaction(), _ -> EnumSet.noneOf(ErrorCode.class))
+        .add(error.getCode());
   }
 
-  boolean allowsError(ErrorCode code, TransactionEntry entry) {
-    ExpectedErrorEvent.Builder error = ExpectedErrorEvent.newBuilder().setCode(code);
-    return expectedErrors.contains(error.build())
-        || expectedErrors.contains(error.setTransaction(entry.getId()).build());
+  /** Returns the errors that the workload declared for {@code entry}. */
+  List<ErrorCode> listAllowedErrors(TransactionEntry entry) {
+    return Stream.of(TransactionId.getDefaultInstance(), entry.getId())
+        .flatMap(id -> allowedErrors.getOrDefault(id, Set.of()).stream())
+        .toList();
   }
 
   void addWatermark(long watermark, Grants grants) {

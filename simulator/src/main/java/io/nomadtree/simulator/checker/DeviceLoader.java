@@ -31,6 +31,8 @@ final class DeviceLoader {
 
   private @Nullable HistoryEvent syncStart;
   private int syncStartGrantsIndex;
+  private int replicaEpoch;
+  private int requestEpoch;
   private long watermark;
   private long highestCommitTimestamp;
 
@@ -51,20 +53,20 @@ final class DeviceLoader {
       case VERDICTS -> {
         long timeNanos = event.getTimeNanos() + event.getUncertaintyNanos();
         event.getVerdicts().getVerdictsList().forEach(verdict -> addVerdict(verdict, timeNanos));
-        history.addResolutions(event.getVerdicts().getResolutionsList());
+        if (history.isCurrentEpoch(requestEpoch)) {
+          history.addResolutions(event.getVerdicts().getResolutionsList());
+        }
       }
       case SYNC_START -> {
         syncStart = event;
         syncStartGrantsIndex = recentGrants.size() - 1;
       }
       case REPLICA -> addReplica(event.getReplica());
-      case DOWNLOAD ->
-          history.addObservation(
-              new Observation.Download(
-                  device.getName(), List.copyOf(recentGrants), event.getDownload()));
+      case DOWNLOAD -> addDownload(event.getDownload());
       case READ -> addRead(event.getRead(), event.getUncertaintyNanos());
       case EXPECTED_ERROR -> device.addExpectedError(event.getExpectedError());
-      case VIEW, EPOCH -> {}
+      case VIEW -> history.addView(event.getView());
+      case EPOCH -> replicaEpoch = event.getEpoch().getEpoch();
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "an event of device " + device.getName() + " has an unknown kind");
@@ -73,14 +75,22 @@ final class DeviceLoader {
 
   private void addUpload(UploadEvent upload, long timeNanos) {
     TransactionEntry.Sender sender = new TransactionEntry.Sender(device, recentGrants.getLast());
+    requestEpoch = upload.getEpoch();
+    boolean canHaveEffect = requestEpoch == 0 || history.descendsFrom(requestEpoch);
     for (SentTransaction sent : upload.getTransactionsList()) {
       TransactionEntry entry = history.addTransaction(sent);
-      entry.addSend(sender, timeNanos);
       sentTransactions.put(sent.getId(), entry);
+      if (canHaveEffect) {
+        entry.addSend(sender, timeNanos);
+        entry.addUpload(
+            requestEpoch, upload.getFailedNoncesList().contains(sent.getId().getNonce()));
+      }
     }
-    history.addPinRequest(
-        upload.getHomeKey(),
-        new HistoryIndex.PinRequest(device, timeNanos, upload.getOldestBase()));
+    if (canHaveEffect) {
+      history.addPinRequest(
+          upload.getHomeKey(),
+          new HistoryIndex.PinRequest(device, timeNanos, upload.getOldestBase()));
+    }
   }
 
   private void addVerdict(Verdict verdict, long timeNanos) {
@@ -91,6 +101,10 @@ final class DeviceLoader {
           "%s got a verdict for transaction %s, which it never sent"
               .formatted(
                   device.getName(), Identifiers.formatTransactionId(verdict.getTransaction())));
+      return;
+    }
+    if (!history.holdsVerdict(verdict)) {
+      entry.addLostVerdict(verdict.getEpoch());
       return;
     }
     Verdict first = entry.hasVerdict() ? entry.getVerdict() : verdict;
@@ -110,7 +124,17 @@ final class DeviceLoader {
     }
   }
 
+  private void addDownload(DownloadEvent download) {
+    if (history.isCurrentEpoch(replicaEpoch)) {
+      history.addObservation(
+          new Observation.Download(device.getName(), List.copyOf(recentGrants), download));
+    }
+  }
+
   private void addReplica(ReplicaEvent replica) {
+    if (!history.isCurrentEpoch(replicaEpoch)) {
+      return;
+    }
     requireWatermark(replica, watermark, "its previous watermark");
     watermark = Math.max(watermark, replica.getWatermark());
     recentGrants.forEach(grants -> device.addWatermark(replica.getWatermark(), grants));
@@ -155,6 +179,9 @@ final class DeviceLoader {
   }
 
   private void addRead(ReadEvent read, long uncertaintyNanos) {
+    if (!history.isCurrentEpoch(read.getEpoch())) {
+      return;
+    }
     long startTimeNanos =
         read.getRequest().hasTimestamp()
             ? Observation.NO_START_TIME

@@ -1,333 +1,466 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Delete;
+import io.nomadtree.protocol.Ensure;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ExpectChildren;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Merge;
+import io.nomadtree.protocol.Move;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
-import io.nomadtree.protocol.Resolve;
-import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.Rename;
+import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
-import io.nomadtree.protocol.Verdict;
-import io.nomadtree.simulator.checker.StateItem.Aspect;
+import io.nomadtree.simulator.checker.Fact.Aspect;
+import io.nomadtree.simulator.checker.Grants.Permission;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The guard of one operation, evaluated on one state: its failures, its redirects, and its effect.
- * The guards fill it in. Evaluation changes no version; {@link #applyEffect} does.
+ * The guard of one operation on the current tree. It changes nothing.
+ *
+ * <p>After a guard on a value has failed, the evaluation goes on, so that the replay can apply an
+ * operation that wrongly committed and need not report all later differences.
  */
 final class Evaluation {
-  private final ModelTree tree;
-  private final TreeView state;
-  private final KnownView known;
-  private final Transaction transaction;
-  private final int index;
-  private final List<Failure> failures = new ArrayList<>();
-  private final List<Redirect> redirects = new ArrayList<>();
-  private final List<Write> merges = new ArrayList<>();
-  private final List<ModelNode> involvedNodes = new ArrayList<>();
-  private Runnable effect = () -> {};
-  private boolean usesFallback;
-  private @Nullable ModelNode nameHolder;
-
-  private Evaluation(
-      ModelTree tree, TreeView state, KnownView known, Transaction transaction, int index) {
-    this.tree = tree;
-    this.state = state;
-    this.known = known;
-    this.transaction = transaction;
-    this.index = index;
-  }
-
   /**
-   * Evaluates operation {@code index} on the current state.
+   * A grant that the operation needs.
    *
-   * @throws IllegalArgumentException if the operation is malformed
+   * @param childName the child of {@code node} on which it is needed, or null for the node itself.
+   *     For a rename it is the node's new name.
    */
-  static Evaluation evaluate(ModelTree tree, KnownView known, Transaction transaction, int index) {
-    return new Evaluation(tree, TreeView.CURRENT, known, transaction, index).runGuard();
+  record Requirement(ModelNode node, @Nullable String childName, Grants.Permission permission) {}
+
+  /** Ends the evaluation of an operation whose effect would break the tree. */
+  private static final class InapplicableException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    InapplicableException() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
   }
 
-  /** Evaluates the same operation on the state that its author knows. */
-  Evaluation evaluateAtBase() {
-    return new Evaluation(tree, known, known, transaction, index).runGuard();
+  private final ModelTree tree;
+  private final Chain chain;
+  private final Operation operation;
+  private final List<Requirement> requirements = new ArrayList<>(2);
+  private final List<Redirect> redirects = new ArrayList<>(0);
+  private final List<Write> merges = new ArrayList<>(0);
+  private final List<ModelNode> passedNodes = new ArrayList<>(0);
+  private @Nullable FailedGuard failure;
+  private @Nullable Outcome outcome;
+  private @Nullable ByteString nodeId;
+  private boolean runsFallback;
+  private boolean isParentForwarded;
+  private boolean readsHistory;
+
+  private Evaluation(ModelTree tree, Chain chain) {
+    this.tree = tree;
+    this.chain = chain;
+    this.operation = chain.getOperation();
   }
 
-  ModelTree getTree() {
-    return tree;
+  /** Evaluates the next operation of {@code chain}, which is well-formed. */
+  static Evaluation evaluate(ModelTree tree, Chain chain) {
+    Evaluation evaluation = new Evaluation(tree, chain);
+    try {
+      evaluation.outcome = evaluation.createOutcome(evaluation.evaluateGuard());
+    } catch (InapplicableException _) {
+      // The failure is recorded, and there is no outcome.
+    }
+    return evaluation;
   }
 
-  TreeView getState() {
-    return state;
+  /** Returns the first guard that failed, or null. */
+  @Nullable FailedGuard getFailure() {
+    return failure;
   }
 
-  KnownView getKnown() {
-    return known;
+  /** Returns null if the operation cannot be applied. */
+  @Nullable Outcome getOutcome() {
+    return outcome;
   }
 
-  /** Returns whether the state is the known one, which no unseen operation has changed. */
-  boolean isAtBase() {
-    return state.equals(known);
+  /** Returns the grants that are checked before the first guard that failed. */
+  List<Requirement> getRequirements() {
+    return requirements;
   }
 
-  Transaction getTransaction() {
-    return transaction;
+  /** Returns the ended nodes that forwarding passed. */
+  List<ModelNode> getPassedNodes() {
+    return passedNodes;
   }
 
-  int getIndex() {
-    return index;
+  /** Returns whether the verdict depends on versions or operations that pruning can remove. */
+  boolean readsHistory() {
+    return readsHistory || failure != null;
   }
 
-  Operation getOperation() {
-    return transaction.getOperations(index);
+  private Outcome createOutcome(Operation used) {
+    ByteString id =
+        nodeId != null
+            ? nodeId
+            : ModelOperations.getNodeId(chain.getTransaction().getId(), chain.getIndex(), used);
+    return new Outcome(used, id, runsFallback, isParentForwarded, redirects, merges);
   }
 
-  List<Failure> getFailures() {
-    return failures;
+  /** Returns the operation with the IDs and values that are used. */
+  private Operation evaluateGuard() throws InapplicableException {
+    return switch (operation.getKindCase()) {
+      case INSERT -> evaluateInsert(operation.getInsert());
+      case ENSURE -> evaluateEnsure(operation.getEnsure());
+      case SET, REPOINT -> evaluateSet(FieldOperation.getSetField(operation));
+      case ADD, MAX, MIN, EXPECT -> evaluateValueGuard(FieldOperation.of(operation));
+      case MOVE -> evaluateMove(operation.getMove());
+      case RENAME -> evaluateRename(operation.getRename());
+      case EXPECT_CHILDREN -> evaluateExpectChildren(operation.getExpectChildren());
+      case DELETE -> evaluateDelete(operation.getDelete());
+      case MERGE -> evaluateMerge(operation.getMerge());
+      case RESOLVE, KIND_NOT_SET -> operation;
+    };
   }
 
-  List<Redirect> getRedirects() {
-    return redirects;
+  private Operation evaluateInsert(Insert insert) throws InapplicableException {
+    ModelNode parent = resolveParent(insert.getParent(), insert.getName());
+    Insert used = isParentForwarded ? insert.toBuilder().setParent(parent.getId()).build() : insert;
+    for (int i = 0; i < insert.getFieldsCount(); i++) {
+      Field field = insert.getFields(i);
+      Value value = resolveValue(field.getValue());
+      if (!value.equals(field.getValue())) {
+        used = used.toBuilder().setFields(i, field.toBuilder().setValue(value)).build();
+      }
+    }
+    requireFreeName(parent, insert.getName(), null);
+    nodeId = Identifiers.getInsertedId(chain.getTransaction().getId(), chain.getIndex(), insert);
+    if (tree.findNode(nodeId) != null) {
+      throw abort(FailedGuard.ofError(ErrorCode.MALFORMED));
+    }
+    return used.equals(insert) ? operation : operation.toBuilder().setInsert(used).build();
   }
 
-  /** Returns the merges that forwarded the operation. */
-  List<Write> getMerges() {
-    return merges;
+  private Operation evaluateEnsure(Ensure ensure) throws InapplicableException {
+    ModelNode parent = resolveParent(ensure.getParent(), ensure.getName());
+    ByteString requestedId = Identifiers.getEnsuredId(ensure.getParent(), ensure.getName());
+    if (!isParentForwarded) {
+      nodeId = requestedId;
+      requireFreeName(parent, ensure.getName(), requestedId);
+      return operation;
+    }
+    ModelNode holder = parent.findLiveChild(ensure.getName());
+    nodeId =
+        holder == null
+            ? Identifiers.getEnsuredId(parent.getId(), ensure.getName())
+            : holder.getId();
+    addRedirect(requestedId, nodeId);
+    return operation.toBuilder().setEnsure(ensure.toBuilder().setParent(parent.getId())).build();
   }
 
-  /**
-   * Returns the nodes at which other work can have made a guard fail: those of a cycle, the parent
-   * of a taken name, or the node of a field and its referent. The guards add to it.
-   */
-  List<ModelNode> getInvolvedNodes() {
-    return involvedNodes;
+  private Operation evaluateSet(SetField set) throws InapplicableException {
+    ModelNode node = requireLive(findGranted(set.getNode(), null, Permission.WRITE));
+    Value newValue = resolveValue(set.getValue());
+    Value value = node.getField(set.getField()).getValue();
+    boolean isObserved =
+        set.hasObserved()
+            ? ModelValues.areEqual(value, set.getObserved())
+            : set.hasObservedHash() && set.getObservedHash().equals(ModelHashes.hashValue(value));
+    checkOverwrite(
+        GuardFailure.VALUE_CHANGED,
+        Fact.ofField(node.getId(), set.getField()),
+        isObserved,
+        ModelValues.areEqual(value, newValue));
+    SetField used = set.toBuilder().setValue(newValue).build();
+    Operation.Builder builder = operation.toBuilder();
+    return (operation.hasSet() ? builder.setSet(used) : builder.setRepoint(used)).build();
   }
 
-  /** Returns the node that has the name which the operation needs, or null. */
-  @Nullable ModelNode getNameHolder() {
-    return nameHolder;
+  private Operation evaluateValueGuard(FieldOperation field) throws InapplicableException {
+    List<SetField> otherwise = FieldOperation.listOtherwise(operation);
+    Permission permission =
+        switch (operation.getKindCase()) {
+          case ADD -> Permission.ADD;
+          case EXPECT -> Permission.READ;
+          default -> Permission.WRITE;
+        };
+    ModelNode named = findGranted(field.nodeId(), null, permission);
+    ModelNode node =
+        operation.hasAdd() || !otherwise.isEmpty() ? resolveNode(named) : requireLive(named);
+    GuardFailure kind = field.checkValue(node.getField(field.field()).getValue());
+    runsFallback = kind != null && kind != GuardFailure.WRONG_TYPE && !otherwise.isEmpty();
+    if (runsFallback) {
+      for (SetField set : otherwise) {
+        requireLive(requireExisting(set.getNode()));
+      }
+    } else if (kind != null) {
+      addFailure(FailedGuard.of(kind, List.of(Fact.ofField(node.getId(), field.field()))));
+    }
+    if (node.equals(named) && !runsFallback) {
+      return operation;
+    }
+    List<SetField> usedOtherwise =
+        otherwise.stream()
+            .map(set -> set.toBuilder().setValue(limitPinnedTimestamp(set.getValue())).build())
+            .toList();
+    Operation.Builder used = operation.toBuilder();
+    if (operation.hasAdd()) {
+      used.getAddBuilder().setNode(node.getId()).clearOtherwise().addAllOtherwise(usedOtherwise);
+    } else {
+      used.getExpectBuilder().setNode(node.getId()).clearOtherwise().addAllOtherwise(usedOtherwise);
+    }
+    return used.build();
   }
 
-  void setNameHolder(ModelNode holder) {
-    nameHolder = holder;
+  private Operation evaluateMove(Move move) throws InapplicableException {
+    ModelNode node = requireLive(findGranted(move.getNode(), null, Permission.WRITE));
+    ModelNode parent = resolveParent(move.getParent(), node.getName());
+    ModelNode oldParent = Objects.requireNonNull(node.getParent());
+    checkOverwrite(
+        GuardFailure.POSITION_CHANGED,
+        Fact.of(node.getId(), Aspect.PARENT),
+        oldParent.getId().equals(move.getObservedParent()),
+        oldParent.equals(parent));
+    requireOutside(parent, node);
+    requireFreeName(parent, node.getName(), node.getId());
+    return operation.toBuilder().setMove(move.toBuilder().setParent(parent.getId())).build();
   }
 
-  boolean usesFallback() {
-    return usesFallback;
+  private Operation evaluateRename(Rename rename) throws InapplicableException {
+    ModelNode node = requireLive(findGranted(rename.getNode(), null, Permission.WRITE));
+    ModelNode parent = Objects.requireNonNull(node.getParent());
+    requirements.add(new Requirement(node, rename.getName(), Permission.WRITE));
+    checkOverwrite(
+        GuardFailure.POSITION_CHANGED,
+        Fact.of(node.getId(), Aspect.NAME),
+        rename.hasObservedName() && node.getName().equals(rename.getObservedName()),
+        node.getName().equals(rename.getName()));
+    requireFreeName(parent, rename.getName(), node.getId());
+    return operation;
   }
 
-  /** Returns whether this is an add whose otherwise has another outcome on the known value. */
-  boolean isMispredictedAdd() {
-    return getOperation().getAdd().getOtherwiseCount() > 0
-        && evaluateAtBase().usesFallback != usesFallback;
+  private Operation evaluateExpectChildren(ExpectChildren expect) throws InapplicableException {
+    ModelNode node = requireLive(findGranted(expect.getNode(), null, Permission.READ));
+    if (expect.getObservedHash().equals(ModelHashes.hashChildren(node))) {
+      return operation;
+    }
+    Fact edges = Fact.of(node.getId(), Aspect.CHILDREN);
+    Set<Fact> facts = new LinkedHashSet<>(List.of(edges, Fact.ofExistence(node.getId())));
+    for (ModelNode child : node.listChildren()) {
+      facts.add(Fact.ofExistence(child.getId()));
+      facts.add(Fact.of(child.getId(), Aspect.PARENT));
+    }
+    readsHistory = true;
+    if (!expect.getObservedHash().isEmpty()
+        || !chain.isUnchanged(edges, chain.getEffectiveBase())
+        || chain.findFailedWriter(facts, _ -> true) != null) {
+      addFailure(FailedGuard.of(GuardFailure.CHILDREN_CHANGED, facts));
+    }
+    return operation;
   }
 
-  /** Applies the effect. There is none if it would break the tree, or if a node is missing. */
-  void applyEffect() {
-    effect.run();
+  private Operation evaluateDelete(Delete delete) throws InapplicableException {
+    ModelNode node = findGranted(delete.getNode(), null, Permission.WRITE);
+    if (node.isLive() || chain.isReplayed()) {
+      checkDiscarded(new DiscardGuard(tree, chain, requireLive(node), null));
+    }
+    return operation;
   }
 
-  void addFailure(Failure failure) {
-    failures.add(failure);
+  private Operation evaluateMerge(Merge merge) throws InapplicableException {
+    ModelNode node = findGranted(merge.getNode(), null, Permission.WRITE);
+    if (!chain.isReplayed() && isEndedBy(node, merge)) {
+      chain.getExpansionFacts().add(Fact.ofExistence(node.getId()));
+      return operation;
+    }
+    requireLive(node);
+    ModelNode into = requireLive(findGranted(merge.getInto(), null, Permission.WRITE));
+    requireOutside(into, node);
+    if (!merge.getWithChildren() && merge.getObservedHash().isEmpty() && followsPossibleCopy()) {
+      addFailure(FailedGuard.ofError(ErrorCode.UNSUPPORTED_VERSION));
+    }
+    Expansion expansion = merge.getWithChildren() ? Expansion.create(tree, node, into) : null;
+    checkDiscarded(new DiscardGuard(tree, chain, node, expansion));
+    if (expansion != null && failure == null) {
+      chain.getExpansionFacts().addAll(expansion.listReadFacts(tree));
+    }
+    return operation;
   }
 
-  void addRedirect(ByteString from, ByteString to) {
-    redirects.add(Redirect.newBuilder().setOperationIndex(index).setFrom(from).setTo(to).build());
+  /** Returns whether the node's own tombstone is the one that {@code merge} would write. */
+  private static boolean isEndedBy(ModelNode node, Merge merge) {
+    Position.Ending ending = node.getPosition().ending();
+    return ending != null
+        && node.getLatestVersion().kind() == PositionVersion.Kind.END
+        && ending.top().equals(node)
+        && ending.into() != null
+        && ending.into().getId().equals(merge.getInto())
+        && ending.write().isExpansion() == merge.getWithChildren();
   }
 
-  void setEffect(Runnable newEffect) {
-    effect = newEffect;
+  /** The first SDKs expanded a merge on the device, and copied ensured nodes with such writes. */
+  private boolean followsPossibleCopy() {
+    return chain.listEarlierOperations().stream()
+        .map(Chain.OwnOperation::getOperation)
+        .filter(earlier -> earlier.hasSet() || earlier.hasRepoint())
+        .anyMatch(earlier -> Identifiers.isEnsured(FieldOperation.of(earlier).nodeId()));
   }
 
-  void setFallback(Runnable fallback) {
-    effect = fallback;
-    usesFallback = true;
+  private void checkDiscarded(DiscardGuard guard) {
+    FailedGuard failed = guard.findFailure();
+    readsHistory |= guard.readsHistory();
+    if (failed != null) {
+      addFailure(failed);
+    }
   }
 
-  /** Returns the record of this operation as the writer of {@code nodeId}. */
-  Write createWrite(ByteString nodeId) {
-    return createWrite(nodeId, OperationKind.forNumber(getOperation().getKindCase().getNumber()));
+  private void checkOverwrite(
+      GuardFailure kind, Fact fact, boolean isObserved, boolean isNewValue) {
+    if (isObserved || (isNewValue && !chain.isReplayed())) {
+      return;
+    }
+    readsHistory = true;
+    if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
+      addFailure(FailedGuard.of(kind, List.of(fact)));
+    }
   }
 
-  /** The entries of an {@code otherwise} list are sets, whatever the operation's own kind is. */
-  Write createWrite(ByteString nodeId, OperationKind kind) {
-    return new Write(known.transaction(), index, kind, nodeId, List.copyOf(merges));
+  /** Checks the target of a reference, and returns the value to store. */
+  private Value resolveValue(Value value) throws InapplicableException {
+    if (!value.hasReference()) {
+      return value;
+    }
+    Reference reference = value.getReference();
+    if (reference.getPinned()) {
+      Set<Fact> existence = Set.of(Fact.ofExistence(reference.getNode()));
+      if (tree.findNode(reference.getNode()) == null
+          && chain.findFailedWriter(existence, own -> own.hasInsert() || own.hasEnsure()) != null) {
+        addFailure(FailedGuard.of(GuardFailure.NODE_MISSING, existence));
+      }
+      return limitPinnedTimestamp(value);
+    }
+    ModelNode named = findGranted(reference.getNode(), null, Permission.READ);
+    Position.Ending ending = named.getPosition().ending();
+    boolean isSeenCopy =
+        reference.getIsCopy()
+            && ending != null
+            && (ending.write().getTimestamp() <= chain.getBase() || chain.isOwn(ending.write()));
+    ModelNode target = isSeenCopy ? named : resolveNode(named);
+    return value.toBuilder()
+        .setReference(reference.toBuilder().clearIsCopy().setNode(target.getId()))
+        .build();
   }
 
-  /** Returns the node if it is live, and otherwise null. */
-  @Nullable ModelNode findLive(ByteString id) {
-    ModelNode node = tree.findNode(id);
-    return node != null && state.isLive(node) ? node : null;
+  private Value limitPinnedTimestamp(Value value) {
+    long timestamp = value.getReference().getPinnedTimestamp();
+    if (chain.limitToBackup(timestamp) == timestamp) {
+      return value;
+    }
+    Value.Builder limited = value.toBuilder();
+    limited.getReferenceBuilder().setPinnedTimestamp(chain.limitToBackup(timestamp));
+    return limited.build();
   }
 
-  /** Returns whether {@code id} is one that the author derived for an ensure that was forwarded. */
-  boolean isAlias(ByteString id) {
-    return new Forwarding(tree, state, known, id).isAlias();
+  private ModelNode resolveParent(ByteString id, String childName) throws InapplicableException {
+    ModelNode named = findGranted(id, childName, Permission.WRITE);
+    isParentForwarded = !named.isLive();
+    return resolveNode(named);
   }
 
-  /** Returns the node if it is live. Otherwise adds a failure and returns null. */
-  @Nullable ModelNode requireLive(ByteString id) {
-    ModelNode node = findLive(id);
-    if (node == null) {
-      addFailure(createNotLiveFailure(id));
+  /** Returns {@code node} if it is live, and otherwise the node that merges forward it to. */
+  private ModelNode resolveNode(ModelNode node) throws InapplicableException {
+    Position.Ending ending = node.getPosition().ending();
+    if (ending == null) {
+      return node;
+    }
+    Forwarding forwarding = Forwarding.follow(node);
+    passedNodes.addAll(forwarding.passedNodes());
+    ModelNode target = forwarding.target();
+    if (target == null) {
+      throw abort(createEndedFailure(forwarding.blocker()));
+    }
+    merges.add(ending.write());
+    addRedirect(node.getId(), target.getId());
+    return target;
+  }
+
+  private void addRedirect(ByteString from, ByteString to) {
+    redirects.add(
+        Redirect.newBuilder().setOperationIndex(chain.getIndex()).setFrom(from).setTo(to).build());
+  }
+
+  /** Returns the node or tombstone of {@code id}, and notes the grant that it needs. */
+  private ModelNode findGranted(ByteString id, @Nullable String childName, Permission permission)
+      throws InapplicableException {
+    ModelNode node = requireExisting(id);
+    if (failure == null) {
+      requirements.add(new Requirement(node, childName, permission));
     }
     return node;
   }
 
-  /** As {@link #requireLive}, but follows merges and adds the redirect. */
-  @Nullable ModelNode requireLiveOrForward(ByteString id) {
-    ModelNode node = findLive(id);
-    if (node != null) {
-      return node;
-    }
-    Forwarding forwarding = new Forwarding(tree, state, known, id);
-    ModelNode target = chooseTarget(id, forwarding);
-    if (target == null) {
-      addFailure(createNotLiveFailure(id, forwarding));
-    } else {
-      merges.addAll(forwarding.getMerges());
-      addRedirect(id, target.getId());
-    }
-    return target;
-  }
-
-  /** Checks the target of a reference, and returns the value to store. */
-  Value requireTarget(Value value) {
-    if (!value.hasReference()) {
-      return value;
-    }
-    ByteString id = value.getReference().getNode();
-    if (value.getReference().getPinned()) {
-      ModelNode node = tree.findNode(id);
-      if (node == null || !state.isLive(node)) {
-        addPinnedTargetFailure(id, node);
-      }
-      return value;
-    }
-    ModelNode target =
-        value.getReference().getIsCopy() && hasSeenEnd(id)
-            ? tree.findNode(id)
-            : requireLiveOrForward(id);
-    return target == null
-        ? value
-        : Value.newBuilder()
-            .setReference(value.getReference().toBuilder().clearIsCopy().setNode(target.getId()))
-            .build();
-  }
-
-  private boolean hasSeenEnd(ByteString id) {
+  private ModelNode requireExisting(ByteString id) throws InapplicableException {
     ModelNode node = tree.findNode(id);
-    Position position = node == null ? null : state.getPosition(node);
-    Position.Ending ending = position == null ? null : position.ending();
-    return ending != null
-        && known.hasSeen(ending.write())
-        && !new Forwarding(tree, state, known, id).isAlias();
+    if (node == null) {
+      throw abort(FailedGuard.of(GuardFailure.NODE_MISSING, List.of(Fact.ofExistence(id))));
+    }
+    return node;
   }
 
-  Failure createNotLiveFailure(ByteString id) {
-    return createNotLiveFailure(id, new Forwarding(tree, state, known, id));
+  private ModelNode requireLive(ModelNode node) throws InapplicableException {
+    if (!node.isLive()) {
+      throw abort(createEndedFailure(node));
+    }
+    return node;
   }
 
-  @Override
-  public String toString() {
-    return "operation " + index + " (" + getOperation().getKindCase() + ")";
+  private static FailedGuard createEndedFailure(ModelNode node) {
+    return FailedGuard.of(GuardFailure.NODE_ENDED, List.of(Fact.ofExistence(node.getId())));
   }
 
-  /** A pinned target that the author cannot have seen may fail the operation, but need not. */
-  private void addPinnedTargetFailure(ByteString id, @Nullable ModelNode node) {
-    if (node == null || !known.isLive(node)) {
-      addFailure(
-          Failure.create(
-                  GuardFailure.NODE_MISSING,
-                  "the pinned target " + Identifiers.formatNodeId(id) + " does not exist",
-                  Stream.empty(),
-                  Stream.of(StateItem.of(id, Aspect.EXISTENCE)))
-              .withRequired(false));
+  /** Requires that no child of {@code parent} but {@code claimantId} is called {@code name}. */
+  private void requireFreeName(ModelNode parent, String name, @Nullable ByteString claimantId)
+      throws InapplicableException {
+    ModelNode holder = parent.findLiveChild(name);
+    if (holder == null || holder.getId().equals(claimantId)) {
+      return;
+    }
+    List<Fact> facts = new ArrayList<>(Fact.listPosition(holder.getId()));
+    ByteString claimant =
+        claimantId == null
+            ? Outcome.createPlain(chain.getTransaction(), chain.getIndex()).nodeId()
+            : claimantId;
+    facts.add(Fact.of(claimant, Aspect.PARENT));
+    facts.add(Fact.of(claimant, Aspect.NAME));
+    throw abort(FailedGuard.of(GuardFailure.NAME_TAKEN, facts));
+  }
+
+  private void requireOutside(ModelNode destination, ModelNode node) throws InapplicableException {
+    List<ModelNode> lineage = destination.listLineage();
+    int depth = lineage.indexOf(node);
+    if (depth >= 0) {
+      List<Fact> parents =
+          lineage.subList(0, depth).stream()
+              .map(step -> Fact.of(step.getId(), Aspect.PARENT))
+              .toList();
+      throw abort(FailedGuard.of(GuardFailure.CYCLE, parents));
     }
   }
 
-  private Failure createNotLiveFailure(ByteString id, Forwarding forwarding) {
-    ModelNode node = tree.findNode(id);
-    Stream<StateItem> existence =
-        forwarding.streamRequestedIds().map(requested -> StateItem.of(requested, Aspect.EXISTENCE));
-    if (node == null || state.getPosition(node) == null) {
-      return Failure.create(
-          forwarding.isAlias() ? GuardFailure.NODE_ENDED : GuardFailure.NODE_MISSING,
-          "node " + Identifiers.formatNodeId(id) + " does not exist",
-          forwarding.streamCauses(),
-          existence);
+  private void addFailure(FailedGuard failed) {
+    if (failure == null) {
+      failure = failed;
     }
-    return Failure.create(
-        GuardFailure.NODE_ENDED,
-        node + " has ended",
-        Stream.concat(
-            node.streamWrites(version -> version.kind() == PositionVersion.Kind.END),
-            forwarding.streamCauses()),
-        Stream.concat(existence, StateItem.streamOf(state.getLineage(node), Aspect.PARENT)));
   }
 
-  /** Returns the target that the verdict implies if it is a possible one, or else the usual one. */
-  private @Nullable ModelNode chooseTarget(ByteString id, Forwarding forwarding) {
-    ModelNode target = forwarding.findTarget();
-    Verdict verdict = known.transaction().getVerdict();
-    for (Redirect redirect : verdict.getRedirectsList()) {
-      if (redirect.getOperationIndex() == index && redirect.getFrom().equals(id)) {
-        ModelNode claimed = tree.findNode(redirect.getTo());
-        return Objects.equals(claimed, target) || forwarding.listPossibleTargets().contains(claimed)
-            ? claimed
-            : target;
-      }
-    }
-    // A failed verdict has no redirects, but it may show that the server found a target.
-    boolean failedLater =
-        !known.transaction().isCommitted()
-            && (index < verdict.getOperationIndex()
-                || (verdict.getGuardFailure() != GuardFailure.NODE_ENDED
-                    && verdict.getGuardFailure() != GuardFailure.NODE_MISSING));
-    return (target == null || forwarding.isAlias()) && failedLater
-        ? forwarding.listPossibleTargets().stream().findFirst().orElse(target)
-        : target;
-  }
-
-  private Evaluation runGuard() {
-    Operation operation = getOperation();
-    FieldGuards fields = new FieldGuards(this);
-    StructureGuards structure = new StructureGuards(this);
-    switch (operation.getKindCase()) {
-      case INSERT -> structure.evaluateInsert(operation.getInsert());
-      case ENSURE -> structure.evaluateEnsure(operation.getEnsure());
-      case SET -> fields.evaluateSet(operation.getSet());
-      case REPOINT -> fields.evaluateSet(operation.getRepoint());
-      case MOVE -> structure.evaluateMove(operation.getMove());
-      case RENAME -> structure.evaluateRename(operation.getRename());
-      case ADD -> fields.evaluateAdd(operation.getAdd());
-      case MAX -> fields.evaluateExtremum(operation.getMax(), FieldEffect.Kind.MAX);
-      case MIN -> fields.evaluateExtremum(operation.getMin(), FieldEffect.Kind.MIN);
-      case DELETE -> structure.evaluateDelete(operation.getDelete());
-      case EXPECT -> fields.evaluateExpect(operation.getExpect());
-      case EXPECT_CHILDREN -> structure.evaluateExpectChildren(operation.getExpectChildren());
-      case MERGE -> structure.evaluateMerge(operation.getMerge());
-      case RESOLVE -> evaluateResolve(operation.getResolve());
-      case KIND_NOT_SET -> throw new IllegalArgumentException("operation has no kind");
-    }
-    return this;
-  }
-
-  private void evaluateResolve(Resolve resolve) {
-    Write first = tree.findResolve(resolve.getTransaction());
-    if (first == null) {
-      setEffect(() -> tree.addResolve(resolve.getTransaction(), createWrite(ByteString.EMPTY)));
-    } else if (!isAtBase() || first.transaction().equals(known.transaction())) {
-      addFailure(
-          Failure.create(
-              GuardFailure.ALREADY_RESOLVED,
-              first.transaction() + " has resolved it",
-              Stream.of(first),
-              Stream.empty()));
-    }
+  private InapplicableException abort(FailedGuard failed) {
+    addFailure(failed);
+    return new InapplicableException();
   }
 }

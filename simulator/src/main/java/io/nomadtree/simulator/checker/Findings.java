@@ -13,12 +13,18 @@ final class Findings {
   enum Counter {
     COMMITS("commits"),
     COMMITTED_OPERATIONS("committedOperations"),
+    COMMITTED_RETRIES("committedRetries"),
     FALLBACKS("fallbacks"),
     REDIRECTS("redirects"),
     REFUSALS("refusals"),
     DEPENDENT_VERDICTS("dependentVerdicts"),
     INVALID_VERDICTS("invalidVerdicts"),
+    ALTERNATIVE_VERDICTS("alternativeVerdicts"),
+    DISPLAYED_OPERATIONS("operationsCheckedAgainstView"),
+    CAUTIOUS_FAILURES("deletesAndMergesFailedOnDisplayedData"),
+    IMPRECISE_CONFLICTS("conflictsWithDisplayedResult"),
     REPEATED_VERDICTS("repeatedVerdicts"),
+    RESTORES("restores"),
     RESOLUTIONS("resolutions"),
     SYNCS("syncs"),
     REPLICAS("replicas"),
@@ -55,6 +61,12 @@ final class Findings {
 
   void addCount(Counter counter, long count) {
     counts.merge(counter, count, Long::sum);
+  }
+
+  /** Begins the replay of the next epoch. A restore loses what the last one left undecided. */
+  void beginEpoch() {
+    undecidedCount = 0;
+    certainTimestamp = Long.MAX_VALUE;
   }
 
   /** Notes a transaction without a verdict, which may have committed above {@code timestamp}. */

@@ -20,6 +20,8 @@ public final class HistoryChecker {
   /** For each device, its events in each recorder. A restarted device has several. */
   private final Map<String, List<List<HistoryEvent>>> eventsByDevice = new TreeMap<>();
 
+  private final Epochs epochs = new Epochs();
+
   private HistoryChecker() {}
 
   /** Checks the events of one recorder, in the order of recording. */
@@ -42,6 +44,7 @@ public final class HistoryChecker {
   private Consumer<HistoryEvent> createCollector() {
     Map<String, List<HistoryEvent>> lists = new HashMap<>();
     return event -> {
+      epochs.addEvent(event);
       if (event.hasCredentials()) {
         // The device can have run in another recorder since its last event in this one.
         lists.remove(event.getDevice());
@@ -57,17 +60,26 @@ public final class HistoryChecker {
   }
 
   private CheckResult runChecks() {
-    HistoryIndex history = new HistoryIndex();
     Findings findings = new Findings();
-    eventsByDevice.forEach(
-        (deviceName, lists) -> {
-          DeviceLoader loader = new DeviceLoader(history, findings, deviceName);
-          lists.sort(Comparator.comparingLong(events -> events.getFirst().getTimeNanos()));
-          lists.forEach(events -> events.forEach(loader::addEvent));
-          // The replay frees each transaction's content, so no event may keep it reachable.
-          lists.forEach(List::clear);
-        });
-    new Replay(history, findings).run();
+    for (List<List<HistoryEvent>> lists : eventsByDevice.values()) {
+      lists.sort(Comparator.comparingLong(events -> events.getFirst().getTimeNanos()));
+    }
+    List<Integer> usedEpochs = epochs.listEpochs();
+    findings.addCount(Findings.Counter.RESTORES, usedEpochs.size() - 1);
+    for (int epoch : usedEpochs) {
+      HistoryIndex history = new HistoryIndex(epochs, epoch);
+      findings.beginEpoch();
+      eventsByDevice.forEach(
+          (deviceName, lists) -> {
+            DeviceLoader loader = new DeviceLoader(history, findings, deviceName);
+            lists.forEach(events -> events.forEach(loader::addEvent));
+            if (epoch == usedEpochs.getLast()) {
+              // The model needs the memory.
+              lists.forEach(List::clear);
+            }
+          });
+      new Replay(history, findings).run();
+    }
     return findings.createResult();
   }
 }

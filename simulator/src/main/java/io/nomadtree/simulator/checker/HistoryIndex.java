@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The events of all devices, indexed for the replay. {@link DeviceLoader} fills it. */
+/**
+ * The events of all devices that belong to one epoch or to the backups that it was restored from,
+ * indexed for the replay. {@link DeviceLoader} fills it.
+ */
 final class HistoryIndex {
   /** A request with which a device allowed the server to advance its pin. */
   record PinRequest(DeviceEntry device, long timeNanos, long oldestBase) {}
@@ -23,6 +27,78 @@ final class HistoryIndex {
   private final Map<Long, List<PinRequest>> pinRequestsByHomeKey = new HashMap<>();
   private final List<Observation> observations = new ArrayList<>();
   private final List<Resolution> resolutions = new ArrayList<>();
+
+  private final Map<TransactionId, ViewEvent> views = new HashMap<>();
+  private final Map<TransactionEntry, List<TransactionEntry>> retriesByFirstAttempt =
+      new HashMap<>();
+  private final Epochs epochs;
+  private final int epoch;
+
+  /** This epoch and its ancestors, each with the last timestamp that this one inherits. */
+  private final Map<Integer, Long> epochLimits;
+
+  HistoryIndex(Epochs epochs, int epoch) {
+    this.epochs = epochs;
+    this.epoch = epoch;
+    epochLimits = epochs.getAncestorLimits(epoch);
+  }
+
+  Epochs getEpochs() {
+    return epochs;
+  }
+
+  /** Returns the timestamp up to which this epoch has the history of {@code otherEpoch}. */
+  long getSharedTimestamp(int otherEpoch) {
+    return otherEpoch == 0 ? Long.MAX_VALUE : epochs.getSharedTimestamp(otherEpoch, epoch);
+  }
+
+  boolean isCurrentEpoch(int otherEpoch) {
+    return Epochs.normalize(otherEpoch) == epoch;
+  }
+
+  /** Returns whether the history of this epoch has or begins with that of {@code otherEpoch}. */
+  boolean descendsFrom(int otherEpoch) {
+    return epochLimits.containsKey(Epochs.normalize(otherEpoch));
+  }
+
+  /** Returns whether {@code verdict} was given in this epoch, or is in its backup. */
+  boolean holdsVerdict(Verdict verdict) {
+    return verdict.getTimestamp()
+        <= epochLimits.getOrDefault(Epochs.normalize(verdict.getEpoch()), -1L);
+  }
+
+  /** Returns whether the verdict of {@code entry} comes from a backup. */
+  boolean isInherited(TransactionEntry entry) {
+    return !isCurrentEpoch(entry.getVerdict().getEpoch());
+  }
+
+  void addView(ViewEvent view) {
+    views.put(view.getTransaction(), view);
+  }
+
+  boolean hasViews() {
+    return !views.isEmpty();
+  }
+
+  @Nullable ViewEvent findView(TransactionId id) {
+    return views.get(id);
+  }
+
+  /** Links {@code retry} to its first attempt, if the history has that. */
+  void addRetry(TransactionEntry retry, TransactionId firstAttemptId) {
+    TransactionEntry first = findTransaction(firstAttemptId);
+    if (first != null) {
+      retry.setFirstAttempt(first);
+      retriesByFirstAttempt.computeIfAbsent(first, _ -> new ArrayList<>()).add(retry);
+    }
+  }
+
+  /** Returns the attempts of one piece of work that have been replayed, newest first. */
+  List<TransactionEntry> listAttempts(TransactionEntry first) {
+    List<TransactionEntry> attempts = new ArrayList<>(List.of(first));
+    attempts.addAll(retriesByFirstAttempt.getOrDefault(first, List.of()));
+    return attempts.reversed();
+  }
 
   /** Returns the entry for this ID and content, which it creates if there is none. */
   TransactionEntry addTransaction(SentTransaction sent) {
@@ -52,13 +128,15 @@ final class HistoryIndex {
     return null;
   }
 
-  /** Returns whether transaction {@code id} was refused or invalid before {@code later}. */
-  boolean hasFailedBefore(TransactionId id, TransactionEntry later) {
+  /** Returns transaction {@code id} if it was refused or invalid before {@code later}, or null. */
+  @Nullable TransactionEntry findFailedBefore(TransactionId id, TransactionEntry later) {
     TransactionEntry entry = findTransaction(id);
     return entry != null
-        && entry.hasVerdict()
-        && !entry.isCommitted()
-        && entry.getTimestamp() < later.getTimestamp();
+            && entry.hasVerdict()
+            && !entry.isCommitted()
+            && entry.getTimestamp() < later.getTimestamp()
+        ? entry
+        : null;
   }
 
   /** Returns the grants of {@code credentials}: the same object for equal credentials. */
@@ -85,14 +163,18 @@ final class HistoryIndex {
     pinRequestsByHomeKey.computeIfAbsent(homeKey, _ -> new ArrayList<>()).add(request);
   }
 
-  /** Returns whether the store's pin can have passed {@code base} before {@code entry} arrived. */
-  boolean isBelowPin(TransactionEntry entry, long base) {
+  /**
+   * Returns whether the store's pin can have passed the history that {@code entry} needs before it
+   * arrived. Its sender must keep the pin at {@code effectiveBase}, but a clone cannot know that.
+   */
+  boolean isBelowPin(TransactionEntry entry, long base, long effectiveBase) {
     for (PinRequest request :
         pinRequestsByHomeKey.getOrDefault(entry.getId().getHomeKey(), List.of())) {
       boolean isSender =
           entry.getSenders().stream().anyMatch(sender -> sender.device().equals(request.device()));
       long deadlineNanos = isSender ? entry.getSendTimeNanos() : entry.getVerdictTimeNanos();
-      if (request.oldestBase() > base && request.timeNanos() < deadlineNanos) {
+      if (request.oldestBase() > (isSender ? base : effectiveBase)
+          && request.timeNanos() < deadlineNanos) {
         return true;
       }
     }

@@ -21,23 +21,37 @@ final class Identifiers {
   private Identifiers() {}
 
   static ByteString getInsertedId(TransactionId transaction, int operationIndex, Insert insert) {
+    if (!insert.getId().isEmpty()) {
+      return insert.getId();
+    }
     long placementKey =
         insert.hasPlacementKey() ? insert.getPlacementKey() : wrap(insert.getParent()).getLong();
     return createNodeId(placementKey, transaction.getNonce(), operationIndex);
   }
 
   static ByteString getEnsuredId(ByteString parent, String name) {
-    try {
-      byte[] input = parent.concat(ByteString.copyFromUtf8(name)).toByteArray();
-      long group = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(input)).getLong();
-      return createNodeId(wrap(parent).getLong(), group, ENSURED_ORDINAL);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    byte[] hash = computeSha256(parent.concat(ByteString.copyFromUtf8(name)));
+    return createNodeId(wrap(parent).getLong(), ByteBuffer.wrap(hash).getLong(), ENSURED_ORDINAL);
   }
 
   static boolean isEnsured(ByteString nodeId) {
     return wrap(nodeId).getInt(ORDINAL_OFFSET) == ENSURED_ORDINAL;
+  }
+
+  static long getGroup(ByteString nodeId) {
+    return wrap(nodeId).getLong(Long.BYTES);
+  }
+
+  static boolean isNodeId(ByteString bytes) {
+    return bytes.size() == NODE_ID_BYTES;
+  }
+
+  static byte[] computeSha256(ByteString input) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(input.toByteArray());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Returns the names of an absolute path, from the root down. */
@@ -67,7 +81,7 @@ final class Identifiers {
   }
 
   private static ByteBuffer wrap(ByteString nodeId) {
-    if (nodeId.size() != NODE_ID_BYTES) {
+    if (!isNodeId(nodeId)) {
       throw new IllegalArgumentException(
           "node ID has " + nodeId.size() + " bytes; expected " + NODE_ID_BYTES);
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +30,9 @@ final class ModelNode {
   /** The encoded Insert, until a field is first used: most nodes of a storm never are. */
   private byte @Nullable [] encodedInsert;
 
-  private @Nullable Map<String, FieldHistory> fields;
+  private @Nullable Map<String, FactHistory> fields;
 
-  /** Every node that was ever a child, each once. */
+  /** Every node that was ever a live child, each once. */
   private List<ModelNode> allChildren = List.of();
 
   private Map<String, ModelNode> liveChildrenByName = Map.of();
@@ -59,7 +58,7 @@ final class ModelNode {
   }
 
   Position getPosition() {
-    return version.actual();
+    return version.position();
   }
 
   PositionVersion getLatestVersion() {
@@ -71,23 +70,83 @@ final class ModelNode {
     return Stream.iterate(version, Objects::nonNull, PositionVersion::previous);
   }
 
-  /** Returns the operations of the matching position versions, except those that had no effect. */
-  Stream<Write> streamWrites(Predicate<PositionVersion> filter) {
-    return streamVersions()
-        .filter(candidate -> !candidate.isNoOp() && filter.test(candidate))
-        .map(PositionVersion::write);
-  }
-
-  /** Returns the operation that opened the latest validity interval. */
+  /** Returns the operation that opened the latest validity interval, which must exist. */
   Write getCreation() {
     return streamVersions()
-        .filter(
-            candidate ->
-                candidate.kind() == PositionVersion.Kind.CREATE
-                    && (candidate.previous() == null || !candidate.previous().actual().isLive()))
+        .filter(PositionVersion::opensInterval)
         .findFirst()
         .orElseThrow()
         .write();
+  }
+
+  /** Returns the position at {@code timestamp}, or null if the node had none yet. */
+  @Nullable Position findPositionAt(long timestamp) {
+    PositionVersion candidate = version;
+    while (candidate != null && candidate.write().getTimestamp() > timestamp) {
+      candidate = candidate.previous();
+    }
+    return candidate == null ? null : candidate.position();
+  }
+
+  boolean isLive() {
+    return getPosition().isLive();
+  }
+
+  boolean isEnsured() {
+    return Identifiers.isEnsured(id);
+  }
+
+  /** Returns the current or last parent, which is null for the root. */
+  @Nullable ModelNode getParent() {
+    return getPosition().parent();
+  }
+
+  String getName() {
+    return getPosition().name();
+  }
+
+  /** Returns the node and its current or last ancestors, upwards. */
+  List<ModelNode> listLineage() {
+    List<ModelNode> lineage = new ArrayList<>();
+    for (ModelNode node = this; node != null; node = node.getParent()) {
+      lineage.add(node);
+    }
+    return lineage;
+  }
+
+  /** Returns the node and the nodes that its ID derives from. */
+  List<ModelNode> listEnsuredPath() {
+    List<ModelNode> path = new ArrayList<>(List.of(this));
+    while (path.getLast().isEnsured()) {
+      path.add(Objects.requireNonNull(path.getLast().getParent()));
+    }
+    return path;
+  }
+
+  /** Returns the current or last names from the root down to the node. */
+  List<String> getPath() {
+    return listLineage().reversed().stream().skip(1).map(ModelNode::getName).toList();
+  }
+
+  List<ModelNode> listChildren() {
+    return allChildren.stream().filter(child -> child.getPosition().isLiveChildOf(this)).toList();
+  }
+
+  /** Returns the node and its live descendants, each before its children. */
+  List<ModelNode> listSubtree() {
+    List<ModelNode> subtree = new ArrayList<>(List.of(this));
+    for (int i = 0; i < subtree.size(); i++) {
+      subtree.addAll(subtree.get(i).listChildren());
+    }
+    return subtree;
+  }
+
+  /** Returns the fields that have a value. */
+  Map<String, Value> getValues() {
+    Map<String, Value> values = new TreeMap<>();
+    getFields().forEach((name, history) -> values.put(name, history.getValue()));
+    values.values().removeIf(ModelValues::isAbsent);
+    return values;
   }
 
   List<ModelNode> getAllChildren() {
@@ -99,7 +158,7 @@ final class ModelNode {
   }
 
   /** Returns the history of every field that was ever used, by name. */
-  Map<String, FieldHistory> getFields() {
+  Map<String, FactHistory> getFields() {
     if (fields == null) {
       fields = decodeFields();
       encodedInsert = null;
@@ -107,8 +166,8 @@ final class ModelNode {
     return fields;
   }
 
-  FieldHistory getField(String name) {
-    return getFields().computeIfAbsent(name, _ -> new FieldHistory());
+  FactHistory getField(String name) {
+    return getFields().computeIfAbsent(name, _ -> new FactHistory(ModelValues.ABSENT));
   }
 
   long getHeaderDigest() {
@@ -138,13 +197,7 @@ final class ModelNode {
             .setName(position.name())
             .setValidFrom(position.validFrom());
     if (includesFields) {
-      getFields()
-          .forEach(
-              (name, history) -> {
-                if (!ModelValues.isAbsent(history.getValue())) {
-                  node.addFields(Field.newBuilder().setName(name).setValue(history.getValue()));
-                }
-              });
+      getValues().forEach((name, value) -> node.addFieldsBuilder().setName(name).setValue(value));
     }
     return node.build();
   }
@@ -161,7 +214,8 @@ final class ModelNode {
     Position position = getPosition();
     if (position.parent() != null && position.isLive()) {
       if (!position.name().isEmpty()) {
-        position.parent().liveChildrenByName.remove(position.name());
+        // Within a mergeWithChildren, a child can have taken the name of its duplicate already.
+        position.parent().liveChildrenByName.remove(position.name(), this);
       }
       addSubtreeToAncestors(-1);
     }
@@ -191,7 +245,7 @@ final class ModelNode {
   /** Returns the current or last path, and the ID. */
   @Override
   public String toString() {
-    return TreeView.CURRENT.getPath(this).stream()
+    return getPath().stream()
         .map(name -> name.isEmpty() ? "(unnamed)" : name)
         .collect(Collectors.joining("/", "/", " [" + Identifiers.formatNodeId(id) + "]"));
   }
@@ -240,16 +294,16 @@ final class ModelNode {
     }
   }
 
-  private Map<String, FieldHistory> decodeFields() {
-    Map<String, FieldHistory> histories = new TreeMap<>();
+  private Map<String, FactHistory> decodeFields() {
+    Map<String, FactHistory> histories = new TreeMap<>();
     if (encodedInsert == null) {
       return histories;
     }
     Write creation = streamVersions().toList().getLast().write();
     try {
       for (Field field : Insert.parseFrom(encodedInsert).getFieldsList()) {
-        FieldHistory history = new FieldHistory();
-        history.addVersion(creation, FieldEffect.createSet(field.getValue()), field.getValue());
+        FactHistory history = new FactHistory(ModelValues.ABSENT);
+        history.addVersion(creation, field.getValue());
         histories.put(field.getName(), history);
       }
     } catch (InvalidProtocolBufferException e) {

@@ -6,70 +6,117 @@ import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.simulator.checker.Fact.Aspect;
+import io.nomadtree.simulator.checker.PositionVersion.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sequential model: a versioned tree that applies effects and checks no guards. It keeps every
+ * The sequential model: a versioned tree that stores writes and checks no guards. It keeps every
  * version with the operation that wrote it. Not thread-safe.
  */
 final class ModelTree {
-  /** A write of a live reference, which may have been overwritten since. */
-  record Referrer(ModelNode node, String field, Write write) {}
-
   /**
-   * An ensure made {@code target} the meaning of the ID that its author computed. If it was not
-   * forwarded, {@code target} has that ID, and an earlier alias ends.
+   * A forwarded or mispredicted operation of {@code transaction}.
+   *
+   * @param affectsOwnTransaction false if only later transactions count it as unseen
    */
-  record Alias(Write write, ByteString requestedParentId, ModelNode target) {}
+  record UnpredictedWrite(TransactionEntry transaction, boolean affectsOwnTransaction) {}
 
-  /** An addition that merges forwarded away from the field that it named. */
-  record DivertedAdd(Write write, int deltaSign) {}
+  private static final Value FALSE = ModelValues.createBoolean(false);
+  private static final Value TRUE = ModelValues.createBoolean(true);
 
   private final Map<ByteString, ModelNode> nodes = new HashMap<>();
-  private final Map<ModelNode, List<Referrer>> referrers = new HashMap<>();
-  private final Map<ByteString, List<Alias>> aliases = new HashMap<>();
+
+  /** By target, the fields that ever held a live reference to it. */
+  private final Map<ByteString, List<Fact>> references = new HashMap<>();
+
+  /** By fact, the forwarded and mispredicted operations that named it, oldest first. */
+  private final Map<Fact, List<UnpredictedWrite>> unpredictedWrites = new HashMap<>();
+
   private final Map<TransactionId, List<Write>> resolves = new HashMap<>();
-  private final Map<StateItem, List<DivertedAdd>> divertedAdds = new HashMap<>();
   private final ModelNode root;
 
   /** Reverts the changes since {@link #beginTrial}, newest first. Null outside a trial. */
   private @Nullable Deque<Runnable> undoLog;
 
   ModelTree() {
-    Write write =
-        new Write(
-            new TransactionEntry(TransactionId.getDefaultInstance(), ByteString.EMPTY),
-            0,
-            OperationKind.INSERT,
+    TransactionEntry entry =
+        new TransactionEntry(TransactionId.getDefaultInstance(), ByteString.EMPTY);
+    Write write = new Write(entry, 0, OperationKind.INSERT, Identifiers.ROOT_ID, false);
+    root =
+        createNode(
             Identifiers.ROOT_ID,
-            List.of());
-    root = createNode(write, new Position(null, "", 0, null), Insert.getDefaultInstance());
+            new PositionVersion(write, Kind.CREATE, new Position(null, "", 0, null), null),
+            Insert.getDefaultInstance());
   }
 
   ModelNode getRoot() {
     return root;
   }
 
-  /** Returns the node, live or ended, or null if it never existed. */
+  /** Returns null unless the ID has a live node or a tombstone. */
   @Nullable ModelNode findNode(ByteString id) {
     return nodes.get(id);
   }
 
-  List<Referrer> getReferrers(ModelNode target) {
-    return referrers.getOrDefault(target, List.of());
+  /** Returns the node or tombstone of an ID that has one. */
+  ModelNode getNode(ByteString id) {
+    return Objects.requireNonNull(nodes.get(id));
   }
 
-  List<Alias> getAliases(ByteString id) {
-    return aliases.getOrDefault(id, List.of());
+  Collection<ModelNode> getNodes() {
+    return nodes.values();
+  }
+
+  /** Returns the fields of live nodes that hold a live reference to {@code target}. */
+  List<Fact> listReferences(ModelNode target) {
+    return references.getOrDefault(target.getId(), List.of()).stream()
+        .distinct()
+        .filter(
+            fact ->
+                ModelValues.areEqual(
+                    getHistory(fact).getValue(), ModelValues.createReference(target.getId())))
+        .toList();
+  }
+
+  /** Returns the history of a fact that is not {@code CHILDREN}. */
+  FactHistory getHistory(Fact fact) {
+    ModelNode node = nodes.get(fact.nodeId());
+    if (node != null && fact.aspect() == Aspect.FIELD) {
+      return node.getField(fact.field());
+    }
+    FactHistory history =
+        new FactHistory(fact.aspect() == Aspect.EXISTENCE ? FALSE : ModelValues.ABSENT);
+    if (node != null) {
+      node.streamVersions()
+          .toList()
+          .reversed()
+          .forEach(version -> addPositionVersion(history, fact.aspect(), version));
+    }
+    return history;
+  }
+
+  /** Returns the history of {@code fact}, or one for each edge if it is {@code CHILDREN}. */
+  List<FactHistory> listHistories(Fact fact) {
+    if (fact.aspect() != Aspect.CHILDREN) {
+      return List.of(getHistory(fact));
+    }
+    ModelNode parent = nodes.get(fact.nodeId());
+    return parent == null
+        ? List.of()
+        : parent.getAllChildren().stream().map(child -> getEdgeHistory(parent, child)).toList();
+  }
+
+  List<UnpredictedWrite> getUnpredictedWrites(Fact fact) {
+    return unpredictedWrites.getOrDefault(fact, List.of());
   }
 
   /** Returns the first committed resolve of {@code transaction}, or null. */
@@ -88,156 +135,134 @@ final class ModelTree {
     undoLog = null;
   }
 
-  /** Creates the node that {@code write} names, with the name and fields of {@code insert}. */
-  ModelNode insertNode(Write write, ModelNode parent, Insert insert) {
+  /** Creates node {@code id} with the name and fields of {@code insert}. */
+  ModelNode insertNode(Write write, ByteString id, ModelNode parent, Insert insert) {
     Position position = new Position(parent, insert.getName(), write.getTimestamp(), null);
-    ModelNode node = createNode(write, position, insert);
-    logUndo(
-        () -> {
-          node.unlink();
-          nodes.remove(node.getId());
-        });
+    ModelNode node =
+        createNode(id, new PositionVersion(write, Kind.CREATE, position, null), insert);
     addChild(parent, node);
     for (Field field : insert.getFieldsList()) {
-      addReferrer(write, node, field.getName(), field.getValue());
+      addReference(node, field.getName(), field.getValue());
     }
     return node;
   }
 
-  /** Returns the node that {@code write} names, after creating or opening it if necessary. */
-  ModelNode ensureNode(Write write, ModelNode parent, String name) {
-    ModelNode node = nodes.get(write.nodeId());
+  /** Returns the child with the derived ID, after creating or opening it if necessary. */
+  ModelNode ensureNode(Write write, ByteString id, ModelNode parent, String name) {
+    ModelNode node = nodes.get(id);
     if (node == null) {
-      return insertNode(write, parent, Insert.newBuilder().setName(name).build());
+      return insertNode(write, id, parent, Insert.newBuilder().setName(name).build());
     }
-    Position intended = new Position(parent, name, write.getTimestamp(), null);
-    Position actual = node.getPosition().isLive() ? node.getPosition() : intended;
-    addVersion(node, write, PositionVersion.Kind.CREATE, intended, actual);
+    Position position =
+        node.isLive() ? node.getPosition() : new Position(parent, name, write.getTimestamp(), null);
+    addVersion(node, write, Kind.CREATE, position);
     return node;
   }
 
   void moveNode(Write write, ModelNode node, ModelNode parent) {
-    if (node.streamVersions().noneMatch(version -> parent.equals(version.actual().parent()))) {
-      addChild(parent, node);
-    }
-    Position position = node.getPosition().withParent(parent);
-    addVersion(node, write, PositionVersion.Kind.MOVE, position, position);
+    addVersion(node, write, Kind.MOVE, node.getPosition().withParent(parent));
   }
 
   void renameNode(Write write, ModelNode node, String name) {
-    Position position = node.getPosition().withName(name);
-    addVersion(node, write, PositionVersion.Kind.RENAME, position, position);
+    addVersion(node, write, Kind.RENAME, node.getPosition().withName(name));
   }
 
-  /**
-   * Ends the current subtree of {@code ending.top()}. The other nodes of the subtree that the
-   * author knows, which unseen operations ended or moved away, end in the author's view alone.
-   */
-  void endSubtree(Position.Ending ending, KnownView known) {
-    ModelNode top = ending.top();
-    Set<ModelNode> knownNodes = new LinkedHashSet<>(known.getSubtree(top));
-    List<ModelNode> endedNodes = listDescendantsEndedAfter(top, known.base());
-    if (top.getPosition().isLive()) {
-      for (ModelNode node : TreeView.CURRENT.getSubtree(top).reversed()) {
-        knownNodes.remove(node);
-        endNode(node, ending, /* isActual= */ true);
-      }
+  /** Ends a node that has no live children, and removes its fields. */
+  void endNode(ModelNode node, Position.Ending ending) {
+    for (String field : node.getValues().keySet()) {
+      writeField(ending.write(), node, field, ModelValues.ABSENT);
     }
-    // A node that had left the subtree took its descendants along, so the delete has no effect on
-    // what the author knows about those.
-    for (ModelNode node : List.copyOf(knownNodes)) {
-      if (!node.equals(top) && node.getPosition().isLive() && knownNodes.contains(node)) {
-        known.getSubtree(node).stream().skip(1).forEach(knownNodes::remove);
-      }
-    }
-    knownNodes.addAll(endedNodes);
-    knownNodes.forEach(node -> endNode(node, ending, /* isActual= */ false));
+    addVersion(node, ending.write(), Kind.END, node.getPosition().withEnding(ending));
   }
 
-  /** A later transaction of the author can have a base at which these nodes were live. */
-  private static List<ModelNode> listDescendantsEndedAfter(ModelNode top, long timestamp) {
-    List<ModelNode> nodes = new ArrayList<>(List.of(top));
-    for (int i = 0; i < nodes.size(); i++) {
-      ModelNode parent = nodes.get(i);
-      parent.getAllChildren().stream()
-          .filter(child -> parent.equals(child.getPosition().parent()))
-          .forEach(nodes::add);
+  /** Forwards the ID that an ensure of {@code name} under the ended {@code parent} requested. */
+  void addForwardingTombstone(ModelNode parent, String name, ModelNode target) {
+    ByteString id = Identifiers.getEnsuredId(parent.getId(), name);
+    Write write = Objects.requireNonNull(parent.getPosition().ending()).write();
+    // Its ending refers to the node, so a new node needs a provisional version first.
+    Position position = new Position(parent, name, 0, parent.getPosition().ending());
+    ModelNode node = nodes.get(id);
+    if (node == null) {
+      node =
+          createNode(
+              id,
+              new PositionVersion(write, Kind.FORWARD, position, null),
+              Insert.getDefaultInstance());
     }
-    nodes.removeIf(
-        node -> {
-          Position.Ending ending = node.getPosition().ending();
-          return ending == null || ending.write().getTimestamp() <= timestamp;
+    addVersion(
+        node, write, Kind.FORWARD, position.withEnding(new Position.Ending(write, node, target)));
+  }
+
+  void writeField(Write write, ModelNode node, String field, Value value) {
+    FactHistory history = node.getField(field);
+    Value oldValue = history.getValue();
+    node.updateFieldDigest(field, oldValue, value);
+    history.addVersion(write, value);
+    logUndo(
+        () -> {
+          history.removeLastVersion();
+          node.updateFieldDigest(field, value, oldValue);
         });
-    return nodes;
+    addReference(node, field, value);
   }
 
-  void writeField(Write write, ModelNode node, String field, FieldEffect effect) {
-    Value value = effect.applyTo(node.getField(field).getValue());
-    addFieldVersion(write, node, field, effect, value);
-    addReferrer(write, node, field, value);
-  }
-
-  void addAlias(ByteString id, Alias alias) {
-    appendToIndex(aliases, id, alias);
-  }
-
-  void addDivertedAdd(StateItem field, DivertedAdd add) {
-    appendToIndex(divertedAdds, field, add);
-  }
-
-  List<DivertedAdd> getDivertedAdds(StateItem field) {
-    return divertedAdds.getOrDefault(field, List.of());
+  void addUnpredictedWrite(Fact fact, UnpredictedWrite write) {
+    appendToIndex(unpredictedWrites, fact, write);
   }
 
   void addResolve(TransactionId transaction, Write write) {
     appendToIndex(resolves, transaction, write);
   }
 
-  private ModelNode createNode(Write write, Position position, Insert insert) {
-    PositionVersion creation =
-        new PositionVersion(write, PositionVersion.Kind.CREATE, position, position, null);
-    ModelNode node = new ModelNode(write.nodeId(), creation, insert);
-    nodes.put(node.getId(), node);
+  private static void addPositionVersion(
+      FactHistory history, Aspect aspect, PositionVersion version) {
+    Position position = version.position();
+    Kind kind = version.kind();
+    if (aspect == Aspect.EXISTENCE && kind == Kind.CREATE) {
+      history.addVersion(version.write(), TRUE);
+    } else if (aspect == Aspect.EXISTENCE && !position.isLive()) {
+      // A forwarding tombstone counts as an ending, although the ID was not live.
+      history.addVersion(new Version(version.write(), TRUE, FALSE));
+    } else if (aspect == Aspect.NAME && (kind == Kind.CREATE || kind == Kind.RENAME)) {
+      history.addVersion(version.write(), ModelValues.createText(position.name()));
+    } else if (aspect == Aspect.PARENT
+        && (kind == Kind.CREATE || kind == Kind.MOVE)
+        && position.parent() != null) {
+      history.addVersion(version.write(), ModelValues.createReference(position.parent().getId()));
+    }
+  }
+
+  private static FactHistory getEdgeHistory(ModelNode parent, ModelNode child) {
+    FactHistory history = new FactHistory(FALSE);
+    for (PositionVersion version : child.streamVersions().toList().reversed()) {
+      boolean isChild = version.position().isLiveChildOf(parent);
+      if (isChild != history.getValue().getBoolean()) {
+        history.addVersion(version.write(), isChild ? TRUE : FALSE);
+      }
+    }
+    return history;
+  }
+
+  private ModelNode createNode(ByteString id, PositionVersion creation, Insert insert) {
+    ModelNode node = new ModelNode(id, creation, insert);
+    nodes.put(id, node);
+    logUndo(
+        () -> {
+          node.unlink();
+          nodes.remove(id);
+        });
     return node;
   }
 
-  private void endNode(ModelNode node, Position.Ending ending, boolean isActual) {
-    // Only an ensured node can be opened again, and it then has no fields.
-    if (Identifiers.isEnsured(node.getId())) {
-      node.getFields()
-          .forEach(
-              (field, history) -> {
-                Value value = isActual ? ModelValues.ABSENT : history.getValue();
-                addFieldVersion(ending.write(), node, field, FieldEffect.REMOVE, value);
-              });
+  private void addVersion(ModelNode node, Write write, Kind kind, Position position) {
+    ModelNode parent = Objects.requireNonNull(position.parent());
+    if (position.isLive()
+        && node.streamVersions().noneMatch(version -> version.position().isLiveChildOf(parent))) {
+      addChild(parent, node);
     }
-    Position ended = node.getPosition().withEnding(ending);
-    addVersion(
-        node,
-        ending.write(),
-        PositionVersion.Kind.END,
-        ended,
-        isActual ? ended : node.getPosition());
-  }
-
-  private void addVersion(
-      ModelNode node, Write write, PositionVersion.Kind kind, Position intended, Position actual) {
     PositionVersion previous = node.getLatestVersion();
-    node.setVersion(new PositionVersion(write, kind, intended, actual, previous));
+    node.setVersion(new PositionVersion(write, kind, position, previous));
     logUndo(() -> node.setVersion(previous));
-  }
-
-  private void addFieldVersion(
-      Write write, ModelNode node, String field, FieldEffect effect, Value value) {
-    FieldHistory history = node.getField(field);
-    Value oldValue = history.getValue();
-    node.updateFieldDigest(field, oldValue, value);
-    history.addVersion(write, effect, value);
-    logUndo(
-        () -> {
-          history.removeLastVersion();
-          node.updateFieldDigest(field, value, oldValue);
-        });
   }
 
   private void addChild(ModelNode parent, ModelNode child) {
@@ -245,11 +270,9 @@ final class ModelTree {
     logUndo(parent::removeLastChild);
   }
 
-  private void addReferrer(Write write, ModelNode node, String field, Value value) {
-    ModelNode target =
-        ModelValues.isLiveReference(value) ? nodes.get(value.getReference().getNode()) : null;
-    if (target != null) {
-      appendToIndex(referrers, target, new Referrer(node, field, write));
+  private void addReference(ModelNode node, String field, Value value) {
+    if (ModelValues.isLiveReference(value)) {
+      appendToIndex(references, value.getReference().getNode(), Fact.ofField(node.getId(), field));
     }
   }
 

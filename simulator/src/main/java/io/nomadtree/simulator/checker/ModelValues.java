@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
 
@@ -12,6 +13,18 @@ final class ModelValues {
 
   static Value createDecimal(String decimal) {
     return Value.newBuilder().setDecimal(decimal).build();
+  }
+
+  static Value createBoolean(boolean value) {
+    return Value.newBuilder().setBoolean(value).build();
+  }
+
+  static Value createText(String text) {
+    return Value.newBuilder().setText(text).build();
+  }
+
+  static Value createReference(ByteString nodeId) {
+    return Value.newBuilder().setReference(Reference.newBuilder().setNode(nodeId)).build();
   }
 
   static boolean isAbsent(Value value) {

@@ -62,7 +62,7 @@ record NodeDifference(String description, boolean isLostWrite) {
       Value actualValue = actualValues.getOrDefault(field, ModelValues.ABSENT);
       if (ReplicaDigest.hashField(node.getId(), field, expectedValue)
           != ReplicaDigest.hashField(node.getId(), field, actualValue)) {
-        List<FieldHistory.Version> versions = node.getField(field).getVersions(0, Long.MAX_VALUE);
+        List<Version> versions = node.getField(field).getVersionsAbove(0);
         return create(
             "field \"%s\" of %s is %s; expected %s%s"
                 .formatted(

@@ -36,11 +36,13 @@ record ObservationChecker(
       ModelNode node = tree.findNode(received.getId());
       Predicate<PositionVersion> endsInterval =
           version ->
-              !version.actual().isLive() && version.actual().validFrom() == received.getValidFrom();
+              version.kind() == PositionVersion.Kind.END
+                  && version.position().validFrom() == received.getValidFrom();
       if (node != null
           && received.getValidTo() != 0
-          && node.streamWrites(endsInterval)
-              .noneMatch(write -> write.getTimestamp() == received.getValidTo())) {
+          && node.streamVersions()
+              .filter(endsInterval)
+              .noneMatch(version -> version.write().getTimestamp() == received.getValidTo())) {
         findings.reportAt(
             received.getValidTo(),
             Promise.SERIALIZABLE,
@@ -97,7 +99,7 @@ record ObservationChecker(
     }
     Selection selection = Selection.ofRead(tree, request);
     ModelNode top = selection.findTop();
-    if (top != null && !canRead(read, TreeView.CURRENT.getPath(top))) {
+    if (top != null && !canRead(read, top.getPath())) {
       if (event.getNodeCount() > 0) {
         report(read, Promise.ACCESS_CONTROL, top + " is outside the read grants");
       }
@@ -155,7 +157,7 @@ record ObservationChecker(
           download, Promise.SERIALIZABLE, "node " + Identifiers.formatNodeId(id) + " is not live");
       return;
     }
-    List<String> path = TreeView.CURRENT.getPath(node);
+    List<String> path = node.getPath();
     if (!canRead(download, path)
         && (hasFields
             || download.grants().stream().noneMatch(grants -> grants.leadsToGrant(path)))) {

@@ -12,7 +12,7 @@ record Position(@Nullable ModelNode parent, String name, long validFrom, @Nullab
   /**
    * The delete or merge that ended a node.
    *
-   * @param top the node that the operation named
+   * @param top the node whose own tombstone this is: the node itself or an ancestor
    * @param into null for a delete
    */
   record Ending(Write write, ModelNode top, @Nullable ModelNode into) {}
@@ -23,6 +23,10 @@ record Position(@Nullable ModelNode parent, String name, long validFrom, @Nullab
 
   boolean isLiveChildOf(ModelNode node) {
     return isLive() && node.equals(parent);
+  }
+
+  boolean holdsName(ModelNode parentNode, String childName) {
+    return isLiveChildOf(parentNode) && name.equals(childName);
   }
 
   Position withParent(@Nullable ModelNode newParent) {

@@ -7,7 +7,8 @@ public enum Promise {
   JUSTIFIED_REFUSAL("promise 3 (justified refusals)"),
   WATERMARK("promise 4 (watermarks)"),
   DURABLE_ORDER("promise 5 (no lost or reordered commit)"),
-  ACCESS_CONTROL("access control");
+  ACCESS_CONTROL("access control"),
+  NO_UNSEEN_LOSS("no loss of unseen data");
 
   private final String title;
 

@@ -22,6 +22,7 @@ public final class ReadRecorder {
   /** Adds the next page. Add each page once. */
   public void addPage(ReadResponse page) {
     read.setTimestamp(page.getTimestamp())
+        .setEpoch(page.getEpoch())
         .setDigest(read.getDigest() + ReplicaDigest.hashNodes(page.getNodesList()))
         .setNodeCount(read.getNodeCount() + page.getNodesCount());
     if (read.getNodeCount() <= MAX_RECORDED_NODE_COUNT) {

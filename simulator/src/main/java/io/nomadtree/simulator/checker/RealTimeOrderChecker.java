@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * Checks that a commit that was acknowledged before another one was first sent has the lower
- * timestamp, if the two access one item and do not commute there.
+ * timestamp, if the two access one fact and do not commute there.
  */
 final class RealTimeOrderChecker {
   private final Findings findings;
@@ -19,8 +19,8 @@ final class RealTimeOrderChecker {
   /** The commits that were sent after a commit with a higher timestamp was acknowledged. */
   private final Set<TransactionEntry> overtakingCommits = new HashSet<>();
 
-  /** For each item and mode, the replayed overtaking commit that was sent last. */
-  private final Map<StateItem, Map<Object, TransactionEntry>> accessors = new HashMap<>();
+  /** For each fact and mode, the replayed overtaking commit that was sent last. */
+  private final Map<Fact, Map<Object, TransactionEntry>> accessors = new HashMap<>();
 
   private long latestSendTimeNanos = Long.MIN_VALUE;
 
@@ -51,19 +51,19 @@ final class RealTimeOrderChecker {
   }
 
   private Stream<String> streamViolations(TransactionEntry commit, Access access) {
-    return accessors.getOrDefault(access.item(), Map.of()).entrySet().stream()
+    return accessors.getOrDefault(access.fact(), Map.of()).entrySet().stream()
         .filter(other -> !other.getKey().equals(access.mode()))
         .map(Map.Entry::getValue)
         .filter(other -> commit.getVerdictTimeNanos() < other.getSendTimeNanos())
         .map(
             other ->
                 "%s was acknowledged before %s was sent, but is ordered after it; both use the %s"
-                    .formatted(commit, other, access.item()));
+                    .formatted(commit, other, access.fact()));
   }
 
   private void addAccessor(TransactionEntry commit, Access access) {
     accessors
-        .computeIfAbsent(access.item(), _ -> new LinkedHashMap<>())
+        .computeIfAbsent(access.fact(), _ -> new LinkedHashMap<>())
         .merge(
             access.mode(),
             commit,

@@ -3,7 +3,6 @@ package io.nomadtree.simulator.checker;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayDeque;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +31,8 @@ final class Replay {
     List<TransactionEntry> entries = listDecidedTransactions();
     List<TransactionEntry> commits =
         entries.stream().filter(TransactionEntry::isCommitted).toList();
-    Set<TransactionId> conflictIds =
-        entries.stream()
-            .map(entry -> entry.getVerdict().getConflict().getTransaction())
-            .collect(Collectors.toSet());
-    CommitChecker commitChecker = new CommitChecker(history, tree, findings);
-    RefusalChecker refusalChecker = new RefusalChecker(history, tree, findings);
+    VerdictChecker verdictChecker =
+        new VerdictChecker(history, tree, new DisplayChecker(history, tree, findings), findings);
     RealTimeOrderChecker orderChecker = new RealTimeOrderChecker(commits, findings);
     FreshnessChecker freshness = new FreshnessChecker(commits, findings);
     ObservationChecker observationChecker =
@@ -55,15 +49,19 @@ final class Replay {
         observationChecker.checkObservation(observations.removeFirst());
       }
       Transaction transaction = entry.decodeContent();
-      checkQueueOrder(entry, transaction);
+      entry.setHeader(transaction);
+      if (transaction.hasFirstAttempt()) {
+        history.addRetry(entry, transaction.getFirstAttempt());
+      }
+      linkPredecessor(entry, transaction);
+      Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
+      entry.setEffectiveBase(chain.getEffectiveBase());
+      checkBase(chain);
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);
-        freshness.observeCommit(entry, () -> commitChecker.replayCommit(entry, transaction));
-        if (!conflictIds.contains(entry.getId())) {
-          entry.releaseContent();
-        }
+        freshness.observeCommit(entry, () -> verdictChecker.replayTransaction(chain));
       } else {
-        refusalChecker.checkFailure(entry, transaction);
+        verdictChecker.replayTransaction(chain);
       }
     }
     observations.forEach(observationChecker::checkObservation);
@@ -83,7 +81,9 @@ final class Replay {
       TransactionEntry owner = null;
       for (TransactionEntry entry : sameId) {
         if (!entry.hasVerdict()) {
-          findings.addUndecided(getLowerTimestampBound(entry));
+          if (entry.canHaveUnknownVerdict()) {
+            findings.addUndecided(getLowerTimestampBound(entry));
+          }
         } else if (entry.isRejectedForReusedId()) {
           findings.addCount(Counter.INVALID_VERDICTS, 1);
           if (sameId.size() == 1) {
@@ -113,20 +113,26 @@ final class Replay {
   private long getLowerTimestampBound(TransactionEntry entry) {
     Transaction transaction = entry.decodeContent();
     TransactionEntry predecessor = findPredecessor(transaction);
-    if (predecessor != null && !predecessor.hasVerdict()) {
+    if (predecessor != null && !predecessor.hasVerdict() && predecessor.canHaveUnknownVerdict()) {
       return Long.MAX_VALUE; // The predecessor has a lower bound.
     }
-    return Math.max(transaction.getBase(), predecessor == null ? 0 : predecessor.getTimestamp());
+    long base = Math.min(transaction.getBase(), history.getSharedTimestamp(transaction.getEpoch()));
+    return Math.max(base, predecessor == null ? 0 : predecessor.getTimestamp());
   }
 
-  /** Checks the timestamp against the base and the predecessor, and links the two entries. */
-  private void checkQueueOrder(TransactionEntry entry, Transaction transaction) {
-    boolean isInvalid = entry.getVerdict().getStatus() == VerdictStatus.INVALID;
-    if (!isInvalid && entry.getTimestamp() <= transaction.getBase()) {
+  private void checkBase(Chain chain) {
+    TransactionEntry entry = chain.getEntry();
+    if (entry.getVerdict().getStatus() != VerdictStatus.INVALID
+        && entry.getTimestamp() <= chain.getBase()) {
       findings.report(
           Promise.EXACTLY_ONCE,
-          entry + " is not above its base " + Identifiers.formatTimestamp(transaction.getBase()));
+          entry + " is not above its base " + Identifiers.formatTimestamp(chain.getBase()));
     }
+  }
+
+  /** Checks the timestamp against that of the predecessor, and links the two entries. */
+  private void linkPredecessor(TransactionEntry entry, Transaction transaction) {
+    boolean isInvalid = entry.getVerdict().getStatus() == VerdictStatus.INVALID;
     TransactionEntry predecessor = findPredecessor(transaction);
     if (predecessor == null) {
       if (!isInvalid && transaction.getPredecessorNonce() != 0) {
@@ -137,7 +143,7 @@ final class Replay {
         findings.report(
             Promise.EXACTLY_ONCE, entry + " is not above its predecessor, " + predecessor);
       }
-    } else if (predecessor.hasVerdict()) {
+    } else if (predecessor.hasVerdict() && entry.sharesStoreWith(predecessor)) {
       entry.setPredecessor(predecessor);
     }
   }
@@ -151,6 +157,11 @@ final class Replay {
     findings.addCount(Counter.RESOLUTIONS, 1);
     CommittedOperation resolvedBy = resolution.getResolvedBy();
     Write write = tree.findResolve(resolution.getTransaction());
+    TransactionEntry entry = history.findTransaction(resolution.getTransaction());
+    if (write == null && entry != null) {
+      // All attempts count as resolved with the first.
+      write = tree.findResolve(entry.getFirstAttempt().getId());
+    }
     if (write == null || !Verdicts.namesWrite(resolvedBy, write)) {
       findings.reportAt(
           resolvedBy.getCommitTimestamp(),

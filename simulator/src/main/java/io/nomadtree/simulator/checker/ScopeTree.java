@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is carried at and below one node: the union of some subscriptions, as tree.proto defines it.
@@ -90,8 +91,7 @@ record ScopeTree(boolean hasFields, int depth, Map<String, ScopeTree> exceptions
   /** Appends the carried nodes to {@code nodes} in pre-order, siblings by name and then ID. */
   void collectNodes(ModelNode node, List<Node> nodes) {
     nodes.add(node.toMessage(hasFields));
-    for (ModelNode child :
-        TreeView.CURRENT.getChildren(node).stream().sorted(SIBLING_ORDER).toList()) {
+    for (ModelNode child : node.listChildren().stream().sorted(SIBLING_ORDER).toList()) {
       ScopeTree exception = exceptions.get(child.getPosition().name());
       if (exception != null) {
         exception.collectNodes(child, nodes);
@@ -99,6 +99,26 @@ record ScopeTree(boolean hasFields, int depth, Map<String, ScopeTree> exceptions
         getUniformChildScope().collectNodes(child, nodes);
       }
     }
+  }
+
+  /** Returns whether every descendant is carried with its fields. */
+  boolean coversSubtree() {
+    return hasFields
+        && depth > UNLIMITED_DEPTH / 2
+        && exceptions.values().stream().allMatch(ScopeTree::coversSubtree);
+  }
+
+  /** Returns the scope of the node at {@code path}, or null if that node is not carried. */
+  @Nullable ScopeTree findDescendant(List<String> path) {
+    ScopeTree scope = this;
+    for (String name : path) {
+      ScopeTree exception = scope.exceptions.get(name);
+      if (exception == null && scope.depth == 0) {
+        return null;
+      }
+      scope = exception == null ? scope.getUniformChildScope() : exception;
+    }
+    return scope;
   }
 
   private ScopeTree getUniformChildScope() {

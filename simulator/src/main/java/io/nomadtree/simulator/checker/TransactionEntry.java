@@ -8,7 +8,13 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class TransactionEntry {
   /** A device that sent the transaction, and the grants of its token. */
   record Sender(DeviceEntry device, Grants grants) {}
+
+  private record Upload(int epoch, boolean isListedAsFailed) {}
 
   private final TransactionId id;
   private final List<Sender> senders = new ArrayList<>(1);
@@ -37,6 +45,19 @@ final class TransactionEntry {
   private @Nullable TransactionEntry failedPredecessor;
   private boolean hasSuccessor;
   private int chainIndex;
+
+  private final List<Upload> uploads = new ArrayList<>(1);
+
+  private Set<Integer> lostVerdictEpochs = Set.of();
+
+  // The replay computes the rest.
+  private long storeSecret;
+  private boolean namesPredecessor;
+  private long effectiveBase;
+  private @Nullable TransactionEntry firstAttempt;
+
+  /** By operation index, the outcomes that differ from the operation's text. */
+  private Map<Integer, Outcome> outcomes = Map.of();
 
   TransactionEntry(TransactionId id, ByteString content) {
     this.id = id;
@@ -59,11 +80,6 @@ final class TransactionEntry {
     }
   }
 
-  /** Frees the content of a replayed commit. */
-  void releaseContent() {
-    content = ByteString.EMPTY;
-  }
-
   List<Sender> getSenders() {
     return senders;
   }
@@ -73,6 +89,95 @@ final class TransactionEntry {
       senders.add(sender);
     }
     sendTimeNanos = Math.min(sendTimeNanos, timeNanos);
+  }
+
+  /** Returns the subjects of the tokens that sent it. */
+  Set<String> getSubjects() {
+    return senders.stream().map(sender -> sender.grants().getAuthor()).collect(Collectors.toSet());
+  }
+
+  /** {@code epoch} is 0 if the request named none. */
+  void addUpload(int epoch, boolean isListedAsFailed) {
+    Upload upload = new Upload(epoch, isListedAsFailed);
+    if (!uploads.contains(upload)) {
+      uploads.add(upload);
+    }
+  }
+
+  /** Notes a verdict that the replayed epoch does not have. */
+  void addLostVerdict(int epoch) {
+    lostVerdictEpochs = new HashSet<>(lostVerdictEpochs);
+    lostVerdictEpochs.add(epoch);
+  }
+
+  /** Returns whether a request can have given it a verdict that no device has received. */
+  boolean canHaveUnknownVerdict() {
+    return uploads.stream()
+        .anyMatch(upload -> !lostVerdictEpochs.contains(Epochs.normalize(upload.epoch)));
+  }
+
+  /** Returns whether a request in the epoch of its verdict had it, listed as failed or not. */
+  boolean isSentAs(boolean isListedAsFailed) {
+    return uploads.contains(new Upload(verdict.getEpoch(), isListedAsFailed))
+        || uploads.contains(new Upload(0, isListedAsFailed));
+  }
+
+  /** Keeps the fields of {@code transaction}, the decoded content, that its successors need. */
+  void setHeader(Transaction transaction) {
+    storeSecret = transaction.getStoreSecret();
+    namesPredecessor = transaction.getPredecessorNonce() != 0;
+  }
+
+  boolean namesPredecessor() {
+    return namesPredecessor;
+  }
+
+  /** Returns whether the subject or the secret proves that {@code other} is from this store. */
+  boolean sharesStoreWith(TransactionEntry other) {
+    return id.getHomeKey() == other.id.getHomeKey()
+        && ((storeSecret != 0 && storeSecret == other.storeSecret)
+            || !Collections.disjoint(getSubjects(), other.getSubjects()));
+  }
+
+  long getEffectiveBase() {
+    return effectiveBase;
+  }
+
+  void setEffectiveBase(long timestamp) {
+    effectiveBase = timestamp;
+  }
+
+  /** Returns this entry unless it is a retry. */
+  TransactionEntry getFirstAttempt() {
+    return firstAttempt == null ? this : firstAttempt;
+  }
+
+  void setFirstAttempt(@Nullable TransactionEntry entry) {
+    firstAttempt = entry;
+  }
+
+  /** Returns the outcome of an evaluated operation. {@code transaction} is this entry's content. */
+  Outcome getOutcome(Transaction transaction, int index) {
+    Outcome outcome = outcomes.get(index);
+    return outcome == null ? Outcome.createPlain(transaction, index) : outcome;
+  }
+
+  /** Returns the ID that operation {@code index} named in place of {@code usedId}. */
+  ByteString getNamedParentId(int index, ByteString usedId) {
+    Outcome outcome = outcomes.get(index);
+    // The redirect of the parent comes first.
+    return outcome == null || !outcome.isParentForwarded()
+        ? usedId
+        : outcome.redirects().getFirst().getFrom();
+  }
+
+  void addOutcome(int index, Outcome outcome) {
+    if (outcome.isForwarded() || outcome.runsFallback()) {
+      if (outcomes.isEmpty()) {
+        outcomes = new HashMap<>();
+      }
+      outcomes.put(index, outcome);
+    }
   }
 
   long getSendTimeNanos() {
@@ -118,6 +223,10 @@ final class TransactionEntry {
       entry.hasSuccessor = true;
       branch = entry.branch;
     }
+  }
+
+  @Nullable TransactionEntry getPredecessor() {
+    return predecessor;
   }
 
   /** Returns whether {@code other} is this entry or one of its direct or indirect predecessors. */

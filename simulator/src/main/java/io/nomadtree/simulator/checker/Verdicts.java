@@ -1,11 +1,22 @@
 package io.nomadtree.simulator.checker;
 
-import com.google.protobuf.TextFormat;
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /** Comparisons of verdicts. A conflict lacks its details for a reader who may not read them. */
 final class Verdicts {
+  private static final Comparator<Redirect> REDIRECT_ORDER =
+      Comparator.comparingInt(Redirect::getOperationIndex)
+          .thenComparing(Redirect::getFrom, ByteString.unsignedLexicographicalComparator());
+
   private Verdicts() {}
 
   /** Returns whether two copies of a verdict are equal, up to the redaction of one. */
@@ -38,12 +49,34 @@ final class Verdicts {
         && operation.getCommitTimestamp() == write.getTimestamp();
   }
 
-  /** Returns whether kind, node and author are those of {@code write}. */
-  static boolean hasDetailsOf(CommittedOperation operation, Write write) {
-    return operation.getKind() == write.kind()
-        && operation.getNode().equals(write.nodeId())
-        && write.transaction().getSenders().stream()
-            .anyMatch(sender -> sender.grants().getAuthor().equals(operation.getAuthor()));
+  /**
+   * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
+   * leaves out the position in commit order, the error's message and the conflict's details.
+   */
+  static Verdict normalize(Verdict verdict) {
+    Verdict.Builder result = verdict.toBuilder().clearTransaction().clearTimestamp().clearEpoch();
+    if (verdict.getRedirectsCount() > 1) {
+      result
+          .clearRedirects()
+          .addAllRedirects(
+              verdict.getRedirectsList().stream().distinct().sorted(REDIRECT_ORDER).toList());
+    }
+    if (verdict.hasConflict()) {
+      result.setConflict(redact(verdict.getConflict()));
+    }
+    ErrorCode code = verdict.getError().getCode();
+    if (verdict.hasError()) {
+      result.setError(ErrorDetail.newBuilder().setCode(code));
+    }
+    if (verdict.hasError() && !verdict.hasDependsOn()) {
+      switch (code) {
+        case GUARD_FALSE_AT_BASE, BASE_LOST -> {}
+        case NOT_AUTHORIZED, NOT_FOUND, HISTORY_PRUNED, UNSUPPORTED_VERSION ->
+            result.clearGuardFailure();
+        default -> result.clearGuardFailure().clearOperationIndex();
+      }
+    }
+    return result.build();
   }
 
   static String formatOperation(CommittedOperation operation) {
@@ -64,7 +97,36 @@ final class Verdicts {
   }
 
   static String formatVerdict(Verdict verdict) {
-    return "{" + TextFormat.printer().emittingSingleLine(true).printToString(verdict).trim() + "}";
+    List<String> parts = new ArrayList<>(List.of(verdict.getStatus().name()));
+    if (verdict.getTimestamp() != 0) {
+      parts.add("at " + Identifiers.formatTimestamp(verdict.getTimestamp()));
+    }
+    if (verdict.getStatus() != VerdictStatus.COMMITTED) {
+      parts.add("operation_index=" + verdict.getOperationIndex());
+      parts.add(verdict.getGuardFailure().name());
+    }
+    if (verdict.hasConflict()) {
+      parts.add("conflict=" + formatOperation(verdict.getConflict()));
+    }
+    if (verdict.hasError()) {
+      parts.add(verdict.getError().getCode() + " " + verdict.getError().getMessage());
+    }
+    if (verdict.hasDependsOn()) {
+      parts.add("depends_on=" + Identifiers.formatTransactionId(verdict.getDependsOn()));
+    }
+    if (verdict.hasEffectiveBase()) {
+      parts.add("effective_base=" + Identifiers.formatTimestamp(verdict.getEffectiveBase()));
+    }
+    verdict.getFallbackIndexesList().forEach(index -> parts.add("fallback " + index));
+    for (Redirect redirect : verdict.getRedirectsList()) {
+      parts.add(
+          "redirect %d: %s -> %s"
+              .formatted(
+                  redirect.getOperationIndex(),
+                  Identifiers.formatNodeId(redirect.getFrom()),
+                  Identifiers.formatNodeId(redirect.getTo())));
+    }
+    return "{" + String.join(", ", parts) + "}";
   }
 
   private static CommittedOperation redact(CommittedOperation operation) {

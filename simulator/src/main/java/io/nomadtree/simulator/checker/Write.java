@@ -2,33 +2,30 @@ package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.OperationKind;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Comparator;
 
 /**
  * The operation that wrote a version.
  *
  * @param nodeId the node that it created, edited, moved, renamed, deleted or merged
- * @param merges the merges that forwarded it
+ * @param isExpansion whether it is a {@code mergeWithChildren}
  */
 record Write(
     TransactionEntry transaction,
     int operationIndex,
     OperationKind kind,
     ByteString nodeId,
-    List<Write> merges) {
+    boolean isExpansion) {
+
+  /** Oldest first. The writes of one operation are equal. */
+  static final Comparator<Write> COMMIT_ORDER =
+      Comparator.comparingLong(Write::getTimestamp).thenComparingInt(Write::operationIndex);
 
   long getTimestamp() {
     return transaction.getTimestamp();
   }
 
-  boolean isAfter(Write other) {
-    return getTimestamp() > other.getTimestamp()
-        || (getTimestamp() == other.getTimestamp() && operationIndex > other.operationIndex);
-  }
-
-  /** Returns this write and its merges: each is a cause of the version. */
-  Stream<Write> streamWithMerges() {
-    return Stream.concat(Stream.of(this), merges.stream());
+  boolean isRelative() {
+    return kind == OperationKind.ADD || kind == OperationKind.MAX || kind == OperationKind.MIN;
   }
 }

@@ -10,8 +10,11 @@ import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Operations.move;
 import static io.nomadtree.simulator.checker.Operations.repoint;
+import static io.nomadtree.simulator.checker.Operations.resolve;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
 import static io.nomadtree.simulator.checker.Scenario.BOLT_CONTACT;
@@ -62,13 +65,13 @@ class AuthorizationTest {
   @Test
   void reportsCommitWithoutGrant() {
     rep.commit(set(TERMS, "days", 90));
-    scenario.assertViolates(Promise.ACCESS_CONTROL, "no grant");
+    scenario.assertViolates(Promise.ACCESS_CONTROL, "NOT_AUTHORIZED");
   }
 
   @Test
   void reportsErrorDespiteCurrentGrant() {
     rep.send(set(ACME, "phone", "2")).reject(ErrorCode.NOT_AUTHORIZED);
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "the grants allow");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   @Test
@@ -79,11 +82,12 @@ class AuthorizationTest {
     scenario.assertPasses();
 
     rep.send(insert(ACME_ORDERS, "")).reject(ErrorCode.NOT_AUTHORIZED);
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "the grants allow");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   @Test
   void acceptsWritesToOwnNodeThatWasForwardedOutOfGrants() {
+    syncAcme();
     office.commit(merge(ACME, BOLT));
     Scenario.Upload order = rep.send(insert(ACME, "")).addRedirect(0, ACME, BOLT).commit();
     rep.commit(set(order.getNodeId(0), "status", "open"));
@@ -97,7 +101,7 @@ class AuthorizationTest {
     rep.send(insert(ACME, ""), insert(order, ""))
         .setOperationIndex(1)
         .reject(ErrorCode.NOT_AUTHORIZED);
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "the grants allow");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   @Test
@@ -106,7 +110,7 @@ class AuthorizationTest {
     office.commit(merge(ACME, BOLT));
     Scenario.Upload order = rep.send(insert(ACME, "")).addRedirect(0, ACME, BOLT).commit();
     rep.send(set(order.getNodeId(0), "status", "open")).reject(ErrorCode.NOT_AUTHORIZED);
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "the grants allow");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   @Test
@@ -117,6 +121,8 @@ class AuthorizationTest {
         .refuse(UNSEEN_CHANGE, conflict.toBuilder().clearKind().clearNode().clearAuthor().build());
     scenario.assertPasses();
 
+    rep.advanceBase();
+    conflict = office.commit(repoint(BOLT, "other", createLiveReference(ACME))).getOperation(0);
     rep.send(delete(ACME)).refuse(UNSEEN_CHANGE, conflict);
     scenario.assertViolates(Promise.ACCESS_CONTROL, "the conflict is outside the read grants");
   }
@@ -157,6 +163,7 @@ class AuthorizationTest {
 
   @Test
   void reportsConflictThatWasMadeAfterNodeLeftGrants() {
+    syncAcme();
     office.commit(move(ACME, EAST));
     CommittedOperation conflict = office.commit(set(ACME, "phone", "3")).getOperation(0);
     rep.send(set(ACME, "phone", "2")).refuse(GuardFailure.VALUE_CHANGED, conflict);
@@ -164,22 +171,15 @@ class AuthorizationTest {
   }
 
   @Test
-  void acceptsErrorOnReassignedAccountIfPinCanHaveEnded() {
+  void requiresPrunedHistoryOnReassignedAccountIfPinHasEnded() {
     syncAcme();
     rep.recorder.allowError(ErrorCode.HISTORY_PRUNED);
     office.commit(move(ACME, EAST));
-    rep.send(insert(ACME_ORDERS, "")).reject(ErrorCode.NOT_AUTHORIZED);
+    rep.send(insert(ACME_ORDERS, "")).reject(ErrorCode.HISTORY_PRUNED);
     scenario.assertPasses();
-  }
 
-  @Test
-  void acceptsErrorOnNodeThatEnteredRecordedGrantsAfterBase() {
-    syncAcme();
-    rep.recorder.recordCredentials(
-        Credentials.newBuilder().setAuthor("rep").addWritePaths("/east").build());
-    rep.commit(move(BOLT, WEST));
-    rep.send(delete(BOLT)).reject(ErrorCode.NOT_AUTHORIZED);
-    scenario.assertPasses();
+    rep.send(insert(ACME_ORDERS, "")).reject(ErrorCode.NOT_AUTHORIZED);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   @Test
@@ -205,8 +205,8 @@ class AuthorizationTest {
   void judgesRedactionWithoutEffectsOfRefusedTransaction() {
     syncAcme();
     office.commit(move(ACME, EAST));
-    CommittedOperation conflict = office.commit(set(ACME, "phone", "3")).getOperation(0);
-    rep.send(move(ACME, WEST), set(ACME, "phone", "2"))
+    CommittedOperation conflict = office.commit(set(ACME_CONTACT, "phone", "3")).getOperation(0);
+    rep.send(move(ACME_CONTACT, WEST), set(ACME_CONTACT, "phone", "2"))
         .setOperationIndex(1)
         .refuse(
             GuardFailure.VALUE_CHANGED,
@@ -215,13 +215,13 @@ class AuthorizationTest {
   }
 
   @Test
-  void acceptsErrorOnOwnNodeThatMergeTookIntoRecordedGrants() {
+  void judgesOwnNodeWhereItsAuthorAimedIt() {
     syncAcme();
     office.commit(merge(BOLT, ACME));
     rep.recorder.recordCredentials(
         Credentials.newBuilder().setAuthor("rep").addWritePaths("/east").build());
     Scenario.Upload order = rep.send(insert(BOLT, "")).addRedirect(0, BOLT, ACME).commit();
-    rep.send(set(order.getNodeId(0), "status", "open")).reject(ErrorCode.NOT_AUTHORIZED);
+    rep.commit(set(order.getNodeId(0), "status", "open"));
     scenario.assertPasses();
   }
 
@@ -231,6 +231,29 @@ class AuthorizationTest {
     rep.recorder.recordDownload(
         scenario.getLastTimestamp(), Changes.newBuilder().addAllNodes(createAcmeReplica()).build());
     scenario.assertViolates(Promise.ACCESS_CONTROL, "/east/acme");
+  }
+
+  @Test
+  void limitsWithdrawnGrantToNewWorkAndOwnPendingNodes() {
+    syncAcme();
+    rep.recorder.recordCredentials(Credentials.newBuilder().setAuthor("rep").build());
+    ByteString order = rep.commit(insert(ACME_ORDERS, ""), add(ACME, "stock", -1)).getNodeId(0);
+    rep.commit(set(order, "status", "open"));
+    rep.send(delete(ACME_NOTE)).reject(ErrorCode.NOT_AUTHORIZED);
+    scenario.assertPasses();
+
+    rep.commit(set(ACME, "phone", "2"));
+    scenario.assertViolates(Promise.ACCESS_CONTROL, "NOT_AUTHORIZED");
+  }
+
+  @Test
+  void reportsResolveOfOtherSubjectsTransaction() {
+    Scenario.Upload refused = scenario.refuseAfter(scenario.addDevice("manager"), office);
+    rep.send(resolve(refused.transaction.getId())).reject(ErrorCode.NOT_FOUND);
+    scenario.assertPasses();
+
+    rep.commit(resolve(refused.transaction.getId()));
+    scenario.assertViolates(Promise.SERIALIZABLE, "NOT_FOUND");
   }
 
   /** Has the server record the rep's grants. */

@@ -150,7 +150,7 @@ class HistoryCheckerTest {
         .commit();
     List<HistoryEvent> uncertainEvents =
         history.getEvents().stream()
-            .map(event -> event.toBuilder().setUncertaintyNanos(1).build())
+            .map(event -> event.toBuilder().setUncertaintyNanos(2).build())
             .toList();
     assertThat(reordered.check().violationCount()).isOne();
     assertThat(HistoryChecker.check(uncertainEvents).violations()).isEmpty();
@@ -203,11 +203,11 @@ class HistoryCheckerTest {
     byte[] bytes = Files.readAllBytes(path);
     List<HistoryEvent> allEvents = new ArrayList<>();
     HistoryFile.readEvents(path, allEvents::add);
-    assertThat(allEvents).hasSize(4);
+    assertThat(allEvents).hasSize(5);
     for (int length = 0; length < bytes.length; length++) {
       List<HistoryEvent> events = new ArrayList<>();
       HistoryFile.readEvents(Files.write(path, Arrays.copyOf(bytes, length)), events::add);
-      assertThat(events).hasSizeLessThan(4).isEqualTo(allEvents.subList(0, events.size()));
+      assertThat(events).hasSizeLessThan(5).isEqualTo(allEvents.subList(0, events.size()));
     }
   }
 }

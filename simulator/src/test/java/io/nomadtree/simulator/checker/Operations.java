@@ -106,6 +106,12 @@ final class Operations {
     return Operation.newBuilder().setMerge(Merge.newBuilder().setNode(node).setInto(into)).build();
   }
 
+  static Operation mergeWithChildren(ByteString node, ByteString into) {
+    return Operation.newBuilder()
+        .setMerge(Merge.newBuilder().setNode(node).setInto(into).setWithChildren(true))
+        .build();
+  }
+
   static Operation resolve(TransactionId transaction) {
     return Operation.newBuilder()
         .setResolve(Resolve.newBuilder().setTransaction(transaction))

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Observations;
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.Field;
@@ -18,14 +20,17 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.protocol.VerdictStatus;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A history that a test writes, verdicts included. It starts with this tree, which is the base of
@@ -51,6 +56,9 @@ final class Scenario {
   static final ByteString ACME_ORDERS = getEnsuredId(ACME, "orders");
 
   private final HistoryRecorder history;
+  private final List<Upload> commits = new ArrayList<>();
+  private final List<EpochOrigin> origins = new ArrayList<>();
+  private int epoch = 1;
   private long lastHomeKey;
   private long lastNonce;
   private long lastTimestamp;
@@ -130,6 +138,19 @@ final class Scenario {
         .refuse(GuardFailure.VALUE_CHANGED, unseen.getOperation(0));
   }
 
+  /** Begins a new epoch with the history up to {@code timestamp}. */
+  void restoreBackup(long timestamp) {
+    origins.add(
+        EpochOrigin.newBuilder()
+            .setEpoch(epoch + 1)
+            .setParentEpoch(epoch)
+            .setTimestamp(timestamp)
+            .build());
+    epoch++;
+    lastTimestamp = timestamp;
+    commits.removeIf(commit -> commit.verdict.getTimestamp() > timestamp);
+  }
+
   CheckResult check() {
     return HistoryChecker.check(((InMemoryHistory) history).getEvents());
   }
@@ -139,14 +160,27 @@ final class Scenario {
     assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
   }
 
-  /** Asserts that there is exactly one violation. */
+  /** Asserts that there is exactly one violation, besides those that the displayed views show. */
   void assertViolates(Promise promise, String messagePart) {
     CheckResult result = check();
-    assertThat(result.violations()).as(result.formatSummary()).hasSize(1);
-    assertThat(result.violations().getFirst().promise())
+    List<Violation> violations =
+        result.violations().stream()
+            .filter(violation -> violation.promise() != Promise.NO_UNSEEN_LOSS)
+            .toList();
+    assertThat(violations).as(result.formatSummary()).hasSize(1);
+    assertThat(violations.getFirst().promise()).as(result.formatSummary()).isEqualTo(promise);
+    assertThat(violations.getFirst().message()).contains(messagePart);
+  }
+
+  /** Asserts that the check of displayed views reports a loss. */
+  void assertLoses(String messagePart) {
+    CheckResult result = check();
+    assertThat(result.violations())
         .as(result.formatSummary())
-        .isEqualTo(promise);
-    assertThat(result.violations().getFirst().message()).contains(messagePart);
+        .anyMatch(
+            violation ->
+                violation.promise() == Promise.NO_UNSEEN_LOSS
+                    && violation.message().contains(messagePart));
   }
 
   /** One local store. Its transactions are pending until {@link #advanceBase}. */
@@ -156,7 +190,11 @@ final class Scenario {
     private final long homeKey;
     private long base = SETUP_TIMESTAMP;
     private long predecessorNonce;
-    private int pendingCount;
+    private final List<Transaction> pending = new ArrayList<>();
+    private int baseEpoch = epoch;
+    private List<Upload> replica = List.copyOf(commits.subList(0, Math.min(1, commits.size())));
+    private boolean observesNothing;
+    private boolean carriesEast = true;
 
     private Device(String name, Credentials credentials, long homeKey) {
       this.recorder = history.openDevice(name, credentials);
@@ -168,42 +206,125 @@ final class Scenario {
     Device createClone(String name) {
       Device clone = new Device(name, credentials, homeKey);
       clone.base = base;
+      clone.replica = replica;
       clone.predecessorNonce = predecessorNonce;
       return clone;
     }
 
     /** Makes the device see all verdicts and commits so far. */
     void advanceBase() {
+      download();
+      receiveVerdicts();
+    }
+
+    void receiveVerdicts() {
+      pending.clear();
+    }
+
+    /** Makes the device see all commits so far. Its transactions stay pending. */
+    void download() {
       base = lastTimestamp;
-      pendingCount = 0;
+      baseEpoch = epoch;
+      replica = List.copyOf(commits);
+      recorder.recordEpoch(
+          SyncEnd.newBuilder().setEpoch(epoch).addAllEpochOrigins(origins).build());
     }
 
-    /** Sets the base of later transactions, as base inheritance does. */
-    void setBase(long timestamp) {
-      base = timestamp;
+    /** Makes later transactions like those of version 0.1.0. */
+    void observeNothing() {
+      observesNothing = true;
     }
 
+    /** Takes /east out of the device's scope. */
+    void evictEast() {
+      carriesEast = false;
+    }
+
+    /** Saves a transaction on the device's view, and sends it. */
     Upload send(Operation... operations) {
-      Transaction transaction =
-          Transaction.newBuilder()
-              .setId(TransactionId.newBuilder().setHomeKey(homeKey).setNonce(++lastNonce))
-              .setBase(base)
-              .setPredecessorNonce(predecessorNonce)
-              .setPendingPredecessorCount(pendingCount++)
-              .addAllOperations(List.of(operations))
-              .build();
-      predecessorNonce = lastNonce;
-      return send(transaction);
+      return send(save(operations));
+    }
+
+    Transaction save(Operation... operations) {
+      return save(Transaction.newBuilder(), List.of(operations));
+    }
+
+    /** Sends a retry that replays all operations of {@code original}, a first attempt. */
+    Upload retry(Upload original) {
+      TransactionId id = original.transaction.getId();
+      List<Operation> operations = new ArrayList<>(List.of(Operations.resolve(id)));
+      for (Operation operation : original.transaction.getOperationsList()) {
+        Operation.Builder copy = operation.toBuilder().setIsReplayed(true);
+        if (operation.hasInsert()) {
+          copy.getInsertBuilder().setId(original.getNodeId(operations.size() - 1));
+        }
+        operations.add(copy.build());
+      }
+      return send(save(Transaction.newBuilder().setFirstAttempt(id), operations));
     }
 
     Upload send(Transaction transaction) {
+      return send(transaction, SyncRequest.newBuilder());
+    }
+
+    Upload sendAsFailed(Transaction transaction) {
+      return send(
+          transaction, SyncRequest.newBuilder().addFailedNonces(transaction.getId().getNonce()));
+    }
+
+    private Upload send(Transaction transaction, SyncRequest.Builder request) {
       recorder.recordRequest(
-          SyncRequest.newBuilder()
+          request
               .setHomeKey(homeKey)
-              .setOldestBase(base)
+              .setOldestBase(pending.isEmpty() ? base : pending.getFirst().getBase())
+              .setEpoch(epoch)
+              .addAllEpochOrigins(origins)
               .addTransactions(transaction)
               .build());
       return new Upload(this, transaction);
+    }
+
+    private Transaction save(Transaction.Builder builder, List<Operation> operations) {
+      TransactionId id =
+          TransactionId.newBuilder().setHomeKey(homeKey).setNonce(++lastNonce).build();
+      builder
+          .setId(id)
+          .setBase(base)
+          .setEpoch(base == 0 ? 0 : baseEpoch)
+          .setPredecessorNonce(predecessorNonce)
+          .setPendingPredecessorCount(pending.size());
+      ScenarioView view = createView();
+      recorder.recordView(
+          id,
+          view.listNodes(),
+          (carriesEast ? Stream.of("/") : Stream.of("/west", "/terms"))
+              .map(path -> Subscription.newBuilder().setPath(path).build())
+              .toList());
+      for (Operation operation : operations) {
+        Operation observed =
+            observesNothing || operation.getIsReplayed()
+                ? operation
+                : Observations.observe(operation, view);
+        view.applyPending(id, builder.getOperationsCount(), observed);
+        builder.addOperations(observed);
+      }
+      predecessorNonce = lastNonce;
+      pending.add(builder.build());
+      return pending.getLast();
+    }
+
+    private ScenarioView createView() {
+      ScenarioView view = new ScenarioView();
+      replica.forEach(commit -> view.applyCommit(commit.transaction, commit.verdict.build()));
+      if (!carriesEast) {
+        view.evict(EAST);
+      }
+      for (Transaction transaction : pending) {
+        for (int index = 0; index < transaction.getOperationsCount(); index++) {
+          view.applyPending(transaction.getId(), index, transaction.getOperations(index));
+        }
+      }
+      return view;
     }
 
     Upload commit(Operation... operations) {
@@ -238,7 +359,10 @@ final class Scenario {
       this.transaction = transaction;
       lastTimestamp += 10;
       this.verdict =
-          Verdict.newBuilder().setTransaction(transaction.getId()).setTimestamp(lastTimestamp);
+          Verdict.newBuilder()
+              .setTransaction(transaction.getId())
+              .setTimestamp(lastTimestamp)
+              .setEpoch(epoch);
     }
 
     Upload setTimestamp(long timestamp) {
@@ -249,6 +373,11 @@ final class Scenario {
     /** Sets the index of the failed operation, which is 0 by default. */
     Upload setOperationIndex(int index) {
       verdict.setOperationIndex(index);
+      return this;
+    }
+
+    Upload setEffectiveBase(long timestamp) {
+      verdict.setEffectiveBase(timestamp);
       return this;
     }
 
@@ -276,8 +405,15 @@ final class Scenario {
       return deliver(VerdictStatus.INVALID);
     }
 
-    Upload failWith(Upload predecessor) {
+    /** Makes it invalid for a guard: at the base, or after a restore. */
+    Upload reject(ErrorCode code, GuardFailure failure) {
+      verdict.setGuardFailure(failure);
+      return reject(code);
+    }
+
+    Upload failWith(GuardFailure failure, Upload predecessor) {
       verdict
+          .setGuardFailure(failure)
           .setDependsOn(predecessor.transaction.getId())
           .setConflict(predecessor.verdict.getConflict());
       return deliver(predecessor.verdict.getStatus());
@@ -312,11 +448,16 @@ final class Scenario {
         case MIN -> operation.getMin().getNode();
         case DELETE -> operation.getDelete().getNode();
         case MERGE -> operation.getMerge().getNode();
-        case EXPECT, EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> ByteString.EMPTY;
+        case EXPECT -> operation.getExpect().getNode();
+        case EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> ByteString.EMPTY;
       };
     }
 
     private Upload deliver(VerdictStatus status) {
+      if (status == VerdictStatus.COMMITTED
+          && commits.stream().noneMatch(other -> other.transaction.equals(transaction))) {
+        commits.add(this);
+      }
       device.recorder.recordVerdicts(
           VerdictBatch.newBuilder().addVerdicts(verdict.setStatus(status)).build());
       return this;

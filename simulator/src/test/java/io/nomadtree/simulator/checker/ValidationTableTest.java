@@ -23,6 +23,7 @@ import static io.nomadtree.simulator.checker.Operations.expectEquals;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.max;
 import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
 import static io.nomadtree.simulator.checker.Operations.min;
 import static io.nomadtree.simulator.checker.Operations.move;
 import static io.nomadtree.simulator.checker.Operations.rename;
@@ -37,7 +38,6 @@ import static io.nomadtree.simulator.checker.Scenario.EAST;
 import static io.nomadtree.simulator.checker.Scenario.ROOT;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static io.nomadtree.simulator.checker.Scenario.WEST;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
@@ -45,9 +45,11 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Each row of the validation table: the checker accepts the right verdict, and reports each wrong
@@ -124,7 +126,7 @@ class ValidationTableTest {
           new Conflict(
               "move, cycle of three",
               List.of(move(EAST, TERMS), move(TERMS, ACME)),
-              0,
+              1,
               List.of(move(WEST, BOLT)),
               CYCLE),
           new Conflict("rename, ended", delete(ACME), rename(ACME, "a"), NODE_ENDED),
@@ -143,12 +145,6 @@ class ValidationTableTest {
               List.of(add(ACME, "new", -1), max(ACME, "new", 9)),
               1,
               List.of(addWithin(ACME, "new", 5, "", "10")),
-              BOUND_BROKEN),
-          new Conflict(
-              "add, bound after own min",
-              List.of(add(ACME, "new", 0)),
-              0,
-              List.of(min(ACME, "new", 1), addWithin(ACME, "new", -1, "0", "")),
               BOUND_BROKEN),
           new Conflict("max, ended", delete(ACME), max(ACME, "stock", 11), NODE_ENDED),
           new Conflict("min, type", set(ACME, "phone", 5), min(ACME, "phone", "0"), WRONG_TYPE),
@@ -187,6 +183,23 @@ class ValidationTableTest {
           new Conflict("merge, value", set(ACME, "phone", "2"), merge(ACME, BOLT), UNSEEN_CHANGE),
           new Conflict("merge, ended into", delete(BOLT), merge(ACME, BOLT), NODE_ENDED),
           new Conflict("merge, into moved inside", move(BOLT, ACME), merge(ACME, BOLT), CYCLE),
+          new Conflict("merge, deleted", delete(ACME), merge(ACME, BOLT), NODE_ENDED),
+          new Conflict(
+              "mergeWithChildren, merged",
+              merge(ACME, BOLT),
+              mergeWithChildren(ACME, BOLT),
+              NODE_ENDED),
+          new Conflict(
+              "mergeWithChildren, value",
+              add(ACME, "stock", -1),
+              mergeWithChildren(ACME, BOLT),
+              UNSEEN_CHANGE),
+          new Conflict(
+              "mergeWithChildren, namesake",
+              List.of(insert(ACME, "4711"), insert(BOLT, "4711")),
+              1,
+              List.of(mergeWithChildren(ACME, BOLT)),
+              UNSEEN_CHANGE),
           new Conflict(
               "set is not forwarded", merge(ACME, BOLT), set(ACME, "phone", "2"), NODE_ENDED),
           new Conflict(
@@ -257,6 +270,16 @@ class ValidationTableTest {
               "expectChildren, same delete",
               List.of(delete(ACME_NOTE)),
               List.of(delete(ACME_NOTE), expectChildren(ACME))),
+          new Commutation(
+              "delete, write undone",
+              List.of(set(ACME, "phone", "3"), set(ACME, "phone", "1")),
+              List.of(delete(WEST))),
+          new Commutation("delete, merged", merge(ACME, BOLT), delete(ACME)),
+          new Commutation("merge, same merge", merge(ACME, BOLT), merge(ACME, BOLT)),
+          new Commutation(
+              "mergeWithChildren, unseen order",
+              List.of(insert(ACME_ORDERS, ""), add(ACME_ORDERS, "count", 1)),
+              List.of(mergeWithChildren(ACME, BOLT))),
           new Commutation("merge, into edited", set(BOLT, "phone", "2"), merge(ACME, BOLT)));
 
   private final Scenario scenario = new Scenario();
@@ -276,8 +299,7 @@ class ValidationTableTest {
   void reportsCommitWhoseGuardFails(Conflict conflict) {
     commitUnseen(conflict.unseen());
     sendOwn(conflict.own()).commit();
-    assertThat(scenario.check().violations().getFirst().toString())
-        .contains(Promise.SERIALIZABLE.getTitle(), "the guard of operation");
+    scenario.assertViolates(Promise.SERIALIZABLE, conflict.failure().name());
   }
 
   @ParameterizedTest
@@ -286,22 +308,22 @@ class ValidationTableTest {
     Scenario.Upload unrelated = office.commit(set(ROOT, "unrelated", 1));
     commitUnseen(conflict.unseen());
     sendOwn(conflict.own()).refuse(conflict.failure(), unrelated.getOperation(0));
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "did not cause");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
   }
 
   @ParameterizedTest
   @FieldSource("CONFLICTS")
   void reportsInvalidVerdictForConflict(Conflict conflict) {
     commitUnseen(conflict.unseen());
-    sendOwn(conflict.own()).reject(ErrorCode.GUARD_FALSE_AT_BASE);
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "holds at the base");
+    sendOwn(conflict.own()).reject(ErrorCode.GUARD_FALSE_AT_BASE, conflict.failure());
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
   }
 
   @ParameterizedTest
   @FieldSource("COMMUTATIONS")
   void acceptsCommitOfCommutingOperation(Commutation commutation) {
     commitUnseen(commutation.unseen());
-    sendOwn(commutation.own()).commit();
+    rep.commit(commutation.own().toArray(Operation[]::new));
     scenario.assertPasses();
   }
 
@@ -310,21 +332,21 @@ class ValidationTableTest {
   void reportsRefusalOfCommutingOperation(Commutation commutation) {
     Scenario.Upload unseen = commitUnseen(commutation.unseen());
     sendOwn(commutation.own()).refuse(VALUE_CHANGED, unseen.getOperation(0));
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "holds, but it is refused");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
+  }
+
+  static Stream<Conflict> streamLosses() {
+    Set<GuardFailure> losses =
+        Set.of(VALUE_CHANGED, POSITION_CHANGED, CHILDREN_CHANGED, UNSEEN_CHANGE);
+    return CONFLICTS.stream().filter(conflict -> losses.contains(conflict.failure()));
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void acceptsEitherVerdictForDeleteAfterUndoneWrite(boolean isCommitted) {
-    Scenario.Upload unseen = office.commit(insert(ACME, "a"));
-    office.commit(delete(unseen.getNodeId(0)));
-    Scenario.Upload upload = rep.send(delete(WEST));
-    if (isCommitted) {
-      upload.commit();
-    } else {
-      upload.refuse(UNSEEN_CHANGE, unseen.getOperation(0));
-    }
-    scenario.assertPasses();
+  @MethodSource("streamLosses")
+  void reportsLossFromDisplayedViewAlone(Conflict conflict) {
+    commitUnseen(conflict.unseen());
+    sendOwn(conflict.own()).commit();
+    scenario.assertLoses("which its author was not shown");
   }
 
   private Scenario.Upload commitUnseen(List<Operation> operations) {

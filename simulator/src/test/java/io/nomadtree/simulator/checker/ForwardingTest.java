@@ -12,7 +12,9 @@ import static io.nomadtree.simulator.checker.Operations.expectChildren;
 import static io.nomadtree.simulator.checker.Operations.expectEquals;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
 import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.repoint;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
@@ -28,11 +30,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Operation;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 2 for fallbacks and merge forwarding. */
-class CommitCheckerTest {
+class ForwardingTest {
   private static final ByteString BOLT_ORDERS = getEnsuredId(BOLT, "orders");
 
   private final Scenario scenario = new Scenario();
@@ -65,20 +65,20 @@ class CommitCheckerTest {
   void reportsMissingFallback() {
     office.commit(add(ACME, "stock", -8));
     sendOrder().commit();
-    scenario.assertViolates(Promise.SERIALIZABLE, "fallback_indexes is []; expected [1]");
+    scenario.assertViolates(Promise.SERIALIZABLE, "expected {COMMITTED, fallback 1}");
   }
 
   @Test
   void reportsNeedlessFallback() {
     sendOrder().addFallbackIndex(1).commit();
-    scenario.assertViolates(Promise.SERIALIZABLE, "fallback_indexes is [1]; expected []");
+    scenario.assertViolates(Promise.SERIALIZABLE, "fallback 1}; expected {COMMITTED}");
   }
 
   @Test
   void reportsRefusalInsteadOfFallback() {
     Scenario.Upload unseen = office.commit(add(ACME, "stock", -8));
     sendOrder().setOperationIndex(1).refuse(BOUND_BROKEN, unseen.getOperation(0));
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "holds, but it is refused");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   @Test
@@ -110,7 +110,7 @@ class CommitCheckerTest {
   }
 
   @Test
-  void keepsDerivedIdAsAliasInChain() {
+  void leavesForwardingTombstoneUnderRequestedId() {
     Scenario.Upload merge = office.commit(merge(ACME, BOLT));
     ByteString visits = getEnsuredId(ACME, "visits");
     ByteString realVisits = getEnsuredId(BOLT, "visits");
@@ -120,21 +120,52 @@ class CommitCheckerTest {
         .addRedirect(1, visits, realVisits)
         .commit();
     rep.send(add(visits, "count", 1)).addRedirect(0, visits, realVisits).commit();
+    scenario
+        .addDevice("other")
+        .send(add(visits, "count", 1))
+        .addRedirect(0, visits, realVisits)
+        .commit();
     rep.send(set(visits, "a", 1)).refuse(NODE_ENDED, merge.getOperation(0));
     scenario.assertPasses();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void acceptsEitherVerdictForPathThroughEarlierMerge(boolean isForwarded) {
+  @Test
+  void followsLastHolderThatEarlierMergeEnded() {
     office.commit(merge(BOLT_CONTACT, TERMS));
-    Scenario.Upload merge = office.commit(merge(ACME, BOLT));
-    Scenario.Upload upload = rep.send(insert(ACME_CONTACT, ""));
-    if (isForwarded) {
-      upload.addRedirect(0, ACME_CONTACT, TERMS).commit();
-    } else {
-      upload.refuse(NODE_ENDED, merge.getOperation(0));
-    }
+    office.commit(merge(ACME, BOLT));
+    rep.send(insert(ACME_CONTACT, "")).addRedirect(0, ACME_CONTACT, TERMS).commit();
+    scenario.assertPasses();
+  }
+
+  @Test
+  void forwardsOrderWithExpectAndOtherwise() {
+    office.commit(mergeWithChildren(ACME, BOLT));
+    Operation hold = set(scenario.getNextInsertedId(0), "status", "hold");
+    rep.send(insert(ACME_ORDERS, ""), addFallback(expectEquals(ACME, "hold", null), hold))
+        .addRedirect(0, ACME_ORDERS, BOLT_ORDERS)
+        .addRedirect(1, ACME, BOLT)
+        .commit();
+    scenario.assertPasses();
+  }
+
+  @Test
+  void expandsMergeFromTreeAtCommit() {
+    ByteString order =
+        rep.commit(insert(ACME_ORDERS, ""), add(ACME_ORDERS, "count", 3)).getNodeId(0);
+    office.commit(mergeWithChildren(ACME, BOLT));
+    office.advanceBase();
+    office.commit(expectEquals(BOLT_ORDERS, "count", 3), expectChildren(BOLT), set(order, "a", 1));
+    scenario.assertPasses();
+  }
+
+  @Test
+  void letsChildTakeNameOfItsDuplicate() {
+    ByteString child = office.commit(insert(ACME, "acme")).getNodeId(0);
+    office.advanceBase();
+    rep.advanceBase();
+    scenario.refuseAfter(office, rep, mergeWithChildren(ACME, WEST));
+    office.commit(mergeWithChildren(ACME, WEST));
+    office.commit(rename(child, "a"), insert(WEST, "acme"));
     scenario.assertPasses();
   }
 
@@ -149,14 +180,14 @@ class CommitCheckerTest {
   void reportsRedirectToWrongNode() {
     office.commit(merge(ACME, BOLT));
     rep.send(insert(ACME_CONTACT, "")).addRedirect(0, ACME_CONTACT, BOLT).commit();
-    scenario.assertViolates(Promise.SERIALIZABLE, "redirects is");
+    scenario.assertViolates(Promise.SERIALIZABLE, Identifiers.formatNodeId(BOLT_CONTACT));
   }
 
   @Test
   void reportsRefusalInsteadOfForwarding() {
     Scenario.Upload merge = office.commit(merge(ACME, BOLT));
     rep.send(insert(ACME, "")).refuse(NODE_ENDED, merge.getOperation(0));
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "holds, but it is refused");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   @Test
@@ -178,7 +209,7 @@ class CommitCheckerTest {
   @Test
   void reportsCommitOfMalformedOperation() {
     rep.commit(move(ACME_ORDERS, BOLT));
-    scenario.assertViolates(Promise.SERIALIZABLE, "cannot be moved");
+    scenario.assertViolates(Promise.SERIALIZABLE, "MALFORMED");
   }
 
   private Scenario.Upload sendOrder() {

@@ -3,25 +3,29 @@ package io.nomadtree.simulator.checker;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** All versions of one field, in commit order. Not thread-safe. */
-final class FieldHistory {
-  /**
-   * One write to the field, also if it changed nothing.
-   *
-   * @param effect what the write does to the value that its author knows
-   */
-  record Version(Write write, FieldEffect effect, Value before, Value after) {}
-
+/** All versions of one fact, in commit order. Not thread-safe. */
+final class FactHistory {
+  private final Value initialValue;
   private final List<Version> versions = new ArrayList<>(2);
 
+  FactHistory(Value initialValue) {
+    this.initialValue = initialValue;
+  }
+
   Value getValue() {
-    return versions.isEmpty() ? ModelValues.ABSENT : versions.getLast().after();
+    return versions.isEmpty() ? initialValue : versions.getLast().after();
   }
 
   Value getValueAt(long timestamp) {
     int count = countVersionsUpTo(timestamp);
-    return count == 0 ? ModelValues.ABSENT : versions.get(count - 1).after();
+    return count == 0 ? initialValue : versions.get(count - 1).after();
+  }
+
+  /** Returns the versions above {@code timestamp}, oldest first. */
+  List<Version> getVersionsAbove(long timestamp) {
+    return getVersions(timestamp, Long.MAX_VALUE);
   }
 
   /** Returns the versions with {@code afterTimestamp < timestamp <= lastTimestamp}. */
@@ -30,12 +34,16 @@ final class FieldHistory {
     return versions.subList(start, Math.max(start, countVersionsUpTo(lastTimestamp)));
   }
 
-  List<Version> getVersionsAt(long timestamp) {
-    return getVersions(timestamp - 1, timestamp);
+  @Nullable Write findLastWrite() {
+    return versions.isEmpty() ? null : versions.getLast().write();
   }
 
-  void addVersion(Write write, FieldEffect effect, Value value) {
-    versions.add(new Version(write, effect, getValue(), value));
+  void addVersion(Write write, Value value) {
+    addVersion(new Version(write, getValue(), value));
+  }
+
+  void addVersion(Version version) {
+    versions.add(version);
   }
 
   void removeLastVersion() {

@@ -1,0 +1,223 @@
+package io.nomadtree.simulator.checker;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Value;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The five steps that name the cause of a failed guard. Use an instance for one failure. */
+final class CauseSearch {
+  /** What a verdict that did not commit names. */
+  sealed interface Cause {}
+
+  /** The transaction is refused, naming any of {@code writes}, which are of one operation. */
+  record Conflict(List<Write> writes) implements Cause {}
+
+  record Dependency(TransactionEntry predecessor) implements Cause {}
+
+  record NoCause() implements Cause {}
+
+  /** A write of another chain, which step 1 can name. */
+  private record Candidate(Write write, boolean differsFromBase) {}
+
+  private static final Comparator<Candidate> PREFERENCE =
+      Comparator.comparing(Candidate::differsFromBase)
+          .thenComparing(Candidate::write, Write.COMMIT_ORDER);
+
+  private final ModelTree tree;
+  private final Chain chain;
+  private final FailedGuard failure;
+  private final Set<Fact> failedFacts;
+
+  /** The failed facts, and the existence of the nodes involved. */
+  private final Set<Fact> facts;
+
+  CauseSearch(ModelTree tree, Chain chain, Evaluation evaluation) {
+    this.tree = tree;
+    this.chain = chain;
+    failure = Objects.requireNonNull(evaluation.getFailure());
+    failedFacts = new HashSet<>(failure.facts());
+    facts = new LinkedHashSet<>(failure.facts());
+    for (ByteString id : ModelOperations.listNamedNodes(chain.getOperation())) {
+      ModelNode node = tree.findNode(id);
+      facts.add(Fact.ofExistence(id));
+      if (node != null) {
+        node.listEnsuredPath().forEach(step -> facts.add(Fact.ofExistence(step.getId())));
+      }
+    }
+    evaluation.getPassedNodes().forEach(node -> facts.add(Fact.ofExistence(node.getId())));
+  }
+
+  Cause findCause() {
+    Chain.OwnOperation ownCause = failure.ownCause();
+    Cause cause = ownCause == null ? findOtherWrite(facts, this::isAdverse) : null;
+    if (cause != null) {
+      return cause;
+    }
+    List<Chain.OwnOperation> ownOperations = chain.listOwnOperations();
+    cause = findOwnCause(ownCause == null ? filterRelated(ownOperations) : List.of(ownCause));
+    if (cause == null) {
+      cause = findExpansionCause(ownOperations);
+    }
+    return cause == null ? new NoCause() : cause;
+  }
+
+  /**
+   * Returns the other causes that are allowed because the guard can have held a shared counter
+   * lock: the writes of step 1 at {@code timestamp}, and those at or below the base.
+   */
+  List<Cause> listSharedLockCauses(long timestamp) {
+    Operation operation = chain.getOperation();
+    boolean isRangeGuard =
+        failure.kind() == GuardFailure.BOUND_BROKEN
+            || (failure.kind() == GuardFailure.PREDICATE_FALSE
+                && !operation.getExpect().hasEquals());
+    if (!isRangeGuard) {
+      return List.of();
+    }
+    Fact counter = failure.facts().iterator().next();
+    FactHistory history = tree.getHistory(counter);
+    return Stream.concat(
+            history.getVersions(Math.max(timestamp - 1, chain.getBase()), timestamp).stream(),
+            history.getVersions(chain.getEffectiveBase(), chain.getBase()).stream())
+        .filter(version -> isOtherChange(version) && isAdverse(counter, version))
+        .map(version -> createRefusal(List.of(version.write())))
+        .distinct()
+        .toList();
+  }
+
+  /** Step 1. */
+  private @Nullable Cause findOtherWrite(
+      Collection<Fact> searchedFacts, BiPredicate<Fact, Version> isAdverse) {
+    long base = chain.getEffectiveBase();
+    List<Candidate> candidates = new ArrayList<>();
+    for (Fact fact : searchedFacts) {
+      for (FactHistory history : tree.listHistories(fact)) {
+        boolean differs = !ModelValues.areEqual(history.getValueAt(base), history.getValue());
+        for (Version version : history.getVersionsAbove(base).reversed()) {
+          if (isOtherChange(version) && isAdverse.test(fact, version)) {
+            candidates.add(new Candidate(version.write(), differs));
+            break;
+          }
+        }
+      }
+    }
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    Candidate best = Collections.max(candidates, PREFERENCE);
+    return createRefusal(
+        candidates.stream()
+            .filter(candidate -> PREFERENCE.compare(candidate, best) == 0)
+            .map(Candidate::write)
+            .distinct()
+            .toList());
+  }
+
+  private boolean isOtherChange(Version version) {
+    return !chain.isOwn(version.write()) && version.isChange();
+  }
+
+  /** Returns whether a change moved {@code fact} toward the failure. */
+  private boolean isAdverse(Fact fact, Version version) {
+    if (!failedFacts.contains(fact) || failure.kind() == GuardFailure.NODE_ENDED) {
+      return !version.after().getBoolean() && !tree.getNode(fact.nodeId()).isLive();
+    }
+    if (failure.kind() != GuardFailure.BOUND_BROKEN
+        && failure.kind() != GuardFailure.PREDICATE_FALSE) {
+      return true;
+    }
+    int side =
+        FieldOperation.of(chain.getOperation()).getBrokenSide(tree.getHistory(fact).getValue());
+    boolean isAdd = chain.getOperation().hasAdd();
+    Value before = isAdd ? ModelValues.replaceAbsentWithZero(version.before()) : version.before();
+    Value after = isAdd ? ModelValues.replaceAbsentWithZero(version.after()) : version.after();
+    return side == 0
+        || !ModelValues.areComparable(before, after)
+        || side * ModelValues.compare(after, before) > 0;
+  }
+
+  /** Returns the operations that named or wrote one of the facts. */
+  private List<Chain.OwnOperation> filterRelated(List<Chain.OwnOperation> operations) {
+    Set<Write> writes = new TreeSet<>(Write.COMMIT_ORDER);
+    facts.stream()
+        .flatMap(fact -> tree.listHistories(fact).stream())
+        .flatMap(history -> history.getVersionsAbove(chain.getEffectiveBase()).stream())
+        .map(Version::write)
+        .filter(chain::isOwn)
+        .forEach(writes::add);
+    return operations.stream()
+        .filter(own -> own.namesAny(facts) || writes.contains(own.createWrite()))
+        .toList();
+  }
+
+  /** Steps 2 and 3. */
+  private @Nullable Cause findOwnCause(List<Chain.OwnOperation> operations) {
+    for (Chain.OwnOperation own : operations) {
+      if (own.hasFailed()) {
+        return new Dependency(own.entry());
+      }
+      Write merge = own.getOutcome().merges().stream().max(Write.COMMIT_ORDER).orElse(null);
+      if (merge != null && isEarlierCommit(merge.transaction())) {
+        return createRefusal(List.of(merge));
+      }
+    }
+    return operations.stream()
+        .filter(own -> isEarlierCommit(own.entry()))
+        .findFirst()
+        .map(own -> createRefusal(List.of(own.createWrite())))
+        .orElse(null);
+  }
+
+  /** Step 4. Behind an own {@code mergeWithChildren}, any difference can be the cause. */
+  private @Nullable Cause findExpansionCause(List<Chain.OwnOperation> operations) {
+    if (operations.stream().noneMatch(own -> own.getOperation().getMerge().getWithChildren())) {
+      return null;
+    }
+    Cause cause = findOtherWrite(chain.getExpansionFacts(), (_, _) -> true);
+    if (cause != null) {
+      return cause;
+    }
+    for (Chain.OwnOperation own : operations) {
+      if (own.hasFailed()) {
+        return new Dependency(own.entry());
+      }
+      Outcome outcome = own.getOutcome();
+      Write write = own.createWrite();
+      if (isEarlierCommit(own.entry())
+          && (outcome.isForwarded() || outcome.isMispredicted() || write.isExpansion())) {
+        return createRefusal(List.of(write));
+      }
+    }
+    return null;
+  }
+
+  private boolean isEarlierCommit(TransactionEntry entry) {
+    return !entry.equals(chain.getEntry()) && entry.getTimestamp() > chain.getEffectiveBase();
+  }
+
+  /** A write at or below the base was hidden by the predecessor that lowered the base. */
+  private Cause createRefusal(List<Write> writes) {
+    if (writes.getFirst().getTimestamp() > chain.getBase()) {
+      return new Conflict(writes);
+    }
+    return new Dependency(
+        chain.getFailedPredecessors().stream()
+            .filter(predecessor -> predecessor.getEffectiveBase() == chain.getEffectiveBase())
+            .findFirst()
+            .orElseThrow());
+  }
+}

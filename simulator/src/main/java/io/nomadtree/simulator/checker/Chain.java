@@ -1,0 +1,275 @@
+package io.nomadtree.simulator.checker;
+
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transaction under evaluation with its predecessors: its bases, and which versions its author
+ * has seen. Not thread-safe.
+ */
+final class Chain {
+  /**
+   * An operation of this transaction or of a predecessor.
+   *
+   * @param hasFailed whether its transaction did not commit
+   */
+  record OwnOperation(
+      TransactionEntry entry, Transaction transaction, int index, boolean hasFailed) {
+    Operation getOperation() {
+      return transaction.getOperations(index);
+    }
+
+    Outcome getOutcome() {
+      return hasFailed
+          ? Outcome.createPlain(transaction, index)
+          : entry.getOutcome(transaction, index);
+    }
+
+    Write createWrite() {
+      return getOutcome().createWrite(entry, index);
+    }
+
+    /** Returns the facts that it named, before and after forwarding. */
+    List<Fact> listNamedFacts() {
+      List<Fact> facts = ModelOperations.listNamedFacts(Outcome.createPlain(transaction, index));
+      if (getOutcome().isForwarded()) {
+        facts.addAll(ModelOperations.listNamedFacts(getOutcome()));
+      }
+      return facts;
+    }
+
+    boolean namesAny(Set<Fact> facts) {
+      return listNamedFacts().stream().anyMatch(facts::contains);
+    }
+
+    @Override
+    public String toString() {
+      return "operation " + index + " of " + entry;
+    }
+  }
+
+  private final ModelTree tree;
+  private final TransactionEntry entry;
+  private final Transaction transaction;
+  private final long sharedTimestamp;
+  private final boolean hasLostView;
+  private final long effectiveBase;
+
+  /** The pending predecessors that failed, in queue order. */
+  private final List<TransactionEntry> failedPredecessors;
+
+  /** The facts that this transaction's merges have read so far. */
+  private final List<Fact> expansionFacts = new ArrayList<>();
+
+  private @Nullable List<OwnOperation> failedOperations;
+
+  /** The count of this transaction's operations that have been applied. */
+  private int appliedCount;
+
+  Chain(ModelTree tree, Epochs epochs, TransactionEntry entry, Transaction transaction) {
+    this.tree = tree;
+    this.entry = entry;
+    this.transaction = transaction;
+    int epoch = Epochs.normalize(entry.getVerdict().getEpoch());
+    boolean isRestored = transaction.getEpoch() != 0 && transaction.getEpoch() != epoch;
+    sharedTimestamp =
+        isRestored ? epochs.getSharedTimestamp(transaction.getEpoch(), epoch) : Long.MAX_VALUE;
+    hasLostView = isRestored && (transaction.getBase() > sharedTimestamp || hasLostVerdict());
+    failedPredecessors =
+        entry.getFailedPredecessors(
+            Integer.toUnsignedLong(transaction.getPendingPredecessorCount()));
+    long lowestBase = hasLostView ? 0 : getBase();
+    for (TransactionEntry predecessor : failedPredecessors) {
+      lowestBase = Math.min(lowestBase, predecessor.getEffectiveBase());
+    }
+    effectiveBase = lowestBase;
+  }
+
+  TransactionEntry getEntry() {
+    return entry;
+  }
+
+  Transaction getTransaction() {
+    return transaction;
+  }
+
+  /** Returns the transaction's base, lowered to the backup if a restore lost it. */
+  long getBase() {
+    return limitToBackup(transaction.getBase());
+  }
+
+  /** Returns {@code timestamp}, of the transaction's epoch, or the backup's if that is lower. */
+  long limitToBackup(long timestamp) {
+    return Math.min(timestamp, sharedTimestamp);
+  }
+
+  long getEffectiveBase() {
+    return effectiveBase;
+  }
+
+  boolean hasLostView() {
+    return hasLostView;
+  }
+
+  List<TransactionEntry> getFailedPredecessors() {
+    return failedPredecessors;
+  }
+
+  List<Fact> getExpansionFacts() {
+    return expansionFacts;
+  }
+
+  /** Returns the index of the operation under evaluation. */
+  int getIndex() {
+    return appliedCount;
+  }
+
+  Operation getOperation() {
+    return transaction.getOperations(appliedCount);
+  }
+
+  boolean isReplayed() {
+    return hasLostView || getOperation().getIsReplayed();
+  }
+
+  boolean isOwn(Write write) {
+    return entry.isOrFollows(write.transaction());
+  }
+
+  /** Applies the operation under evaluation, unless it has no outcome, and goes on to the next. */
+  void applyOperation(@Nullable Outcome outcome) {
+    int index = appliedCount++;
+    if (outcome == null) {
+      return;
+    }
+    entry.addOutcome(index, outcome);
+    Effects.applyOperation(tree, entry, index, outcome);
+    if (outcome.isForwarded() || outcome.isMispredicted()) {
+      // Without a prediction, an outcome still counts as predicted within its own transaction.
+      boolean isLocal = outcome.isForwarded() || FieldOperation.hasPrediction(outcome.operation());
+      ModelTree.UnpredictedWrite write = new ModelTree.UnpredictedWrite(entry, isLocal);
+      new OwnOperation(entry, transaction, index, false)
+          .listNamedFacts()
+          .forEach(fact -> tree.addUnpredictedWrite(fact, write));
+    }
+  }
+
+  /** Returns whether the author has seen the newest version of {@code fact} that matters. */
+  boolean isUnchanged(Fact fact, long base) {
+    if (hasUnpredictedWrite(fact, base)) {
+      return false;
+    }
+    boolean isEdge = fact.aspect() == Fact.Aspect.CHILDREN;
+    boolean isReplayed = isReplayed();
+    for (FactHistory history : tree.listHistories(fact)) {
+      for (Version version : history.getVersionsAbove(isReplayed ? 0 : base).reversed()) {
+        Write write = version.write();
+        boolean isSeen =
+            !write.isExpansion() && (isReplayed ? write.transaction().equals(entry) : isOwn(write));
+        if (isSeen && !isEdge && !write.isRelative()) {
+          return true;
+        }
+        if (!isSeen && (isReplayed || version.isChange())) {
+          return false;
+        }
+      }
+    }
+    if (!isReplayed) {
+      return true;
+    }
+    Write creation = tree.getNode(fact.nodeId()).getCreation();
+    return creation.kind() == OperationKind.INSERT && creation.transaction().equals(entry);
+  }
+
+  /** Returns the newest operation of a failed pending predecessor that names one of the facts. */
+  @Nullable OwnOperation findFailedWriter(Set<Fact> facts, Predicate<Operation> isWriter) {
+    if (failedOperations == null) {
+      failedOperations = new ArrayList<>();
+      for (TransactionEntry predecessor : failedPredecessors.reversed()) {
+        failedOperations.addAll(listOperations(predecessor));
+      }
+    }
+    return failedOperations.stream()
+        .filter(own -> isWriter.test(own.getOperation()) && own.namesAny(facts))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the applied operations of this transaction, newest first. */
+  List<OwnOperation> listEarlierOperations() {
+    return IntStream.range(0, appliedCount)
+        .mapToObj(index -> new OwnOperation(entry, transaction, index, false))
+        .toList()
+        .reversed();
+  }
+
+  /**
+   * Returns, newest first, the earlier operations of this transaction, those of the failed pending
+   * predecessors, and those that predecessors committed above the effective base.
+   */
+  List<OwnOperation> listOwnOperations() {
+    List<OwnOperation> operations = new ArrayList<>(listEarlierOperations());
+    long pendingCount = Integer.toUnsignedLong(transaction.getPendingPredecessorCount());
+    for (TransactionEntry predecessor = entry.getPredecessor();
+        predecessor != null && (pendingCount > 0 || predecessor.getTimestamp() > effectiveBase);
+        predecessor = predecessor.getPredecessor(), pendingCount--) {
+      if (predecessor.isCommitted()
+          ? predecessor.getTimestamp() > effectiveBase
+          : pendingCount > 0) {
+        operations.addAll(listOperations(predecessor));
+      }
+    }
+    return operations;
+  }
+
+  /** Returns the operation of {@code write}, which is an own one. */
+  OwnOperation getOwnOperation(Write write) {
+    TransactionEntry writer = write.transaction();
+    Transaction content = writer.equals(entry) ? transaction : writer.decodeContent();
+    return new OwnOperation(writer, content, write.operationIndex(), false);
+  }
+
+  /** Returns the well-formed operations of {@code predecessor}, newest first. */
+  private static List<OwnOperation> listOperations(TransactionEntry predecessor) {
+    Transaction content = predecessor.decodeContent();
+    return IntStream.range(0, content.getOperationsCount())
+        .filter(index -> !ModelOperations.isMalformed(content.getOperations(index)))
+        .mapToObj(
+            index -> new OwnOperation(predecessor, content, index, !predecessor.isCommitted()))
+        .toList()
+        .reversed();
+  }
+
+  private boolean hasUnpredictedWrite(Fact fact, long base) {
+    for (ModelTree.UnpredictedWrite write : tree.getUnpredictedWrites(fact).reversed()) {
+      TransactionEntry writer = write.transaction();
+      if (writer.getTimestamp() <= base) {
+        return false;
+      }
+      if (writer.equals(entry) ? write.affectsOwnTransaction() : entry.isOrFollows(writer)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the backup lacks the verdict of the newest predecessor that was decided. */
+  private boolean hasLostVerdict() {
+    TransactionEntry successor = entry;
+    long pendingCount = Integer.toUnsignedLong(transaction.getPendingPredecessorCount());
+    for (; pendingCount > 0 && successor.getPredecessor() != null; pendingCount--) {
+      successor = successor.getPredecessor();
+    }
+    TransactionEntry decided = successor.getPredecessor();
+    return decided == null
+        ? successor.namesPredecessor()
+        : decided.getTimestamp() > sharedTimestamp;
+  }
+}

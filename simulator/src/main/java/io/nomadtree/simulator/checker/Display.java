@@ -1,0 +1,100 @@
+package io.nomadtree.simulator.checker;
+
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the author of one operation counts as having been shown. It reads the recorded view, the
+ * text of own operations and snapshots of the committed tree, and no {@code observed} field.
+ */
+final class Display {
+  private final ModelTree tree;
+  private final TransactionEntry entry;
+  private final Transaction transaction;
+  private final int index;
+  private final ScopeTree scope;
+  private final DisplayedTree view;
+
+  /** Takes operation {@code index} of {@code entry}, whose view is {@code event}. */
+  Display(
+      ModelTree tree, TransactionEntry entry, Transaction transaction, int index, ViewEvent event) {
+    this.tree = tree;
+    this.entry = entry;
+    this.transaction = transaction;
+    this.index = index;
+    scope = ScopeTree.create(event.getScopeList());
+    view = DisplayedTree.ofNodes(event.getNodesList());
+    applyAsPredicted(view, transaction, index);
+  }
+
+  /** Returns the view directly before the operation. */
+  DisplayedTree getView() {
+    return view;
+  }
+
+  boolean carriesWholeTree() {
+    return scope.coversSubtree();
+  }
+
+  /** Returns whether the replica held {@code fact}, or would have if its node had existed. */
+  boolean isCarried(Fact fact) {
+    DisplayedTree snapshot = DisplayedTree.ofSnapshot(tree, transaction.getBase());
+    if (!snapshot.isLive(fact.nodeId())) {
+      return view.isLive(fact.nodeId());
+    }
+    ScopeTree carried = scope.findDescendant(snapshot.getPath(fact.nodeId()));
+    return carried != null && (carried.hasFields() || fact.aspect() != Fact.Aspect.FIELD);
+  }
+
+  /**
+   * Returns the whole tree at {@code base} with the author's later work on top, as the author
+   * predicted it or knew it from a verdict.
+   *
+   * @param includesFailed whether the pending predecessors that failed are applied too
+   */
+  DisplayedTree reconstructView(long base, boolean includesFailed) {
+    List<TransactionEntry> predecessors = new ArrayList<>();
+    int pendingCount = transaction.getPendingPredecessorCount();
+    for (TransactionEntry predecessor = entry.getPredecessor();
+        predecessor != null
+            && (predecessors.size() < pendingCount || predecessor.getTimestamp() > base);
+        predecessor = predecessor.getPredecessor()) {
+      predecessors.add(predecessor);
+    }
+    DisplayedTree result = DisplayedTree.ofSnapshot(tree, base);
+    for (int distance = predecessors.size() - 1; distance >= 0; distance--) {
+      TransactionEntry predecessor = predecessors.get(distance);
+      boolean isPending = distance < pendingCount;
+      if (predecessor.isCommitted()
+          ? predecessor.getTimestamp() <= base
+          : !(isPending && includesFailed)) {
+        continue;
+      }
+      Transaction content = predecessor.decodeContent();
+      if (isPending) {
+        applyAsPredicted(result, content, content.getOperationsCount());
+        continue;
+      }
+      for (int i = 0; i < content.getOperationsCount(); i++) {
+        Outcome outcome = predecessor.getOutcome(content, i);
+        result.apply(outcome.operation(), outcome.nodeId(), outcome.runsFallback());
+      }
+    }
+    applyAsPredicted(result, transaction, index);
+    return result;
+  }
+
+  private static void applyAsPredicted(DisplayedTree target, Transaction content, int count) {
+    for (int i = 0; i < count; i++) {
+      Operation operation = content.getOperations(i);
+      if (!ModelOperations.isMalformed(operation)) {
+        target.apply(
+            operation,
+            ModelOperations.getNodeId(content.getId(), i, operation),
+            FieldOperation.predictsFallback(operation));
+      }
+    }
+  }
+}

@@ -1,0 +1,301 @@
+package io.nomadtree.simulator.checker;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.simulator.checker.Fact.Aspect;
+import io.nomadtree.simulator.checker.Findings.Counter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asserts the invariant behind the guards: no commit overwrites or discards what its author was not
+ * shown, and no effect of a failed transaction commits. It uses the recorded views and the
+ * committed tree, and no guard. It also counts the failures that the contract accepts out of
+ * caution.
+ */
+final class DisplayChecker {
+  private final HistoryIndex history;
+  private final ModelTree tree;
+  private final Findings findings;
+  private final Set<TransactionId> committedFirstAttempts = new HashSet<>();
+
+  DisplayChecker(HistoryIndex history, ModelTree tree, Findings findings) {
+    this.history = history;
+    this.tree = tree;
+    this.findings = findings;
+  }
+
+  /** Checks that the work of a committed retry has not committed before. */
+  void checkAttempt(Chain chain) {
+    TransactionEntry first = chain.getEntry().getFirstAttempt();
+    if (!first.equals(chain.getEntry())
+        && (first.isCommitted() || !committedFirstAttempts.add(first.getId()))) {
+      report(chain, Promise.EXACTLY_ONCE, "another attempt of " + first + " has committed");
+    }
+  }
+
+  /** Checks the chain's next operation, before it is applied. */
+  void checkCommittedOperation(Chain chain, Outcome outcome) {
+    Operation operation = outcome.operation();
+    boolean isChecked =
+        switch (operation.getKindCase()) {
+          case SET, REPOINT, MOVE, RENAME, DELETE, MERGE, EXPECT_CHILDREN -> true;
+          default -> false;
+        };
+    Display display = isChecked ? findDisplay(chain) : null;
+    if (display == null || !tree.getNode(outcome.nodeId()).isLive()) {
+      return;
+    }
+    findings.addCount(Counter.DISPLAYED_OPERATIONS, 1);
+    DisplayedTree committed = DisplayedTree.ofSnapshot(tree, Long.MAX_VALUE);
+    if (ModelOperations.isEnding(operation)) {
+      checkEnding(chain, display, committed);
+    } else if (operation.hasExpectChildren()) {
+      Set<ByteString> children = committed.listChildren(outcome.nodeId());
+      if (!display.getView().listChildren(outcome.nodeId()).equals(children)
+          && !reconstructView(chain, display).listChildren(outcome.nodeId()).equals(children)) {
+        reportUnseen(chain, "validates", Fact.of(outcome.nodeId(), Aspect.CHILDREN));
+      }
+    } else {
+      Fact fact = ModelOperations.listNamedFacts(outcome).getFirst();
+      Value value = committed.getValue(fact);
+      committed.apply(operation, outcome.nodeId(), /* runsFallback= */ false);
+      if (!committed.hasValue(fact, value) && !isShown(chain, display, fact, value)) {
+        reportUnseen(chain, "overwrites", fact);
+      }
+    }
+  }
+
+  /** Counts or reports a failure of the chain's next operation that its view did not justify. */
+  void checkFailure(Chain chain, FailedGuard guard, List<Write> conflictWrites) {
+    Transaction transaction = chain.getTransaction();
+    Display display = findDisplay(chain);
+    if (display == null || chain.hasLostView() || transaction.hasFirstAttempt()) {
+      return;
+    }
+    DisplayedTree committed = DisplayedTree.ofSnapshot(tree, Long.MAX_VALUE);
+    DisplayedTree view = display.getView();
+    Operation operation = chain.getOperation();
+    boolean isCautious =
+        guard.kind() == GuardFailure.UNSEEN_CHANGE
+            && isSubset(committed.listLosses(operation), view.listLosses(operation))
+            && isSubset(
+                committed.listReferencesInto(operation), view.listReferencesInto(operation));
+    List<Fact> namedFacts =
+        guard.facts().stream()
+            .filter(fact -> fact.aspect() != Aspect.CHILDREN && isWrittenBy(fact, conflictWrites))
+            .toList();
+    boolean isImprecise =
+        guard.kind() != GuardFailure.NODE_ENDED
+            && !namedFacts.isEmpty()
+            && namedFacts.stream()
+                .allMatch(
+                    fact ->
+                        view.isLive(fact.nodeId())
+                            && view.hasValue(fact, committed.getValue(fact))
+                            && display.isCarried(fact));
+    findings.addCount(Counter.CAUTIOUS_FAILURES, isCautious ? 1 : 0);
+    findings.addCount(Counter.IMPRECISE_CONFLICTS, isImprecise ? 1 : 0);
+    if ((isCautious || isImprecise) && isOrder(transaction)) {
+      report(chain, Promise.JUSTIFIED_REFUSAL, "an order fails on data that its view displayed");
+    }
+    Verdict verdict = chain.getEntry().getVerdict();
+    boolean isBehindExpansion =
+        chain.listEarlierOperations().stream().anyMatch(own -> own.createWrite().isExpansion());
+    if (verdict.getError().getCode() == ErrorCode.GUARD_FALSE_AT_BASE
+        && !verdict.hasDependsOn()
+        && !(guard.kind() == GuardFailure.UNSEEN_CHANGE && isBehindExpansion)
+        && isCheckedOnDevice(chain)) {
+      report(
+          chain,
+          Promise.JUSTIFIED_REFUSAL,
+          "it is invalid for " + guard + ", but the device checked that guard on the whole tree");
+    }
+  }
+
+  private void checkEnding(Chain chain, Display display, DisplayedTree committed) {
+    Operation operation = chain.getOperation();
+    Map<Fact, Value> losses = committed.listLosses(operation);
+    Set<ByteString> displayedNodes = listNodeIds(display.getView().listLosses(operation));
+    losses.forEach(
+        (fact, value) -> {
+          boolean isNodeShown =
+              displayedNodes.contains(fact.nodeId())
+                  || isUncarriedLoss(chain, display, fact.nodeId());
+          if (!isNodeShown
+              || (fact.aspect() != Aspect.EXISTENCE && !isShown(chain, display, fact, value))) {
+            reportUnseen(chain, "discards", fact);
+          }
+        });
+    committed
+        .listReferencesInto(operation)
+        .forEach(
+            (fact, value) -> {
+              if (!losses.containsKey(fact) && !isShown(chain, display, fact, value)) {
+                reportUnseen(chain, "ends the target of", fact);
+              }
+            });
+    if (operation.hasMerge() && !operation.getMerge().getWithChildren()) {
+      checkCopies(chain, display, committed);
+    }
+  }
+
+  /** Checks that a merge's transaction has not copied a value that a failed predecessor wrote. */
+  private void checkCopies(Chain chain, Display display, DisplayedTree committed) {
+    Map<Fact, Value> displayed = display.getView().listLosses(chain.getOperation());
+    for (Chain.OwnOperation own : chain.listEarlierOperations()) {
+      SetField set = own.getOperation().getSet();
+      if (!own.getOperation().hasSet() || !Identifiers.isEnsured(set.getNode())) {
+        continue;
+      }
+      displayed.forEach(
+          (fact, value) -> {
+            if (fact.field().equals(set.getField())
+                && ModelValues.areEqual(value, set.getValue())
+                && Identifiers.isEnsured(fact.nodeId())
+                && tree.getNode(set.getNode()).getName().equals(getDisplayedName(display, fact))
+                && committed.isLive(fact.nodeId())
+                && !committed.hasValue(fact, value)
+                && chain.findFailedWriter(Set.of(fact), _ -> true) != null) {
+              report(chain, Promise.NO_UNSEEN_LOSS, "it copies a failed write to the " + fact);
+            }
+          });
+    }
+  }
+
+  private static String getDisplayedName(Display display, Fact fact) {
+    return display.getView().getValue(Fact.of(fact.nodeId(), Aspect.NAME)).getText();
+  }
+
+  /**
+   * A value counts as shown if the view displayed it. Otherwise it must follow from a snapshot and
+   * the author's own committed work, and the view must have had a reason not to display it.
+   */
+  private boolean isShown(Chain chain, Display display, Fact fact, Value value) {
+    if (display.getView().hasValue(fact, value)
+        && (!ModelValues.isAbsent(value) || chain.isReplayed() || display.isCarried(fact))) {
+      return true;
+    }
+    Write lastWrite = tree.getHistory(fact).findLastWrite();
+    if (chain.isReplayed()) {
+      return lastWrite != null && lastWrite.transaction().equals(chain.getEntry());
+    }
+    boolean isHidden =
+        !chain.getFailedPredecessors().isEmpty()
+            || !display.isCarried(fact)
+            || (lastWrite != null && chain.isOwn(lastWrite));
+    return isHidden
+        && (reconstructView(chain, display).hasValue(fact, value)
+            || (!display.isCarried(fact)
+                && display.reconstructView(chain.getBase(), false).hasValue(fact, value)));
+  }
+
+  /** An uncarried node counts as shown where the base and the author's own work put it. */
+  private boolean isUncarriedLoss(Chain chain, Display display, ByteString id) {
+    Operation operation = chain.getOperation();
+    if (chain.isReplayed()) {
+      return tree.getNode(id).getCreation().transaction().equals(chain.getEntry());
+    }
+    // A namesake that the device did not carry was never shown as a duplicate.
+    return !operation.getMerge().getWithChildren()
+        && !display.isCarried(Fact.ofExistence(id))
+        && listNodeIds(display.reconstructView(chain.getBase(), true).listLosses(operation))
+            .contains(id);
+  }
+
+  /** Returns the view that the author would have had without the predecessors that failed. */
+  private static DisplayedTree reconstructView(Chain chain, Display display) {
+    return display.reconstructView(chain.getEffectiveBase(), /* includesFailed= */ false);
+  }
+
+  /** Returns whether the device had the whole tree, and each node that was named so far. */
+  private boolean isCheckedOnDevice(Chain chain) {
+    Transaction transaction = chain.getTransaction();
+    for (int index = 0; index <= chain.getIndex(); index++) {
+      Display display = Objects.requireNonNull(createDisplay(chain.getEntry(), transaction, index));
+      if (!display.carriesWholeTree()
+          || !ModelOperations.listNamedNodes(transaction.getOperations(index)).stream()
+              .allMatch(display.getView()::isLive)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the display of the attempt that made the chain's next operation, or null. */
+  private @Nullable Display findDisplay(Chain chain) {
+    Operation operation = chain.getOperation();
+    if (!history.hasViews() || history.isInherited(chain.getEntry())) {
+      return null;
+    }
+    if (!operation.getIsReplayed()) {
+      return createDisplay(chain.getEntry(), chain.getTransaction(), chain.getIndex());
+    }
+    Operation original = operation.toBuilder().clearIsReplayed().build();
+    for (TransactionEntry attempt : history.listAttempts(chain.getEntry().getFirstAttempt())) {
+      Transaction content = attempt.decodeContent();
+      int index = content.getOperationsList().indexOf(original);
+      if (index >= 0) {
+        return createDisplay(attempt, content, index);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Display createDisplay(TransactionEntry entry, Transaction content, int index) {
+    ViewEvent event = history.findView(entry.getId());
+    return event == null ? null : new Display(tree, entry, content, index, event);
+  }
+
+  private boolean isWrittenBy(Fact fact, List<Write> writes) {
+    return tree.getHistory(fact).getVersionsAbove(0).stream()
+        .anyMatch(version -> version.isChange() && writes.contains(version.write()));
+  }
+
+  /** An order has only inserts, ensures, additions and guards with {@code otherwise}. */
+  private static boolean isOrder(Transaction transaction) {
+    return transaction.getOperationsList().stream()
+        .allMatch(
+            operation ->
+                operation.hasInsert()
+                    || operation.hasEnsure()
+                    || operation.hasAdd()
+                    || operation.getExpect().getOtherwiseCount() > 0);
+  }
+
+  private static boolean isSubset(Map<Fact, Value> part, Map<Fact, Value> whole) {
+    return part.entrySet().stream()
+        .allMatch(
+            entry ->
+                ModelValues.areEqual(
+                    entry.getValue(), whole.getOrDefault(entry.getKey(), ModelValues.ABSENT)));
+  }
+
+  private static Set<ByteString> listNodeIds(Map<Fact, Value> facts) {
+    return facts.keySet().stream().map(Fact::nodeId).collect(Collectors.toSet());
+  }
+
+  private void reportUnseen(Chain chain, String verb, Fact fact) {
+    report(
+        chain,
+        Promise.NO_UNSEEN_LOSS,
+        "operation %d %s the %s, which its author was not shown"
+            .formatted(chain.getIndex(), verb, fact));
+  }
+
+  private void report(Chain chain, Promise promise, String message) {
+    findings.reportAt(chain.getEntry().getTimestamp(), promise, chain.getEntry() + ": " + message);
+  }
+}

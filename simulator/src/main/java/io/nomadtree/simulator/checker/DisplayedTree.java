@@ -1,0 +1,254 @@
+package io.nomadtree.simulator.checker;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Merge;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.simulator.checker.Fact.Aspect;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A tree without versions or guards, as an author sees it. It shares no logic with the model's
+ * effects. Existence is a boolean, and a parent is a live reference. Not thread-safe.
+ */
+final class DisplayedTree {
+  private static final Value TRUE = ModelValues.createBoolean(true);
+
+  /** It keeps a write to a node that is not displayed, because the author knows that write. */
+  private final Map<Fact, Value> values = new LinkedHashMap<>();
+
+  static DisplayedTree ofNodes(List<Node> nodes) {
+    DisplayedTree tree = new DisplayedTree();
+    nodes.forEach(
+        node -> tree.putNode(node.getId(), node.getParent(), node.getName(), node.getFieldsList()));
+    return tree;
+  }
+
+  /** Returns the committed tree at {@code timestamp}. */
+  static DisplayedTree ofSnapshot(ModelTree model, long timestamp) {
+    DisplayedTree tree = new DisplayedTree();
+    for (ModelNode node : model.getNodes()) {
+      Position position = node.findPositionAt(timestamp);
+      if (position != null && position.isLive()) {
+        ByteString parent =
+            position.parent() == null ? ByteString.EMPTY : position.parent().getId();
+        tree.putNode(node.getId(), parent, position.name(), List.of());
+        node.getFields()
+            .forEach(
+                (field, history) ->
+                    tree.putValue(
+                        Fact.ofField(node.getId(), field), history.getValueAt(timestamp)));
+      }
+    }
+    return tree;
+  }
+
+  boolean isLive(ByteString id) {
+    return values.containsKey(Fact.ofExistence(id));
+  }
+
+  Value getValue(Fact fact) {
+    return values.getOrDefault(fact, ModelValues.ABSENT);
+  }
+
+  boolean hasValue(Fact fact, Value value) {
+    return ModelValues.areEqual(getValue(fact), value);
+  }
+
+  Set<ByteString> listChildren(ByteString id) {
+    Value parent = ModelValues.createReference(id);
+    return values.keySet().stream()
+        .filter(fact -> fact.aspect() == Aspect.PARENT && hasValue(fact, parent))
+        .map(Fact::nodeId)
+        .filter(this::isLive)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Returns the names from the root down to a live node. */
+  List<String> getPath(ByteString id) {
+    return listLineage(id).reversed().stream().skip(1).map(this::getName).toList();
+  }
+
+  /** Returns the facts, with their values, that a delete or merge keeps nowhere. */
+  Map<Fact, Value> listLosses(Operation operation) {
+    Map<Fact, Value> losses = new LinkedHashMap<>();
+    boolean withChildren = operation.getMerge().getWithChildren();
+    for (ByteString id : listEndedNodes(operation, /* includesCopies= */ false)) {
+      // The counterpart of a combined ensured node has its position.
+      boolean keepsPosition = withChildren && Identifiers.isEnsured(id);
+      values.forEach(
+          (fact, value) -> {
+            if (fact.nodeId().equals(id) && (fact.aspect() == Aspect.FIELD || !keepsPosition)) {
+              losses.put(fact, value);
+            }
+          });
+    }
+    return losses;
+  }
+
+  /** Returns the live references to the nodes that a delete or merge ends, also those in them. */
+  Map<Fact, Value> listReferencesInto(Operation operation) {
+    List<ByteString> endedIds = listEndedNodes(operation, /* includesCopies= */ true);
+    Map<Fact, Value> references = new LinkedHashMap<>(values);
+    references
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getKey().aspect() != Aspect.FIELD
+                    || !ModelValues.isLiveReference(entry.getValue())
+                    || !endedIds.contains(entry.getValue().getReference().getNode()));
+    return references;
+  }
+
+  /** Applies an operation that created or acted on {@code id}, unless it would form a cycle. */
+  void apply(Operation operation, ByteString id, boolean runsFallback) {
+    if (runsFallback) {
+      FieldOperation.listOtherwise(operation)
+          .forEach(set -> putValue(Fact.ofField(set.getNode(), set.getField()), set.getValue()));
+      return;
+    }
+    switch (operation.getKindCase()) {
+      case INSERT -> {
+        Insert insert = operation.getInsert();
+        putNode(id, insert.getParent(), insert.getName(), insert.getFieldsList());
+      }
+      case ENSURE ->
+          putNode(
+              id, operation.getEnsure().getParent(), operation.getEnsure().getName(), List.of());
+      case SET, REPOINT, ADD, MAX, MIN -> {
+        FieldOperation field = FieldOperation.of(operation);
+        putValue(field.getFact(), field.applyTo(getValue(field.getFact())));
+      }
+      case MOVE -> {
+        if (!listLineage(operation.getMove().getParent()).contains(id)) {
+          putParent(id, operation.getMove().getParent());
+        }
+      }
+      case RENAME ->
+          putValue(
+              Fact.of(id, Aspect.NAME), ModelValues.createText(operation.getRename().getName()));
+      case DELETE, MERGE -> applyEnding(operation, id);
+      case EXPECT, EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void applyEnding(Operation operation, ByteString id) {
+    Merge merge = operation.getMerge();
+    if (operation.hasMerge() && listLineage(merge.getInto()).contains(id)) {
+      return;
+    }
+    List<ByteString> endedIds = listEndedNodes(operation, /* includesCopies= */ true);
+    if (merge.getWithChildren()) {
+      Map<ByteString, ByteString> destinations = pairNodes(id, merge.getInto());
+      destinations.forEach(
+          (source, destination) -> {
+            for (ByteString child : listChildren(source)) {
+              ByteString counterpart = destinations.get(child);
+              if (counterpart == null) {
+                putParent(child, destination);
+              } else if (!isLive(counterpart)) {
+                putNode(counterpart, destination, getName(child), listFields(child));
+              }
+            }
+          });
+    }
+    values.keySet().removeIf(fact -> endedIds.contains(fact.nodeId()));
+  }
+
+  private List<ByteString> listEndedNodes(Operation operation, boolean includesCopies) {
+    ByteString top = ModelOperations.listNamedNodes(operation).getFirst();
+    List<ByteString> ids = new ArrayList<>();
+    if (operation.getMerge().getWithChildren()) {
+      pairNodes(top, operation.getMerge().getInto())
+          .forEach(
+              (source, destination) -> {
+                if (includesCopies || source.equals(top) || isLive(destination)) {
+                  ids.add(source);
+                }
+              });
+      return ids;
+    }
+    ids.add(top);
+    for (int i = 0; i < ids.size(); i++) {
+      listChildren(ids.get(i)).stream().filter(child -> !child.equals(top)).forEach(ids::add);
+    }
+    return ids;
+  }
+
+  /** Returns the counterpart of each node that a mergeWithChildren ends, parents first. */
+  private Map<ByteString, ByteString> pairNodes(ByteString duplicate, ByteString into) {
+    Map<ByteString, ByteString> destinations = new LinkedHashMap<>();
+    addPairs(destinations, duplicate, into);
+    return destinations;
+  }
+
+  private void addPairs(
+      Map<ByteString, ByteString> destinations, ByteString source, ByteString destination) {
+    if (destinations.putIfAbsent(source, destination) != null) {
+      return;
+    }
+    ByteString duplicate = destinations.keySet().iterator().next();
+    for (ByteString child : listChildren(source)) {
+      String name = getName(child);
+      listChildren(destination).stream()
+          .filter(other -> !name.isEmpty() && name.equals(getName(other)))
+          .filter(other -> !other.equals(duplicate))
+          .findFirst()
+          .or(
+              () ->
+                  Optional.of(Identifiers.getEnsuredId(destination, name))
+                      .filter(_ -> Identifiers.isEnsured(child)))
+          .ifPresent(counterpart -> addPairs(destinations, child, counterpart));
+    }
+  }
+
+  private List<ByteString> listLineage(ByteString id) {
+    List<ByteString> lineage = new ArrayList<>();
+    for (ByteString next = id;
+        !next.isEmpty() && !lineage.contains(next);
+        next = getValue(Fact.of(next, Aspect.PARENT)).getReference().getNode()) {
+      lineage.add(next);
+    }
+    return lineage;
+  }
+
+  String getName(ByteString id) {
+    return getValue(Fact.of(id, Aspect.NAME)).getText();
+  }
+
+  List<Field> listFields(ByteString id) {
+    return values.keySet().stream()
+        .filter(fact -> fact.aspect() == Aspect.FIELD && fact.nodeId().equals(id))
+        .map(fact -> Field.newBuilder().setName(fact.field()).setValue(getValue(fact)).build())
+        .toList();
+  }
+
+  private void putNode(ByteString id, ByteString parent, String name, List<Field> fields) {
+    putValue(Fact.ofExistence(id), TRUE);
+    putParent(id, parent);
+    putValue(Fact.of(id, Aspect.NAME), ModelValues.createText(name));
+    fields.forEach(field -> putValue(Fact.ofField(id, field.getName()), field.getValue()));
+  }
+
+  private void putParent(ByteString id, ByteString parent) {
+    putValue(Fact.of(id, Aspect.PARENT), ModelValues.createReference(parent));
+  }
+
+  private void putValue(Fact fact, Value value) {
+    if (ModelValues.isAbsent(value)) {
+      values.remove(fact);
+    } else {
+      values.put(fact, value);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.nomadtree.simulator.checker;
+
+import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.simulator.checker.Findings.Counter;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays one transaction, and compares its verdict with the expected one. The model follows the
+ * status that the server gave, so that one wrong verdict is one violation.
+ */
+record VerdictChecker(
+    HistoryIndex history, ModelTree tree, DisplayChecker displays, Findings findings) {
+
+  void replayTransaction(Chain chain) {
+    TransactionEntry entry = chain.getEntry();
+    Authorization authorization = new Authorization(history, tree, chain);
+    ExpectedVerdict expected = new ExpectedVerdict(history, tree, chain, authorization);
+    ExpectedVerdict.Option match;
+    if (entry.isCommitted()) {
+      replayCommit(chain, expected);
+      match = findMatch(entry, expected, List.of());
+    } else {
+      tree.beginTrial();
+      replayUntilFailure(chain, expected);
+      long conflictTimestamp = entry.getVerdict().getConflict().getCommitTimestamp();
+      match = findMatch(entry, expected, expected.listSharedLockAlternatives(conflictTimestamp));
+      FailedGuard guard = expected.getFailedGuard();
+      if (match != null && guard != null && entry.getVerdict().getGuardFailure() == guard.kind()) {
+        displays.checkFailure(chain, guard, match.conflictWrites());
+      }
+      tree.revertTrial();
+    }
+    if (match == null) {
+      reportDifference(entry, expected);
+    } else if (!match.conflictWrites().isEmpty()) {
+      checkConflictDetails(entry, authorization, match.conflictWrites());
+    } else if (entry.getVerdict().hasDependsOn()) {
+      checkCopiedReason(entry);
+    }
+    if (!history.isInherited(entry)) {
+      countVerdict(entry.getVerdict(), chain.getTransaction());
+    }
+  }
+
+  private void replayCommit(Chain chain, ExpectedVerdict expected) {
+    displays.checkAttempt(chain);
+    while (chain.getIndex() < chain.getTransaction().getOperationsCount()) {
+      Outcome outcome = null;
+      if (!ModelOperations.isMalformed(chain.getOperation())) {
+        Evaluation evaluation = Evaluation.evaluate(tree, chain);
+        if (!expected.hasFailed()) {
+          expected.addOperation(evaluation);
+        }
+        outcome = evaluation.getOutcome();
+      }
+      if (outcome != null) {
+        displays.checkCommittedOperation(chain, outcome);
+      }
+      chain.applyOperation(outcome);
+    }
+  }
+
+  private void replayUntilFailure(Chain chain, ExpectedVerdict expected) {
+    while (!expected.hasFailed()
+        && chain.getIndex() < chain.getTransaction().getOperationsCount()) {
+      Evaluation evaluation = Evaluation.evaluate(tree, chain);
+      expected.addOperation(evaluation);
+      if (!expected.hasFailed()) {
+        chain.applyOperation(evaluation.getOutcome());
+      }
+    }
+  }
+
+  private ExpectedVerdict.@Nullable Option findMatch(
+      TransactionEntry entry,
+      ExpectedVerdict expected,
+      List<ExpectedVerdict.Option> sharedLockAlternatives) {
+    Verdict actual = Verdicts.normalize(entry.getVerdict());
+    ExpectedVerdict.Option option = expected.getExpected();
+    if (option.verdict().equals(actual)) {
+      return option;
+    }
+    ExpectedVerdict.Option alternative =
+        Stream.concat(expected.getAlternatives().stream(), sharedLockAlternatives.stream())
+            .filter(candidate -> candidate.verdict().equals(actual))
+            .findFirst()
+            .orElse(null);
+    findings.addCount(Counter.ALTERNATIVE_VERDICTS, alternative == null ? 0 : 1);
+    return alternative;
+  }
+
+  private void reportDifference(TransactionEntry entry, ExpectedVerdict expected) {
+    Verdict verdict = expected.getExpected().verdict();
+    Promise promise = Promise.JUSTIFIED_REFUSAL;
+    if (entry.isCommitted()) {
+      boolean lacksGrant = verdict.getError().getCode() == ErrorCode.NOT_AUTHORIZED;
+      promise = lacksGrant ? Promise.ACCESS_CONTROL : Promise.SERIALIZABLE;
+    }
+    report(
+        entry,
+        promise,
+        "its verdict is %s; expected %s%s"
+            .formatted(
+                Verdicts.formatVerdict(entry.getVerdict()),
+                Verdicts.formatVerdict(verdict),
+                expected.getFailedGuard() == null ? "" : ", for " + expected.getFailedGuard()));
+  }
+
+  private void checkCopiedReason(TransactionEntry entry) {
+    TransactionEntry predecessor =
+        Objects.requireNonNull(history.findTransaction(entry.getVerdict().getDependsOn()));
+    if (!Verdicts.haveSameReason(entry.getVerdict(), predecessor.getVerdict())) {
+      report(
+          entry,
+          Promise.JUSTIFIED_REFUSAL,
+          "its conflict or error differs from that of " + predecessor);
+    }
+  }
+
+  /** Checks kind, node and author, which the device gets only if it may read the node. */
+  private void checkConflictDetails(
+      TransactionEntry entry, Authorization authorization, List<Write> writes) {
+    CommittedOperation conflict = entry.getVerdict().getConflict();
+    Write first = writes.getFirst();
+    ModelNode node = tree.findNode(conflict.getNode());
+    if (Verdicts.isRedacted(conflict)) {
+      // The conflict of a mergeWithChildren can name any node that it wrote.
+      if (writes.stream()
+          .map(write -> write.isExpansion() ? tree.getRoot() : tree.findNode(write.nodeId()))
+          .allMatch(authorization::canCertainlyRead)) {
+        report(
+            entry,
+            Promise.JUSTIFIED_REFUSAL,
+            "the conflict has no kind, node and author, but the device may read it");
+      }
+    } else if (writes.stream().noneMatch(write -> describesWrite(conflict, node, write))) {
+      report(
+          entry,
+          Promise.JUSTIFIED_REFUSAL,
+          "the conflict is %s, but that operation is a %s of node %s by %s"
+              .formatted(
+                  Verdicts.formatOperation(conflict),
+                  first.kind(),
+                  Identifiers.formatNodeId(first.nodeId()),
+                  first.transaction().getFirstAttempt().getSubjects()));
+    } else if (node != null && !authorization.canPossiblyRead(first, node)) {
+      report(
+          entry,
+          Promise.ACCESS_CONTROL,
+          "the conflict is outside the read grants: " + Verdicts.formatOperation(conflict));
+    }
+  }
+
+  private static boolean describesWrite(
+      CommittedOperation conflict, @Nullable ModelNode node, Write write) {
+    boolean isWrittenNode =
+        conflict.getNode().equals(write.nodeId())
+            || (write.isExpansion()
+                && node != null
+                && node.streamVersions().anyMatch(version -> version.write().equals(write)));
+    return isWrittenNode
+        && conflict.getKind() == write.kind()
+        && write.transaction().getFirstAttempt().getSubjects().contains(conflict.getAuthor());
+  }
+
+  private void countVerdict(Verdict verdict, Transaction transaction) {
+    if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+      findings.addCount(Counter.COMMITS, 1);
+      findings.addCount(Counter.COMMITTED_OPERATIONS, transaction.getOperationsCount());
+      findings.addCount(Counter.COMMITTED_RETRIES, transaction.hasFirstAttempt() ? 1 : 0);
+      findings.addCount(Counter.FALLBACKS, verdict.getFallbackIndexesCount());
+      findings.addCount(Counter.REDIRECTS, verdict.getRedirectsCount());
+    } else if (verdict.hasDependsOn()) {
+      findings.addCount(Counter.DEPENDENT_VERDICTS, 1);
+    } else {
+      boolean isInvalid = verdict.getStatus() == VerdictStatus.INVALID;
+      findings.addCount(isInvalid ? Counter.INVALID_VERDICTS : Counter.REFUSALS, 1);
+    }
+  }
+
+  private void report(TransactionEntry entry, Promise promise, String message) {
+    findings.reportAt(entry.getTimestamp(), promise, entry + ": " + message);
+  }
+}

@@ -1,0 +1,132 @@
+package io.nomadtree.simulator.checker;
+
+import static io.nomadtree.protocol.GuardFailure.BOUND_BROKEN;
+import static io.nomadtree.protocol.GuardFailure.NAME_TAKEN;
+import static io.nomadtree.protocol.GuardFailure.UNSEEN_CHANGE;
+import static io.nomadtree.protocol.GuardFailure.VALUE_CHANGED;
+import static io.nomadtree.simulator.checker.Operations.add;
+import static io.nomadtree.simulator.checker.Operations.addWithin;
+import static io.nomadtree.simulator.checker.Operations.delete;
+import static io.nomadtree.simulator.checker.Operations.ensure;
+import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
+import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.set;
+import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
+import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
+import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.BOLT_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.EAST;
+import static io.nomadtree.simulator.checker.Scenario.WEST;
+import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Transaction;
+import org.junit.jupiter.api.Test;
+
+/** The invariant, from displayed views, and the counts of failures out of caution. */
+class DisplayCheckerTest {
+  private final Scenario scenario = new Scenario();
+  private final Scenario.Device office = scenario.addDevice("office");
+  private final Scenario.Device rep = scenario.addDevice("rep");
+
+  @Test
+  void reportsLossThatFalseObservationLetsPassEveryGuard() {
+    office.commit(set(ACME, "phone", "3"));
+    Transaction.Builder edit = rep.save(set(ACME, "phone", "2")).toBuilder();
+    edit.getOperationsBuilder(0).getSetBuilder().getObservedBuilder().setText("3");
+    rep.send(edit.build()).commit();
+    scenario.assertLoses("overwrites the field \"phone\"");
+    assertThat(scenario.check().violationCount()).isOne();
+  }
+
+  @Test
+  void reportsOverwriteOfUnseenRemoval() {
+    office.commit(set(ACME, "phone", null));
+    rep.commit(set(ACME, "phone", "2"));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void reportsOverwriteOfValueThatOnlyEarlierViewDisplayed() {
+    office.commit(set(ACME, "phone", "3"));
+    rep.advanceBase();
+    office.commit(set(ACME, "phone", "1"));
+    rep.commit(add(BOLT, "stock", 1), set(ACME, "phone", "2"));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void reportsOverwriteOfValueThatFailedWriteHid() {
+    Scenario.Upload unseen = office.commit(set(ACME, "phone", "3"));
+    Transaction hiding = rep.save(set(ACME, "phone", "2"));
+    rep.download();
+    rep.send(hiding).refuse(VALUE_CHANGED, unseen.getOperation(0));
+    rep.commit(set(ACME, "phone", "4"));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void countsUncarriedDataAsShownAtBaseOnly() {
+    rep.evictEast();
+    rep.commit(set(BOLT, "phone", "2"), delete(BOLT_CONTACT));
+    scenario.assertPasses();
+
+    office.commit(insert(BOLT, "order"));
+    rep.commit(delete(EAST));
+    scenario.assertLoses("discards");
+  }
+
+  @Test
+  void reportsDeleteOfUncarriedNodeThatFailedMoveWasToSave() {
+    rep.evictEast();
+    scenario.refuseAfter(office, rep, move(BOLT, WEST));
+    rep.commit(delete(EAST));
+    scenario.assertLoses("discards");
+  }
+
+  @Test
+  void reportsMergeWithUncarriedNamesake() {
+    rep.evictEast();
+    rep.commit(mergeWithChildren(ACME, BOLT));
+    scenario.assertLoses("discards");
+  }
+
+  @Test
+  void reportsCopyOfFailedAddition() {
+    rep.observeNothing();
+    office.commit(add(ACME_ORDERS, "count", 3));
+    rep.advanceBase();
+    scenario.refuseAfter(office, rep, add(ACME_ORDERS, "count", 100));
+    rep.commit(
+        ensure(BOLT, "orders"), set(getEnsuredId(BOLT, "orders"), "count", 103), merge(ACME, BOLT));
+    scenario.assertLoses("copies a failed write");
+  }
+
+  @Test
+  void reportsInvalidVerdictForGuardThatDeviceChecked() {
+    rep.send(insert(WEST, "acme")).reject(ErrorCode.GUARD_FALSE_AT_BASE, NAME_TAKEN);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "the device checked that guard");
+  }
+
+  @Test
+  void countsDeleteThatFailsOnDisplayedData() {
+    Scenario.Upload unseen =
+        office.commit(delete(ACME_NOTE), set(ACME, "phone", "3"), set(ACME, "phone", "1"));
+    rep.send(delete(ACME)).refuse(UNSEEN_CHANGE, unseen.getOperation(2));
+    scenario.assertPasses();
+    assertThat(scenario.check().counts())
+        .containsEntry("deletesAndMergesFailedOnDisplayedData", 1L)
+        .containsEntry("conflictsWithDisplayedResult", 1L);
+  }
+
+  @Test
+  void reportsOrderThatFailsOnDisplayedData() {
+    Scenario.Upload unseen = office.commit(add(ACME, "stock", -1), add(ACME, "stock", 1));
+    rep.send(addWithin(ACME, "stock", -11, "0", "")).refuse(BOUND_BROKEN, unseen.getOperation(0));
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "an order fails");
+  }
+}
