@@ -282,6 +282,30 @@ test("a quantity is what was typed key by key, and Enter places no order", async
   ]);
 });
 
+test("an edit that is sent to another account says which value it replaces", async () => {
+  await createAccount("Closing");
+  await createAccount("Successor");
+  const setPhone = (phone: string) =>
+    commitInOffice((tx) => tx.set(tx.resolve("/sales/accounts/Successor"), "phone", phone));
+  await setPhone("0222");
+  const ana = await openRepAtAccount("ana", "Closing");
+  await ana.setOnline(false);
+  await ana.editPhone("555-0111");
+  await commitInOffice((tx) => tx.delete(tx.resolve("/sales/accounts/Closing")));
+  await ana.setOnline(true);
+  await ana.openOutbox();
+
+  await ana.main.getByLabel("Account").selectOption("Successor");
+  await ana.main.getByText("replaces the phone “0222”").waitFor();
+  await setPhone("0333");
+  await ana.main.getByText("replaces the phone “0333”").waitFor();
+  await ana.pressButton("Send again");
+
+  await ana.waitForTopBar("All committed");
+  await ana.openAccount("Successor");
+  await ana.main.getByText("555-0111").waitFor();
+});
+
 test("a double tap on Send again sends one card", async () => {
   const titles = ["Tap 1", "Tap 2"];
   for (const title of titles) {

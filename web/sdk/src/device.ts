@@ -89,14 +89,14 @@ export class Device {
    */
   async transact<T>(body: (transaction: TransactionBuilder) => T): Promise<SavedTransaction<T>> {
     let result!: T;
-    const [saved] = await this.#saveTransactions((batch) =>
+    const saved = await this.#saveTransactions((batch) =>
       batch.addTransaction((draft) => {
         result = body(new TransactionBuilder(draft));
         checkSynchronous(result);
         return true;
       }),
     );
-    return { ...(saved as SavedTransaction), result };
+    return { ...(saved as [SavedTransaction])[0], result };
   }
 
   /** Runs the synchronous callback `query` on the local view. */

@@ -1,4 +1,4 @@
-import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { sizeDelimitedEncode } from "@bufbuild/protobuf/wire";
 import {
   SyncFrameSchema,
@@ -6,9 +6,9 @@ import {
   type SyncRequest,
 } from "../src/generated/nomadtree/v1/api_pb.js";
 
-/** Gets the request, and a function that sends it to the real node. */
+/** Gets the request, and a function that sends it, or a replacement, to the real node. */
 export type Fault = (
-  send: () => Promise<Response>,
+  send: (replacement?: SyncRequest) => Promise<Response>,
   request: SyncRequest,
 ) => Response | Promise<Response>;
 
@@ -26,7 +26,9 @@ export class FaultyLink {
     }
     const request = fromBinary(SyncRequestSchema, init?.body as Uint8Array);
     this.requests.push(request);
-    return (this.nextFaults.shift() ?? this.fault)(() => fetch(url, init), request);
+    const send = (replacement?: SyncRequest) =>
+      fetch(url, replacement ? { ...init, body: toBinary(SyncRequestSchema, replacement) } : init);
+    return (this.nextFaults.shift() ?? this.fault)(send, request);
   };
 }
 

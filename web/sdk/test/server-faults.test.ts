@@ -72,6 +72,10 @@ test("resends the acknowledged work that a restore has lost, and applies each or
   await rep.transact((tx) => tx.add(acme, "total", 1000));
   await uploader.transact((tx) => tx.add(acme, "total", 10_000));
   await uploader.sync({ uploadOnly: true, timeoutMillis: Infinity });
+  const account = await commitTransaction(office, (tx) => tx.insert(top, "cord", { phone: "1" }));
+  const early = await openRep();
+  const order = await commitTransaction(early, (tx) => tx.insert(account, "4711"));
+  await commitTransaction(early, (tx) => tx.set(account, "phone", "early"));
 
   cluster = await startOwnCluster(
     "--nodes",
@@ -82,10 +86,24 @@ test("resends the acknowledged work that a restore has lost, and applies each or
   );
   await runCommand("restore", backup, "--cluster", cluster.directory);
 
+  expect(await syncDevice(early)).toEqual(["invalid", "invalid"]);
   expect(await syncDevice(uploader)).toEqual(["committed"]);
-  expect(await syncDevice(rep)).toEqual(["committed", "invalid", "committed", "committed"]);
-  expect(readField(rep, acme, "total")).toBe("11111");
-  expect(rep.getRefusals()).toEqual([]);
+  // The retry overwrote a value that only the office's resend brings back.
+  expect(await syncDevice(rep)).toEqual(["committed", "invalid", "invalid", "committed"]);
   await syncDevice(office);
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+  expect(readField(rep, acme, "total")).toBe("11111");
+  expect(readField(rep, bolt, "phone")).toBe("rep");
+
+  // An automatic retry consents to nothing.
+  await commitTransaction(office, (tx) => tx.set(account, "phone", "office"));
+  expect(await syncDevice(early)).toEqual(["committed"]);
+  expect(early.read((reader) => reader.getChildren(account))).toMatchObject([{ id: order }]);
+  expect(early.getRefusals()).toMatchObject([{ verdict: { error: { code: "BASE_LOST" } } }]);
+  expect(readField(early, account, "phone")).toBe("office");
+
+  await syncDevice(rep);
+  await syncDevice(office);
+  expect(rep.getRefusals()).toEqual([]);
   expect(listNodes(office, top)).toEqual(listNodes(rep, top));
 });

@@ -268,7 +268,7 @@ test("commits the orders of a rep who lost the account while offline", async () 
   expect(await office.server.readSubtree(`${path}/bolt/branch/order`)).toHaveLength(1);
 });
 
-test("an edit on top of one made during a download inherits its base", async () => {
+test("an edit on top of one made during a download overwrites no hidden value, and holds the pin", async () => {
   const { rep, office, link, acme, bolt } = await createSetup();
   const oldWatermark = rep.getWatermark();
   await commitTransaction(office, (tx) => tx.set(acme, "phone", "office"));
@@ -288,9 +288,39 @@ test("an edit on top of one made during a download inherits its base", async () 
     await rep.transact((tx) => tx.add(acme, "total", 1)),
   ];
 
-  expect(saved.map(({ base }) => base)).toEqual([oldWatermark, oldWatermark, rep.getWatermark()]);
+  expect(saved.map(({ base }) => base)).toEqual(Array(3).fill(rep.getWatermark()));
+  // The first request decides only the transaction that has the old base.
+  link.nextFaults.push(async (send, request) => {
+    request.transactions.length = 1;
+    request.skipDownload = true;
+    return send(request);
+  });
   expect(await syncDevice(rep)).toEqual(["refused", "refused", "refused", "committed"]);
+  expect(link.requests.at(-1)).toMatchObject({
+    oldestBase: BigInt(`0x${oldWatermark}`),
+    transactions: { length: 3 },
+  });
   expect(readField(rep, acme, "phone")).toBe("office");
+});
+
+test("shows the predicted outcome of an otherwise until its verdict", async () => {
+  const { rep, office, link, acme } = await createSetup();
+  await commitTransaction(office, (tx) => tx.add(acme, "total", 5));
+  link.nextFaults.push(async (send) => {
+    await rep.transact((tx) => {
+      const order = tx.insert(acme, "order", { status: "open" });
+      const otherwise = [{ node: order, field: "status", value: "hold" }];
+      tx.add(acme, "total", -1, { min: 0, otherwise });
+    });
+    return send();
+  });
+  const readStatus = () => rep.read((reader) => reader.getChildren(acme)[0]?.getText("status"));
+
+  await rep.sync();
+  expect([readField(rep, acme, "total"), readStatus()]).toEqual(["5", "hold"]);
+
+  await syncDevice(rep);
+  expect([readField(rep, acme, "total"), readStatus()]).toEqual(["4", "open"]);
 });
 
 test("drops a refusal that the office has resolved, which commits once", async () => {
@@ -305,9 +335,7 @@ test("drops a refusal that the office has resolved, which commits once", async (
   await rep.retry(id, amendments);
   await syncDevice(rep);
 
-  expect(rep.getRefusals().map(({ verdict }) => verdict.guardFailure)).toEqual([
-    "ALREADY_RESOLVED",
-  ]);
+  expect(rep.getRefusals()).toEqual([]);
   expect(readField(rep, bolt, "total")).toBe("5");
 });
 

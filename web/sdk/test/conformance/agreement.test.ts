@@ -46,7 +46,7 @@ function createOperation(pick: ReturnType<typeof createPicker>, paths: string[])
     { op: "expect", node, field: "n", max: value },
     { op: "expectChildren", node },
     { op: "delete", node },
-    { op: "merge", node, into: parent, moveChildren: pick([false, true]) },
+    { op: "merge", node, into: parent, withChildren: pick([false, true]) },
   ]);
 }
 
@@ -87,6 +87,26 @@ async function recordReplies(seed: number, rep: JsonDevice, office: JsonDevice) 
     replies.push((verdicts as JsonObject[]).map((each) => [each.status, each.operationIndex]));
   };
 
+  /** Retries each refusal with all the consent that it needs, or else dismisses it. */
+  const resolveRefusals = async (device: JsonDevice) => {
+    const listRefusals = async () =>
+      (await device.send({ command: "refusals" })).refusals as JsonObject[];
+    for (let refusal; (refusal = (await listRefusals())[0]);) {
+      const { transaction } = refusal;
+      const conflicts = (await device.send({ command: "previewRetry", transaction }))
+        .conflicts as JsonObject[];
+      const consent = conflicts.flatMap((conflict) => conflict.consent ?? []);
+      const { error, dependents } = await device.send({ command: "retry", transaction, consent });
+      replies.push(
+        conflicts.map((each) => [each.operationIndex, each.guardFailure, each.consent === null]),
+        (dependents as unknown[] | undefined)?.length,
+      );
+      if (error) {
+        await device.send({ command: "dismiss", transaction });
+      }
+    }
+  };
+
   await office.send({ command: "subscribe", paths: [top] });
   await office.send({
     command: "transact",
@@ -103,12 +123,18 @@ async function recordReplies(seed: number, rep: JsonDevice, office: JsonDevice) 
     ]);
     await rep.send({ command: "subscribe", paths });
     await sync(rep);
+    await resolveRefusals(rep);
     await runTransactions(rep, 10);
     await sync(office);
     await runTransactions(office, 4);
     await sync(office);
     await sync(rep, true);
     await runTransactions(rep, 4);
+  }
+  await sync(rep);
+  for (const { transaction } of (await rep.send({ command: "refusals" }))
+    .refusals as JsonObject[]) {
+    await rep.send({ command: "dismiss", transaction });
   }
   await sync(rep);
   return replies;

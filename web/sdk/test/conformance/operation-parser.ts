@@ -28,7 +28,7 @@ export interface JsonOperation {
   placement?: Placement;
   as?: string;
   pinned?: boolean;
-  moveChildren?: boolean;
+  withChildren?: boolean;
   equals?: JsonValue;
   min?: JsonValue;
   max?: JsonValue;
@@ -81,7 +81,7 @@ export function appendOperations(tx: TransactionBuilder, operations: JsonOperati
           ? tx.expectWithin(node, field, bounds)
           : tx.expectEquals(node, field, toValue(json.equals), otherwise),
       expectChildren: () => tx.expectChildren(node),
-      merge: () => tx[json.moveChildren ? "mergeWithChildren" : "merge"](node, toNode(json.into)),
+      merge: () => tx[json.withChildren ? "mergeWithChildren" : "merge"](node, toNode(json.into)),
     };
     const createdNode = appenders[op]?.();
     if (json.as) {

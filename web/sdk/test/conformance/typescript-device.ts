@@ -6,8 +6,10 @@ import {
   isReference,
   MemoryStorage,
   NomadtreeError,
+  RetryConflictError,
   type NodeAddress,
   type NodeId,
+  type RetryConflict,
   type Timestamp,
   type TransactionBuilder,
   type TransactionId,
@@ -31,6 +33,7 @@ interface Request {
   redirects?: Record<NodeId, NodeId>;
   amendments?: { operationIndex: LosslessNumber; operations: JsonOperation[] }[];
   append?: JsonOperation[];
+  consent?: string[];
 }
 
 /** Puts the line protocol in front of the TypeScript SDK's public API. */
@@ -45,9 +48,22 @@ export async function openTypeScriptDevice(cluster: Cluster): Promise<JsonDevice
   };
 }
 
+function toBody(operations: JsonOperation[]) {
+  return (tx: TransactionBuilder) => appendOperations(tx, operations);
+}
+
+function toAmendments({ redirects = {}, amendments = [], append = [], consent }: Request) {
+  return {
+    redirects: new Map(Object.entries(redirects) as [NodeId, NodeId][]),
+    replacements: new Map(
+      amendments.map((each) => [Number(each.operationIndex.value), toBody(each.operations)]),
+    ),
+    append: toBody(append),
+    consent,
+  };
+}
+
 async function runRequest(device: Device, request: Request): Promise<object> {
-  const toBody = (operations: JsonOperation[]) => (tx: TransactionBuilder) =>
-    appendOperations(tx, operations);
   switch (request.command) {
     case "subscribe":
       await device.subscribe(
@@ -83,15 +99,14 @@ async function runRequest(device: Device, request: Request): Promise<object> {
         refusals: refusals.map((verdict) => ({ transaction: verdict.transaction, verdict })),
       };
     }
+    case "previewRetry":
+      return {
+        conflicts: device
+          .previewRetry(request.transaction, toAmendments(request))
+          .map(formatConflict),
+      };
     case "retry": {
-      const { redirects = {}, amendments = [], append = [] } = request;
-      const [first, ...dependents] = await device.retry(request.transaction, {
-        redirects: new Map(Object.entries(redirects) as [NodeId, NodeId][]),
-        replacements: new Map(
-          amendments.map((each) => [Number(each.operationIndex.value), toBody(each.operations)]),
-        ),
-        append: toBody(append),
-      });
+      const [first, ...dependents] = await device.retry(request.transaction, toAmendments(request));
       return { transaction: first?.id, dependents: dependents.map(({ id }) => id) };
     }
     case "dismiss":
@@ -110,7 +125,7 @@ async function readTree(device: Device, { node, at, details }: Request) {
     name: top.name || null,
     validFrom: top.validFrom ?? null,
     validTo: ("validTo" in top ? top.validTo : null) ?? null,
-    fields: Object.fromEntries([...top.fields].map(([name, value]) => [name, formatValue(value)])),
+    fields: formatFields(top.fields),
     ...(details && {
       carriesFields: top.carriesFields,
       carriesAllChildren: top.carriesAllChildren,
@@ -126,6 +141,28 @@ async function readTree(device: Device, { node, at, details }: Request) {
   const options = { at: at === "latest" ? undefined : at, pageSize: 5 };
   const nodes = await device.server.readSubtree(node, options);
   return nodes[0] && formatTree(nodes[0], (id) => nodes.filter(({ parent }) => parent === id));
+}
+
+function formatConflict(conflict: RetryConflict) {
+  const { value, discarded, ...current } = conflict.current;
+  return {
+    operationIndex: conflict.operationIndex,
+    op: conflict.operation.op,
+    guardFailure: conflict.failure,
+    consent: conflict.consentToken ?? null,
+    ...current,
+    value: value === undefined ? undefined : formatValue(value),
+    discards: discarded?.map(({ node, name, fields, ...loss }) => ({
+      ...loss,
+      id: node,
+      name: name || null,
+      fields: formatFields(fields),
+    })),
+  };
+}
+
+function formatFields(fields: ReadonlyMap<string, Value>) {
+  return Object.fromEntries([...fields].map(([name, value]) => [name, formatValue(value)]));
 }
 
 function formatValue(value: Value) {
@@ -146,7 +183,14 @@ function formatVerdict(verdict: Verdict) {
 
 function formatError(error: unknown) {
   if (error instanceof NomadtreeError) {
-    return { error: { code: error.code, message: error.message } };
+    const conflicts = error instanceof RetryConflictError ? error.conflicts : undefined;
+    return {
+      error: {
+        code: error.code,
+        message: error.message,
+        conflicts: conflicts?.map(formatConflict),
+      },
+    };
   }
   throw error;
 }

@@ -11,6 +11,7 @@ type Step = JsonObject & { device: Role; reply?: JsonObject };
 
 const DIRECTORY = new URL("../../../../conformance/", import.meta.url);
 const SETUP_FILE = "setup.json";
+const HASHES_FILE = "hashes.json";
 
 function readFile(name: string): unknown {
   return parse(readFileSync(new URL(name, DIRECTORY), "utf8"));
@@ -81,7 +82,9 @@ describe.each([
     }
   }
 
-  const fileNames = readdirSync(DIRECTORY).filter((name) => name !== SETUP_FILE);
+  const fileNames = readdirSync(DIRECTORY).filter(
+    (name) => ![SETUP_FILE, HASHES_FILE].includes(name),
+  );
   describe.each(fileNames)("%s", (fileName) => {
     test.each(Object.entries(readFile(fileName) as Record<string, Step[]>))(
       "%s",

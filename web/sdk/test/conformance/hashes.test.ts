@@ -1,0 +1,57 @@
+/** Checks conformance/hashes.json, which `HashVectorsTest` checks for the Java SDK and the server. */
+import { readFileSync } from "node:fs";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { parse } from "lossless-json";
+import { expect, test } from "vitest";
+import { NodeSchema } from "../../src/generated/nomadtree/v1/tree_pb.js";
+import { Decimal, ZERO_TIMESTAMP, type NodeId, type Value } from "../../src/index.js";
+import { parseTransactionId } from "../../src/model/ids.js";
+import { Scope } from "../../src/model/scope.js";
+import { Replica } from "../../src/store/replica.js";
+import { TransactionBuilder } from "../../src/transaction-builder.js";
+import { LocalView } from "../../src/view/local-view.js";
+import { TransactionDraft } from "../../src/view/transaction-draft.js";
+import { EncodedNode } from "../../src/wire/encoded-node.js";
+import { encodeValue } from "../../src/wire/value-codec.js";
+
+interface Vectors {
+  nodes: { id: NodeId; parent: NodeId; name: string; fields: Record<string, Value> }[];
+  operations: Record<
+    string,
+    {
+      op: "set" | "expectChildren" | "delete" | "mergeWithChildren";
+      node: NodeId;
+      field: string;
+      into: NodeId;
+      hash: string;
+    }
+  >;
+}
+
+const json = readFileSync(new URL("../../../../conformance/hashes.json", import.meta.url), "utf8");
+const vectors = parse(json, null, (digits) => Decimal.from(digits)) as Vectors;
+
+function createView(): LocalView {
+  const nodes = vectors.nodes.map(({ id, parent, name, fields }) => {
+    const entries = Object.entries(fields).map(([k, v]) => ({ name: k, value: encodeValue(v) }));
+    const bytes = toBinary(NodeSchema, create(NodeSchema, { fields: entries }));
+    return new EncodedNode(id, parent, name, bytes);
+  });
+  const replica = new Replica();
+  replica.applyPatch(replica.createPatch([{ nodes, removed: [], updates: [] }], true));
+  return new LocalView(replica, Scope.ALL, ZERO_TIMESTAMP);
+}
+
+test.each(Object.entries(vectors.operations))("hashes %s", (_title, vector) => {
+  const { op, node, field, into, hash } = vector;
+  const draft = new TransactionDraft(createView(), parseTransactionId("1".repeat(32)));
+  const tx = new TransactionBuilder(draft);
+
+  if (op === "set") {
+    tx.set(node, field, null);
+  } else {
+    tx[op](node, into);
+  }
+
+  expect(draft.finish().operations).toMatchObject([{ observedHash: hash }]);
+});
