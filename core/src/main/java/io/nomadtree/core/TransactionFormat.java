@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -21,6 +22,9 @@ import java.util.Set;
  * {@code MALFORMED} or {@code LIMIT_EXCEEDED}.
  */
 public final class TransactionFormat {
+  private static final String FOREIGN_FALLBACK_MESSAGE =
+      "otherwise can only set fields of nodes that its transaction inserted earlier";
+
   private TransactionFormat() {}
 
   /** Checks the size and metadata of {@code transaction}, but not its operations. */
@@ -40,8 +44,10 @@ public final class TransactionFormat {
         transaction.getMetadata().getSerializedSize(),
         Limits.MAX_METADATA_BYTES);
     int nestedFieldCount = 0;
+    boolean hasInsertedId = false;
     for (int i = 0; i < transaction.getOperationsCount(); i++) {
       Operation operation = transaction.getOperations(i);
+      hasInsertedId |= !operation.getInsert().getId().isEmpty();
       nestedFieldCount +=
           operation.getInsert().getFieldsCount()
               + operation.getAdd().getOtherwiseCount()
@@ -51,6 +57,34 @@ public final class TransactionFormat {
         "count of inserted and fallback fields",
         nestedFieldCount,
         Limits.MAX_NESTED_FIELDS_PER_TRANSACTION);
+    if (transaction.hasFirstAttempt()) {
+      checkRetry(transaction);
+    } else {
+      require(!hasInsertedId, "only a retry can give the ID of an inserted node");
+    }
+  }
+
+  /** At most one attempt commits, so IDs that are distinct within it stay unique. */
+  private static void checkRetry(Transaction retry) {
+    Resolve resolve = retry.getOperations(0).getResolve();
+    require(
+        resolve.getTransaction().equals(retry.getFirstAttempt()) && !resolve.getDismissed(),
+        "a retry must begin with a resolve of its first attempt");
+    Set<ByteString> insertedIds = new HashSet<>();
+    for (Operation operation : retry.getOperationsList()) {
+      if (operation.hasInsert()) {
+        NodeId node = NodeId.of(operation.getInsert().getId());
+        require(
+            node.group() == retry.getFirstAttempt().getNonce()
+                && node.ordinal() >= 0
+                && insertedIds.add(operation.getInsert().getId()),
+            "each insert of a retry needs an ID of its own with the nonce of the first attempt");
+      }
+      FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
+      for (SetField set : field == null ? List.<SetField>of() : field.otherwise()) {
+        require(insertedIds.contains(set.getNode()), FOREIGN_FALLBACK_MESSAGE);
+      }
+    }
   }
 
   /** Checks {@code operations.get(index)}. Later operations need not exist yet. */
@@ -96,6 +130,9 @@ public final class TransactionFormat {
       case MERGE -> {
         NodeId node = NodeId.of(operation.getMerge().getNode());
         require(!node.isRoot(), "the root cannot be merged");
+        require(
+            !(node.isEnsured() && operation.getMerge().getWithChildren()),
+            "a node that ensure created cannot be merged with its children; merge its parent");
         require(
             !node.equals(NodeId.of(operation.getMerge().getInto())),
             "a node cannot be merged into itself");
@@ -215,9 +252,7 @@ public final class TransactionFormat {
     for (int i = 0; i < otherwise.size(); i++) {
       SetField set = otherwise.get(i);
       checkSetField(set);
-      require(
-          isInsertedBefore(set.getNode(), id, operations, index),
-          "otherwise can only set fields of nodes that its transaction inserted earlier");
+      require(isInsertedBefore(set.getNode(), id, operations, index), FOREIGN_FALLBACK_MESSAGE);
       require(!Values.isLiveReference(set.getValue()), "otherwise cannot set a live reference");
     }
   }

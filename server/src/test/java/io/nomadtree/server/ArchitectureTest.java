@@ -38,7 +38,8 @@ class ArchitectureTest {
             "..sync..",
             "..server.time..",
             "..topology..",
-            "..tree..")
+            "..tree..",
+            "..validation..")
         .should()
         .callMethod(System.class, "currentTimeMillis")
         .orShould()

@@ -1,16 +1,19 @@
 package io.nomadtree.server.commit;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.auth.Grants;
-import io.nomadtree.server.commit.KnownState.Position;
+import io.nomadtree.server.commit.PathGrants.Position;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
+import io.nomadtree.server.validation.AccessCheck;
+import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.Failure;
+import io.nomadtree.server.validation.MissingFact;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A grant that the pin recorded and the token no longer has is <i>withdrawn</i>. At that base it
  * still authorizes operations that add data, and edits of the author's own pending nodes.
  */
-final class Authorizer {
+final class Authorizer implements AccessCheck {
 
   private final UploadContext upload;
   private final WorkingTree tree;
@@ -44,6 +47,7 @@ final class Authorizer {
   private long base = -1;
   private int structureVersion;
   private boolean usedRecordedGrants;
+  private boolean isLimitedToOwnWrites;
 
   Authorizer(UploadContext upload, WorkingTree tree, Chain chain, Facts facts, Needs needs) {
     this.chain = chain;
@@ -77,8 +81,17 @@ final class Authorizer {
     return usedRecordedGrants;
   }
 
-  /** Throws unless {@code right} is granted on {@code node}, or on its child if one is named. */
-  void check(NodeId node, String childName, Grants.Right right) {
+  void beginOperation() {
+    isLimitedToOwnWrites = false;
+  }
+
+  @Override
+  public boolean isLimitedToOwnWrites() {
+    return isLimitedToOwnWrites;
+  }
+
+  @Override
+  public void check(NodeId node, String childName, Grants.Right right) {
     if (!allows(node, childName, right)) {
       String target =
           childName.isEmpty() ? "node " + node : "child \"" + childName + "\" of node " + node;
@@ -92,7 +105,8 @@ final class Authorizer {
     }
   }
 
-  boolean allows(NodeId node, String childName, Grants.Right right) {
+  @Override
+  public boolean allows(NodeId node, String childName, Grants.Right right) {
     if (upload.grants().allows(right)) {
       return true;
     }
@@ -112,7 +126,15 @@ final class Authorizer {
       return false;
     }
     NodeId edited = right == Grants.Right.WRITE ? findEditedNode() : null;
-    return edited == null || isOwnPendingNode(edited);
+    if (edited == null) {
+      return true;
+    }
+    if (!isOwnPendingNode(edited)) {
+      return false;
+    }
+    isLimitedToOwnWrites |=
+        !isInsertedByCurrentTransaction(node) && !lockedCurrent.allows(node, childName, right);
+    return true;
   }
 
   /** Returns the node that the current operation overwrites, moves or ends, or null. */
@@ -205,16 +227,7 @@ final class Authorizer {
     if (link == null) {
       return getPositionAfterOwnMove(node);
     }
-    NodeId parent =
-        link.redirects.isEmpty()
-            ? creation.parent()
-            : toRequestedParent(
-                link,
-                link.transaction
-                    .getOperations(creation.writer().operationIndex())
-                    .getInsert()
-                    .getParent());
-    return new Position(parent, creation.name());
+    return new Position(getRequestedParent(link, creation), creation.name());
   }
 
   /** With an inherited base, the author can have moved a node that another one created since. */
@@ -223,22 +236,23 @@ final class Authorizer {
       Writer writer = header.writer();
       Chain.Link link = writer.kind() == OperationKind.MOVE ? findProvenLink(writer) : null;
       if (link != null) {
-        NodeId parent =
-            link.redirects.isEmpty()
-                ? header.parent()
-                : toRequestedParent(
-                    link,
-                    link.transaction.getOperations(writer.operationIndex()).getMove().getParent());
-        return new Position(parent, header.name());
+        return new Position(getRequestedParent(link, header), header.name());
       }
     }
     return null;
   }
 
-  /** The ID can be that of a forwarded ensure, anywhere above the base of {@code link}. */
-  private NodeId toRequestedParent(Chain.Link link, ByteString parent) {
-    chain.loadAfter(link.base);
-    return NodeId.of(parent);
+  /** Returns the parent that the insert or move which wrote {@code header} named. */
+  private static NodeId getRequestedParent(Chain.Link link, Header header) {
+    int index = header.writer().operationIndex();
+    if (!link.isForwarded(index) || link.transaction.getOperationsCount() == 0) {
+      return header.parent();
+    }
+    Operation operation = link.transaction.getOperations(index);
+    return NodeId.of(
+        operation.hasInsert()
+            ? operation.getInsert().getParent()
+            : operation.getMove().getParent());
   }
 
   /** A predecessor without a store secret counts as seen, but passes on no grant. */
@@ -247,26 +261,14 @@ final class Authorizer {
     return link != null && link.isFromSameStore(chain.getCurrent()) ? link : null;
   }
 
-  /**
-   * An ID without a history is one that the author derived for an ensure that was forwarded. It has
-   * no position once that ensure is pruned.
-   */
+  /** The ID that a forwarded ensure asked for counts where its author derived it. */
   private @Nullable Position getLastPosition(NodeId node, NodeHistory history) {
-    OwnOperation ensure =
-        history.isEmpty()
-            ? chain.findLast(
-                KnownState.getHeaderCell(node),
-                own -> own.kind() == OperationKind.ENSURE && !own.node().equals(node))
-            : null;
-    if (ensure != null) {
-      return new Position(
-          toRequestedParent(ensure.link(), ensure.getRequestedParent().toBytes()), ensure.name());
-    }
-    if (history.isEmpty() && node.isEnsured()) {
+    Header header = history.findLastPosition();
+    if (header == null && node.isEnsured()) {
       tree.confirmAbsent(node);
       return null;
     }
-    Header header = history.isEmpty() ? tree.getHeader(node) : history.getLatest();
+    header = header == null ? tree.getHeader(node) : header;
     return new Position(header.parent(), header.name());
   }
 

@@ -18,6 +18,7 @@ import io.nomadtree.server.shard.LockSet;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.validation.Failure;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;

@@ -109,6 +109,8 @@ final class DecisionEncoder {
               .setTransaction(outcome.queued().serialized())
               .setVerdict(outcome.verdict())
               .setAuthor(context.request().getSubject())
+              .setFirstAuthor(
+                  outcome.author().equals(context.request().getSubject()) ? "" : outcome.author())
               .setUsedRecordedGrants(outcome.usedRecordedGrants())
               .setConflictHidden(outcome.isConflictHidden()));
     }

@@ -121,6 +121,14 @@ final class EffectWriter {
     }
   }
 
+  void addForwarding(NodeId node, Header tombstone) {
+    HeaderWrite write =
+        HeaderWrite.newBuilder().setNode(node.toBytes()).setHeader(tombstone.toStored()).build();
+    getPartition(node, tombstone.writer())
+        .part
+        .addField(PartitionWrite.FORWARDINGS_FIELD_NUMBER, write);
+  }
+
   void addField(Cell cell, Writer writer, FieldWrite.Builder write) {
     FieldWrite values = write.build();
     byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
@@ -141,11 +149,11 @@ final class EffectWriter {
         .addContent(values);
   }
 
-  void addReference(NodeId target, NodeId source, Writer writer) {
+  void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
     ReferenceWrite write =
         ReferenceWrite.newBuilder()
             .setTarget(target.toBytes())
-            .setSource(source.toBytes())
+            .addAllSources(sources.stream().map(NodeId::toBytes).toList())
             .setWriter(writer.toStored())
             .build();
     getPartition(target, writer).part.addField(PartitionWrite.REFERENCES_FIELD_NUMBER, write);
@@ -173,7 +181,7 @@ final class EffectWriter {
         .addVarint(EdgeWrite.PRESENT_FIELD_NUMBER, isPresent ? 1 : 0);
   }
 
-  /** Returns the partition of {@code node}. A part ends only between two blocks. */
+  /** Returns the partition of {@code node}. A part does not end within a block. */
   private Partition getPartition(NodeId node, Writer writer) {
     if (lastPartition == null || lastPartition.placementKey != node.placementKey()) {
       lastPartition = partitions.computeIfAbsent(node.placementKey(), Partition::new);
@@ -184,9 +192,10 @@ final class EffectWriter {
     if (blockIndex != partition.blockIndex) {
       partition.closeBlock();
       partition.blockIndex = blockIndex;
-      if (partition.part.getSize() + partition.unpackingBytes >= MAX_PART_BYTES) {
-        partition.startNextPart();
-      }
+    }
+    if (partition.blockNodes == null
+        && partition.part.getSize() + partition.unpackingBytes >= MAX_PART_BYTES) {
+      partition.startNextPart();
     }
     return partition;
   }

@@ -6,9 +6,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
@@ -18,6 +16,12 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
+import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.DecodedOperation;
+import io.nomadtree.server.validation.FailedGuard;
+import io.nomadtree.server.validation.Failure;
+import io.nomadtree.server.validation.Guards;
+import io.nomadtree.server.validation.MissingFact;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,25 +45,24 @@ final class Evaluator {
       Verdict verdict,
       List<EffectWriter.Part> effects,
       Map<Resolution, Long> verdictTimestampsByResolution,
+      String author,
       boolean usedRecordedGrants,
       boolean isConflictHidden) {}
 
   private final UploadContext upload;
+  private final Facts facts;
   private final Needs needs;
   private final Set<Long> takenNonces = new HashSet<>();
   private final WorkingTree tree;
   private final Chain chain;
   private final Authorizer authorizer;
-  private final NodeResolver resolver;
-  private final FieldOperations fields;
-  private final PositionOperations positions;
-  private final SubtreeOperations subtrees;
-  private final ChildrenGuard children;
+  private final Guards guards;
   private final Map<TransactionId, Resolution> chunkResolutions = new HashMap<>();
   private Map<Resolution, Long> currentResolutions = Map.of();
 
   Evaluator(UploadContext upload, List<QueuedTransaction> chunk, Facts facts) {
     this.upload = upload;
+    this.facts = facts;
     needs = new Needs(facts.heldLocks, 0);
     Set<Long> nonces = HashSet.newHashSet(chunk.size());
     for (QueuedTransaction queued : chunk) {
@@ -80,19 +83,9 @@ final class Evaluator {
     }
     tree = new WorkingTree(facts, needs, nonces, QueuedTransaction.countOperations(chunk));
 
-    chain = new Chain(upload);
-    KnownState known = new KnownState(tree, chain);
+    chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
-    resolver = new NodeResolver(tree, chain, known, authorizer);
-    FieldConflicts conflicts = new FieldConflicts(tree, chain, known, resolver);
-    fields = new FieldOperations(tree, chain, resolver, conflicts);
-    positions = new PositionOperations(tree, chain, known, resolver, authorizer);
-    children = new ChildrenGuard(tree, chain, known, resolver);
-    subtrees = new SubtreeOperations(tree, chain, known, resolver, conflicts, positions);
-  }
-
-  static OperationKind getKind(Operation operation) {
-    return OperationKind.forNumber(operation.getKindCase().getNumber());
+    guards = new Guards(tree, tree, chain, authorizer);
   }
 
   /** Returns the locks that the evaluation used and the facts that it lacked. */
@@ -110,8 +103,10 @@ final class Evaluator {
             timestamp,
             0,
             OperationKind.OPERATION_KIND_UNSPECIFIED,
-            upload.request().getSubject());
-    Chain.Link link = chain.begin(transaction, timestamp, writer.author());
+            findAuthor(transaction));
+    Chain.Link link =
+        chain.begin(transaction, timestamp, upload.request().getSubject(), writer.author());
+    guards.beginTransaction();
     tree.begin(writer);
     currentResolutions = new LinkedHashMap<>();
     Failure failure =
@@ -136,8 +131,12 @@ final class Evaluator {
           verdict.build(),
           effects,
           currentResolutions,
+          writer.author(),
           authorizer.hasUsedRecordedGrants(),
           false);
+    }
+    if (chain.getEffectiveBase() < transaction.getBase()) {
+      verdict.setEffectiveBase(chain.getEffectiveBase());
     }
     tree.rollBack();
     currentResolutions
@@ -145,7 +144,22 @@ final class Evaluator {
         .forEach(resolution -> chunkResolutions.remove(resolution.getTransaction()));
     chain.fail(verdict.build());
     return new Outcome(
-        queued, verdict.build(), List.of(), Map.of(), false, isHidden(verdict.getConflict()));
+        queued,
+        verdict.build(),
+        List.of(),
+        Map.of(),
+        upload.request().getSubject(),
+        false,
+        isHidden(verdict.getConflict()));
+  }
+
+  /** A retry keeps the author of its first attempt. Its resolve fails unless that is permitted. */
+  private String findAuthor(Transaction transaction) {
+    TransactionFact first =
+        transaction.hasFirstAttempt()
+            ? facts.transactions.get(transaction.getFirstAttempt())
+            : null;
+    return first != null && first.hasVerdict() ? first.getAuthor() : upload.request().getSubject();
   }
 
   private @Nullable Failure evaluateOperations(QueuedTransaction queued, Writer transactionWriter) {
@@ -161,15 +175,9 @@ final class Evaluator {
     boolean isIncomplete = false;
     for (int index = 0; index < queued.operations().size(); index++) {
       DecodedOperation operation = queued.operations().get(index);
-      chain.setOperationIndex(index);
-      resolver.beginOperation();
+      Writer writer = transactionWriter.withOperation(index, operation.kind());
       try {
-        Writer writer = transactionWriter.withOperation(index, operation.kind());
-        switch (operation) {
-          case DecodedOperation.Insertion insertion -> positions.insert(insertion, writer);
-          case DecodedOperation.FieldAccess access -> fields.evaluate(access, writer);
-          case DecodedOperation.Other other -> evaluateOperation(other.operation(), writer);
-        }
+        evaluateOperation(operation, writer, isIncomplete);
       } catch (MissingFact _) {
         isIncomplete = true;
       } catch (Failure failure) {
@@ -181,23 +189,27 @@ final class Evaluator {
     return null;
   }
 
-  private void evaluateOperation(Operation operation, Writer writer) {
-    switch (operation.getKindCase()) {
-      case ENSURE -> positions.ensure(operation.getEnsure(), writer);
-      case MOVE -> positions.move(operation.getMove(), writer);
-      case RENAME -> positions.rename(operation.getRename(), writer);
-      case DELETE -> subtrees.delete(operation.getDelete(), writer);
-      case MERGE -> subtrees.merge(operation.getMerge(), writer);
-      case EXPECT_CHILDREN -> children.check(operation.getExpectChildren());
-      case RESOLVE -> resolve(operation.getResolve(), writer);
-      default -> throw new IllegalStateException("unexpected " + operation.getKindCase());
+  /** After a missing fact a guard can fail for no other reason, so it is not worth a search. */
+  private void evaluateOperation(DecodedOperation operation, Writer writer, boolean isIncomplete) {
+    if (operation instanceof DecodedOperation.Other other && other.operation().hasResolve()) {
+      resolve(other.operation().getResolve(), writer);
+      return;
+    }
+    authorizer.beginOperation();
+    try {
+      guards.evaluateOperation(operation, writer);
+    } catch (FailedGuard failed) {
+      if (!isIncomplete) {
+        throw guards.findCause(failed);
+      }
     }
   }
 
   private void resolve(Resolve resolve, Writer writer) {
     TransactionId id = resolve.getTransaction();
     TransactionFact original = tree.getTransaction(id);
-    boolean isVisible = upload.isAdministrator() || original.getAuthor().equals(writer.author());
+    boolean isVisible =
+        upload.isAdministrator() || original.getAuthor().equals(upload.request().getSubject());
     if (!isVisible
         || !original.hasVerdict()
         || original.getVerdict().getStatus() == VerdictStatus.COMMITTED) {
@@ -235,16 +247,8 @@ final class Evaluator {
   }
 
   private static Verdict.Builder createCommittedVerdict(Chain.Link link) {
-    Verdict.Builder verdict =
-        Verdict.newBuilder()
-            .setStatus(VerdictStatus.COMMITTED)
-            .addAllFallbackIndexes(link.fallbackIndexes);
-    link.redirects.forEach(
-        (index, targets) ->
-            targets.forEach(
-                (from, to) ->
-                    verdict.addRedirects(
-                        Redirect.newBuilder().setOperationIndex(index).setFrom(from).setTo(to))));
+    Verdict.Builder verdict = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
+    link.addOutcomes(verdict);
     return verdict;
   }
 }

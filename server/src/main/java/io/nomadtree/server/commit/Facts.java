@@ -3,6 +3,7 @@ package io.nomadtree.server.commit;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ChildrenFact;
+import io.nomadtree.server.proto.DetailFact;
 import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.SinceQuery;
@@ -19,6 +20,7 @@ import io.nomadtree.server.shard.PackedHistories;
 import io.nomadtree.server.shard.PackedReader;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.validation.TreeFacts;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -30,19 +32,11 @@ import org.jspecify.annotations.Nullable;
 /** The locks that an attempt holds, and the committed state that it has read under them. */
 final class Facts {
 
-  /**
-   * The child that has a name, or had it last.
-   *
-   * @param child null if none ever had it
-   */
-  record Slot(@Nullable NodeId child, boolean isPresent) {
-    static final Slot UNUSED = new Slot(null, false);
-  }
-
   final LockSet heldLocks;
-  final Map<Cell, Slot> slots = new HashMap<>();
+  final Map<Cell, TreeFacts.Slot> slots = new HashMap<>();
   final Map<Needs.Since, SubtreeFact> subtrees = new HashMap<>();
   final Map<Needs.Since, ChildrenFact> children = new HashMap<>();
+  final Map<Needs.Since, DetailFact> details = new HashMap<>();
   final Map<TransactionId, TransactionFact> transactions = new HashMap<>();
   final Map<NodeId, AncestorCache.Entry> ancestors = new HashMap<>();
 
@@ -63,7 +57,7 @@ final class Facts {
   /** Records that the first round takes the locks of {@code plan}. */
   Facts(Needs plan) {
     heldLocks = plan.locks;
-    // The answers also hold ancestors, and values at the base.
+    // The answers also hold ancestors.
     histories = new CellMap<>(plan.getNodeCount() * 5 / 4);
     fields = new CellMap<>(plan.getFieldCount() * 5 / 4);
   }
@@ -129,13 +123,16 @@ final class Facts {
       NodeId child = fact.getChild().isEmpty() ? null : NodeId.of(fact.getChild());
       slots.put(
           new Cell(NodeId.of(fact.getParent()), fact.getName()),
-          new Slot(child, fact.getPresent()));
+          new TreeFacts.Slot(child, fact.getPresent()));
     }
     for (int i = 0; i < answers.getSubtreesCount(); i++) {
       subtrees.put(toKey(query.getSubtrees(i)), answers.getSubtrees(i));
     }
     for (int i = 0; i < answers.getChildrenCount(); i++) {
       children.put(toKey(query.getChildren(i)), answers.getChildren(i));
+    }
+    for (int i = 0; i < answers.getDetailsCount(); i++) {
+      details.put(toKey(query.getDetails(i)), answers.getDetails(i));
     }
     for (int i = 0; i < answers.getGroupsCount(); i++) {
       groups.put(NodeId.of(query.getGroups(i)), answers.getGroups(i));

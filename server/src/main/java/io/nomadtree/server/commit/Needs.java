@@ -34,6 +34,7 @@ final class Needs {
 
   final Set<Since> subtrees = new LinkedHashSet<>();
   final Set<Since> children = new LinkedHashSet<>();
+  final Set<Since> details = new LinkedHashSet<>();
   final Set<TransactionId> transactions = new LinkedHashSet<>();
 
   /** Nodes whose headers are needed up to a timestamp, without a lock. */
@@ -115,6 +116,7 @@ final class Needs {
         && slots.isEmpty()
         && subtrees.isEmpty()
         && children.isEmpty()
+        && details.isEmpty()
         && groups.isEmpty()
         && transactions.isEmpty()
         && ancestors.isEmpty());
@@ -149,6 +151,7 @@ final class Needs {
     subtrees.forEach(since -> queryOf.apply(since.node.placementKey()).addSubtrees(toQuery(since)));
     children.forEach(since -> queryOf.apply(since.node.placementKey()).addChildren(toQuery(since)));
 
+    details.forEach(since -> queryOf.apply(since.node.placementKey()).addDetails(toQuery(since)));
     transactions.forEach(id -> queryOf.apply(id.getHomeKey()).addTransactions(id));
     return queries;
   }

@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The grants at the paths of nodes in one version of the tree. */
 final class PathGrants {
+  record Position(NodeId parent, String name) {}
+
   private final Grants root;
-  private final Function<NodeId, KnownState.@Nullable Position> positions;
+  private final Function<NodeId, @Nullable Position> positions;
 
   /** Holds only parents: most nodes are checked once, and are one step from a parent. */
   private CellMap<Grants> memo = new CellMap<>();
 
   /** {@code positions} returns null for a node that is not in that version. */
-  PathGrants(Grants root, Function<NodeId, KnownState.@Nullable Position> positions) {
+  PathGrants(Grants root, Function<NodeId, @Nullable Position> positions) {
     this.root = root;
     this.positions = positions;
   }
@@ -39,7 +41,7 @@ final class PathGrants {
   }
 
   private @Nullable Grants findBelowParent(NodeId node) {
-    KnownState.Position position = positions.apply(node);
+    Position position = positions.apply(node);
     if (position == null) {
       return null;
     }
@@ -61,7 +63,7 @@ final class PathGrants {
     while ((grants = findMemoized(current)) == null) {
       // Cached headers from different times can form a cycle, which Floyd's method detects.
       boolean isCycle = !path.isEmpty() && path.get(path.size() / 2).node().equals(current);
-      KnownState.Position position = isCycle ? null : positions.apply(current);
+      Position position = isCycle ? null : positions.apply(current);
       if (position == null) {
         return null;
       }

@@ -13,6 +13,7 @@ import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.LockSet;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.validation.DecodedOperation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,10 @@ final class Planner {
   private void planInsertion(DecodedOperation.Insertion insertion) {
     planNode(insertion.parent(), Lock.WRITE);
     planSlot(insertion.parent(), insertion.name());
+    // The node of a retry has the nonce of another transaction, so only a fact shows it to be new.
+    if (!isNew(insertion.node())) {
+      needs.addNode(insertion.node(), Lock.WRITE);
+    }
     LockKey group = LockKey.ofGroup(insertion.node());
     if (needs.addGroup(group.node())) {
       needs.lockPartition(insertion.node(), Lock.WRITE);
@@ -74,10 +79,15 @@ final class Planner {
       case RENAME -> planNode(operation.getRename().getNode(), Lock.EXCLUSIVE);
       case DELETE -> planSubtree(operation.getDelete().getNode(), base);
       case MERGE -> {
-        planSubtree(operation.getMerge().getNode(), base);
+        if (operation.getMerge().getWithChildren()) {
+          planChildren(operation.getMerge().getNode(), 0);
+        } else {
+          planSubtree(operation.getMerge().getNode(), base);
+        }
         planNode(operation.getMerge().getInto(), Lock.READ);
       }
-      case EXPECT_CHILDREN -> planNode(operation.getExpectChildren().getNode(), Lock.EXCLUSIVE);
+      case EXPECT_CHILDREN ->
+          planChildren(operation.getExpectChildren().getNode(), NodeHistory.LATEST);
       case RESOLVE -> {
         needs.addLock(
             LockKey.ofResolution(operation.getResolve().getTransaction()), Lock.EXCLUSIVE);
@@ -128,6 +138,13 @@ final class Planner {
     NodeId node = planNode(nodeBytes, Lock.EXCLUSIVE);
     if (!isNew(node)) {
       needs.subtrees.add(new Needs.Since(node, base));
+    }
+  }
+
+  private void planChildren(ByteString nodeBytes, long since) {
+    NodeId node = planNode(nodeBytes, Lock.EXCLUSIVE);
+    if (!isNew(node)) {
+      needs.children.add(new Needs.Since(node, since));
     }
   }
 

@@ -7,6 +7,8 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.server.validation.DecodedOperation;
+import io.nomadtree.server.validation.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.validation.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,13 +1,17 @@
 package io.nomadtree.server.commit;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.ChildrenFact;
+import io.nomadtree.server.proto.DetailFact;
 import io.nomadtree.server.proto.FieldWrite;
+import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.CellMap;
@@ -15,15 +19,19 @@ import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.FieldQuery;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
-import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
+import io.nomadtree.server.validation.DecodedOperation;
+import io.nomadtree.server.validation.MissingFact;
+import io.nomadtree.server.validation.TreeEffects;
+import io.nomadtree.server.validation.TreeFacts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * transactions so far. Every access records the lock that it needs. An access that lacks a fact
  * records that too, and throws {@link MissingFact}.
  */
-final class WorkingTree implements Ancestry {
+final class WorkingTree implements TreeFacts, TreeEffects {
   private static final int PAGE_GROWTH_FACTOR = 16;
 
   /** What the evaluation knows about a node. */
@@ -66,14 +74,15 @@ final class WorkingTree implements Ancestry {
   /** The versions that the overlay wrote, oldest first. */
   private final CellMap<List<FieldVersion>> fields = new CellMap<>();
 
-  private final Map<Cell, Facts.Slot> slots = new HashMap<>();
+  private final Map<Cell, Slot> slots = new HashMap<>();
 
-  /** By their parent's partition, the nodes that the overlay moved, linked or reopened. */
-  private final Map<Long, List<NodeId>> attachedNodes = new HashMap<>();
+  private final OverlayIndex overlay = new OverlayIndex(this, fields);
 
   private final List<Runnable> undoLog = new ArrayList<>();
   private EffectWriter effects = new EffectWriter(Writer.NONE);
   private int structureVersion;
+  private long firstTimestamp = NodeHistory.LATEST;
+  private long nonce;
 
   /** An operation asks about its node many times in a row. */
   private WorkingNode lastNode;
@@ -88,6 +97,8 @@ final class WorkingTree implements Ancestry {
   }
 
   void begin(Writer transaction) {
+    firstTimestamp = Math.min(firstTimestamp, transaction.timestamp());
+    nonce = transaction.nonce();
     undoLog.clear();
     effects = new EffectWriter(transaction);
   }
@@ -106,8 +117,18 @@ final class WorkingTree implements Ancestry {
     return structureVersion;
   }
 
-  void lockPartition(NodeId member, Lock lock) {
+  private void lockPartition(NodeId member, Lock lock) {
     needs.lockPartition(member, lock);
+  }
+
+  @Override
+  public void lockStructure(NodeId node) {
+    lockPartition(node, Lock.EXCLUSIVE);
+  }
+
+  /** Returns whether {@code writer} is an operation of the chunk. */
+  boolean isInOverlay(Writer writer) {
+    return writer.timestamp() >= firstTimestamp;
   }
 
   /** Returns whether the store holds nothing about {@code node}, and nobody else can reach it. */
@@ -153,17 +174,26 @@ final class WorkingTree implements Ancestry {
     return history;
   }
 
-  /** Asks for all missing histories of {@code nodes} in one round. */
-  void requireHistories(Collection<NodeId> nodes, Lock partitionLock) {
+  @Override
+  public NodeHistory getEnsuredHistory(NodeId parent, NodeId node) {
+    WorkingNode working = getNode(node);
+    if (working.history == null && isNew(parent) && getHistory(parent).forwardings().isEmpty()) {
+      working.history = NodeHistory.EMPTY;
+    }
+    return getHistory(node);
+  }
+
+  @Override
+  public void requireHistories(Collection<NodeId> nodes) {
     List<NodeId> missing = nodes.stream().filter(node -> peekHistory(node) == null).toList();
     if (!missing.isEmpty()) {
-      missing.forEach(node -> needs.addNode(node, partitionLock));
+      missing.forEach(node -> needs.addNode(node, Lock.EXCLUSIVE));
       throw new MissingFact();
     }
   }
 
-  /** Returns the latest header of a node that another node or a slot refers to. */
-  Header getHeader(NodeId node) {
+  @Override
+  public Header getHeader(NodeId node) {
     NodeHistory history = getHistory(node);
     if (history.isEmpty()) {
       confirmAbsent(node);
@@ -177,34 +207,31 @@ final class WorkingTree implements Ancestry {
   }
 
   /** An operation that lacked a fact stopped halfway, which the later ones can notice. */
-  RuntimeException explainInconsistency(String problem) {
+  private RuntimeException explainInconsistency(String problem) {
     return needs.hasFactQueries() ? new MissingFact() : new IllegalStateException(problem);
   }
 
   /**
-   * Returns only if an empty history of {@code node} is final. Under a shared partition lock, an
-   * attempt that is already visible on another shard can still be about to create the node.
+   * Under a shared partition lock, an attempt that is already visible on another shard can still be
+   * about to create the node.
    */
-  void confirmAbsent(NodeId node) {
+  @Override
+  public void confirmAbsent(NodeId node) {
     if (!isNew(node) && !Lock.EXCLUSIVE.equals(facts.heldLocks.get(LockKey.ofPartition(node)))) {
       needs.addNode(node, Lock.EXCLUSIVE);
       throw new MissingFact();
     }
   }
 
-  /** Takes the lock under which an ensure can open a validity interval of {@code node}. */
-  void lockEnsured(NodeId node) {
-    boolean isReserved = getHistory(node).isEmpty() && facts.reservedNodes.contains(node);
-    lockPartition(node, isReserved ? Lock.WRITE : Lock.EXCLUSIVE);
-  }
-
-  Facts.Slot getSlot(Cell slot, Lock lock) {
-    Facts.Slot holder = slots.get(slot);
+  @Override
+  public Slot getSlot(NodeId parent, String name, boolean isTaking) {
+    Cell slot = new Cell(parent, name);
+    Slot holder = slots.get(slot);
     if (!isNew(slot.node())) {
       // The attempt that creates the parent locks none of its slots, and can be visible on the
       // child's shard first. A slot counts only once its parent exists.
       getHeader(slot.node());
-      needs.addLock(LockKey.ofSlot(slot), lock);
+      needs.addLock(LockKey.ofSlot(slot), isTaking ? Lock.EXCLUSIVE : Lock.READ);
       holder = holder != null ? holder : require(facts.slots, slot, needs.slots);
     }
     // An edge from an earlier validity interval of an ensured parent has ended with it.
@@ -213,10 +240,11 @@ final class WorkingTree implements Ancestry {
             && holder.child() != null
             && slot.node().isEnsured()
             && getHeader(slot.node()).creator().isAfter(getHeader(holder.child()).writer());
-    return holder == null || isStale ? Facts.Slot.UNUSED : holder;
+    return holder == null || isStale ? Slot.UNUSED : holder;
   }
 
-  boolean isGroupTaken(NodeId insertedNode) {
+  @Override
+  public boolean isIdTaken(NodeId insertedNode) {
     LockKey key = LockKey.ofGroup(insertedNode);
     needs.addLock(key, Lock.EXCLUSIVE);
     Boolean isTaken = facts.groups.get(key.node());
@@ -224,21 +252,94 @@ final class WorkingTree implements Ancestry {
       needs.addGroup(key.node());
       throw new MissingFact();
     }
-    return isTaken;
+    return isTaken || !getHistory(insertedNode).isEmpty();
   }
 
-  SubtreeFact getSubtree(NodeId root, long since) {
-    lockPartition(root, Lock.EXCLUSIVE);
-    return isNew(root)
-        ? SubtreeFact.getDefaultInstance()
-        : require(facts.subtrees, new Needs.Since(root, since), needs.subtrees);
+  @Override
+  public Subtree getSubtree(NodeId root, long since) {
+    return new SubtreeCollector(this, overlay, since).collect(root);
   }
 
-  ChildrenFact getChangedChildren(NodeId parent, long since) {
-    lockPartition(parent, Lock.EXCLUSIVE);
-    return isNew(parent)
-        ? ChildrenFact.getDefaultInstance()
-        : require(facts.children, new Needs.Since(parent, since), needs.children);
+  /** Returns what the store holds of the subtree of {@code top}, within its partition. */
+  SubtreeFact getStoredSubtree(NodeId top, long since) {
+    return requireStored(
+        top, since, facts.subtrees, needs.subtrees, SubtreeFact.getDefaultInstance());
+  }
+
+  @Override
+  public Children getChildren(NodeId parent, long since) {
+    ChildrenFact stored =
+        requireStored(
+            parent, since, facts.children, needs.children, ChildrenFact.getDefaultInstance());
+    Set<NodeId> live = new LinkedHashSet<>();
+    Set<NodeId> changed = new LinkedHashSet<>();
+    stored.getChangedChildrenList().forEach(child -> changed.add(NodeId.of(child)));
+    // If the overlay has ended or reopened the parent, it has ended the stored children too.
+    boolean hasStoredChildren =
+        !isInOverlay(getHeader(parent).creator()) && findEnd(parent, NodeHistory.LATEST) == null;
+    stored
+        .getChildrenList()
+        .forEach(child -> (hasStoredChildren ? live : changed).add(NodeId.of(child)));
+    for (NodeId child : overlay.listChildren(parent)) {
+      changed.add(child);
+      live.remove(child);
+      if (isLiveChild(child, parent)) {
+        live.add(child);
+      }
+    }
+    return new Children(live, changed);
+  }
+
+  /** Returns whether {@code child}, whose history is known, is now under {@code parent}. */
+  boolean isLiveChild(NodeId child, NodeId parent) {
+    Header header = getLiveHeader(child, NodeHistory.LATEST);
+    return header != null && header.parent().equals(parent);
+  }
+
+  @Override
+  public Set<String> listFieldNames(NodeId node) {
+    Set<String> names = new LinkedHashSet<>(getDetails(node, NodeHistory.LATEST).getFieldsList());
+    names.addAll(listOverlayFieldNames(node));
+    return names;
+  }
+
+  /** Returns at least the fields of {@code node} that the overlay has written. */
+  List<String> listOverlayFieldNames(NodeId node) {
+    List<String> names = new ArrayList<>(overlay.listFieldNames(node));
+    Objects.requireNonNullElse(getNode(node).initialFields, List.<Field>of())
+        .forEach(field -> names.add(field.getName()));
+    return names;
+  }
+
+  @Override
+  public List<Reference> listReferences(NodeId target, long since) {
+    List<Reference> references = new ArrayList<>(overlay.listReferences(target));
+    references.addAll(toReferences(getDetails(target, since).getReferencesList()));
+    return references;
+  }
+
+  static List<Reference> toReferences(List<ReferenceWrite> writes) {
+    List<Reference> references = new ArrayList<>();
+    for (ReferenceWrite write : writes) {
+      for (ByteString source : write.getSourcesList()) {
+        references.add(
+            new Reference(
+                NodeId.of(write.getTarget()), NodeId.of(source), Writer.of(write.getWriter())));
+      }
+    }
+    return references;
+  }
+
+  private DetailFact getDetails(NodeId node, long since) {
+    return requireStored(
+        node, since, facts.details, needs.details, DetailFact.getDefaultInstance());
+  }
+
+  /** Returns a fact that only an exclusive lock on the node's partition keeps true. */
+  private <V> V requireStored(
+      NodeId node, long since, Map<Needs.Since, V> known, Set<Needs.Since> missing, V ofNewNode) {
+    lockStructure(node);
+    return isNew(node) ? ofNewNode : require(known, new Needs.Since(node, since), missing);
   }
 
   TransactionFact getTransaction(TransactionId id) {
@@ -246,102 +347,123 @@ final class WorkingTree implements Ancestry {
     return require(facts.transactions, id, needs.transactions);
   }
 
-  List<NodeId> getAttachedNodes(long parentPlacementKey) {
-    return attachedNodes.getOrDefault(parentPlacementKey, List.of());
-  }
-
-  void lockField(Cell cell, DecodedOperation.FieldAccess access) {
+  @Override
+  public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
     lockPartition(cell.node(), access.getPartitionLock());
     if (!isNew(cell.node())) {
       needs.addLock(LockKey.ofField(cell), access.lock());
     }
   }
 
-  Value getValue(Cell cell) {
-    return getVersion(cell, 0).value();
+  @Override
+  public Value getValue(Cell cell) {
+    FieldVersion version = findVersion(cell, 0);
+    return version == null || getHeader(cell.node()).creator().isAfter(version.writer())
+        ? Values.ABSENT
+        : version.value();
   }
 
-  /**
-   * Returns the version that is {@code age} writes before the current one. The oldest one, which is
-   * returned for every higher age too, is the value that the node's creator gave.
-   */
-  FieldVersion getVersion(Cell cell, int age) {
-    Writer creator = getHeader(cell.node()).creator();
+  @Override
+  public @Nullable FieldVersion findVersion(Cell cell, int age) {
     List<FieldVersion> written = fields.get(cell.node(), cell.name(), 0);
     int writeCount = written == null ? 0 : written.size();
-    FieldVersion version =
-        written != null && age < writeCount
-            ? written.get(writeCount - 1 - age)
-            : getStoredVersion(cell, NodeHistory.LATEST, age - writeCount, creator);
-    return creator.isAfter(version.writer())
-        ? new FieldVersion(creator, Values.ABSENT, Values.ABSENT)
-        : version;
+    return written != null && age < writeCount
+        ? written.get(writeCount - 1 - age)
+        : findStoredVersion(cell, NodeHistory.LATEST, age - writeCount);
   }
 
-  /** Returns the value at {@code base}. {@code creator} opened the interval that contains it. */
-  Value getValueAt(Cell cell, long base, Writer creator) {
-    FieldVersion version = getStoredVersion(cell, NodeHistory.LATEST, 0, creator);
-    if (version.writer().timestamp() > base) {
-      version = getStoredVersion(cell, base, 0, creator);
-      if (base < facts.horizon && version.writer().equals(creator)) {
-        throw Failure.createHistoryPruned();
-      }
-    }
-    return creator.isAfter(version.writer()) ? Values.ABSENT : version.value();
+  @Override
+  public @Nullable FieldVersion findVersionAt(Cell cell, long timestamp) {
+    return findStoredVersion(cell, timestamp, 0);
   }
 
-  boolean isBelowHorizon(long base) {
-    return base < facts.horizon;
+  @Override
+  public long getHorizon() {
+    return facts.horizon;
   }
 
-  private FieldVersion getStoredVersion(Cell cell, long timestamp, int age, Writer creator) {
+  private @Nullable FieldVersion findStoredVersion(Cell cell, long timestamp, int age) {
     List<Field> initialFields = getNode(cell.node()).initialFields;
     if (initialFields != null) {
-      return new FieldVersion(creator, Values.findField(initialFields, cell.name()), Values.ABSENT);
+      return age == 0
+          ? createInitialVersion(cell, Values.findField(initialFields, cell.name()))
+          : null;
     }
     FieldFact page = facts.getField(cell, timestamp);
     if (page != null && age < page.versions().size()) {
       return page.versions().get(age);
     }
     if (page != null && page.initialValue() != null) {
-      return new FieldVersion(creator, page.initialValue(), Values.ABSENT);
+      return age == page.versions().size() ? createInitialVersion(cell, page.initialValue()) : null;
     }
     needs.addField(new FieldQuery(cell, timestamp, age == 0 ? 1 : PAGE_GROWTH_FACTOR * age));
     throw new MissingFact();
   }
 
-  /** {@code encodedFields} is {@code initialFields} from {@link InsertedNodes#encodeFields}. */
-  void insert(NodeId node, Header header, List<Field> initialFields, byte[] encodedFields) {
-    attach(node, NodeHistory.EMPTY, header);
-    getNode(node).initialFields = initialFields;
-    effects.addInsertedNode(node, header, encodedFields);
+  private @Nullable FieldVersion createInitialVersion(Cell cell, Value value) {
+    return Values.isAbsent(value)
+        ? null
+        : new FieldVersion(getHeader(cell.node()).creator(), value, Values.ABSENT);
   }
 
-  /** Opens a validity interval of an ensured node. */
-  void create(NodeId node, NodeHistory history, Header header) {
-    if (!history.isEmpty()) {
-      // The references to its earlier intervals now have a live target again.
-      addAttachedNode(node.placementKey(), node);
+  @Override
+  public void insert(NodeId node, Header header, List<Field> initialFields, byte[] encodedFields) {
+    attach(node, NodeHistory.EMPTY, header);
+    getNode(node).initialFields = initialFields;
+    if (node.group() == nonce) {
+      effects.addInsertedNode(node, header, encodedFields);
+      return;
+    }
+    // A block derives the writer of each node from its ID, which a retry has kept.
+    effects.addHeader(node, null, header);
+    for (Field field : initialFields) {
+      effects.addField(
+          new Cell(node, field.getName()),
+          header.writer(),
+          FieldWrite.newBuilder().setOperand(field.getValue()));
+    }
+  }
+
+  @Override
+  public void open(NodeId node, NodeHistory history, Header header) {
+    // An ID that has forwarded work, or been live, can have readers under a shared lock.
+    boolean isUnused = history.isEmpty() && history.forwardings().isEmpty();
+    if (!(isUnused && (isNew(header.parent()) || facts.reservedNodes.contains(node)))) {
+      lockStructure(node);
     }
     attach(node, history, header);
     if (history.isEmpty()) {
       getNode(node).initialFields = List.of();
     }
-
     effects.addHeader(node, null, header);
   }
 
-  /** Moves, renames or ends a live node. */
-  void replaceHeader(NodeId node, Header header) {
+  @Override
+  public void replaceHeader(NodeId node, Header header) {
     Header previous = getHeader(node);
-    lockPartition(node, Lock.EXCLUSIVE);
-    setSlot(previous, new Facts.Slot(node, false));
+    lockStructure(node);
+    setSlot(previous, new Slot(node, false));
     attach(node, getHistory(node), header);
     effects.addHeader(node, previous, header);
     structureVersion++;
   }
 
+  @Override
+  public void addForwarding(NodeId node, Header tombstone) {
+    lockStructure(node);
+    appendHeader(node, getHistory(node), tombstone);
+    effects.addForwarding(node, tombstone);
+  }
+
   private void attach(NodeId node, NodeHistory history, Header header) {
+    appendHeader(node, history, header);
+    overlay.addNode(node);
+    if (!header.isTombstone()) {
+      setSlot(header, new Slot(node, true));
+    }
+  }
+
+  private void appendHeader(NodeId node, NodeHistory history, Header header) {
     WorkingNode working = getNode(node);
     NodeHistory previousHistory = working.history;
     List<Field> previousFields = working.initialFields;
@@ -350,31 +472,25 @@ final class WorkingTree implements Ancestry {
           working.history = previousHistory;
           working.initialFields = previousFields;
         });
-    working.history = history.isEmpty() ? new NodeHistory(List.of(header)) : history.append(header);
+    working.history = history.append(header);
     lockPartition(node, Lock.WRITE);
-    if (header.isTombstone()) {
-      return;
-    }
-    setSlot(header, new Facts.Slot(node, true));
-    if (!header.isCreation() || header.parent().placementKey() != node.placementKey()) {
-      addAttachedNode(header.parent().placementKey(), node);
-    }
   }
 
-  private void setSlot(Header position, Facts.Slot holder) {
+  private void setSlot(Header position, Slot holder) {
     lockPartition(position.parent(), Lock.WRITE);
     if (!position.name().isEmpty()) {
       Cell slot = new Cell(position.parent(), position.name());
       if (!isNew(position.parent())) {
         needs.addLock(LockKey.ofSlot(slot), Lock.EXCLUSIVE);
       }
-      Facts.Slot previous = slots.put(slot, holder);
+      Slot previous = slots.put(slot, holder);
       undoLog.add(() -> slots.compute(slot, (_, _) -> previous));
     }
   }
 
-  void writeField(Cell cell, Writer writer, Value operand) {
-    FieldVersion previous = getVersion(cell, 0);
+  @Override
+  public void writeField(Cell cell, Writer writer, Value operand) {
+    Value previous = FieldRules.isRelative(writer.kind()) ? getValue(cell) : Values.ABSENT;
     FieldWrite.Builder write = FieldWrite.newBuilder().setOperand(operand);
     Writer creator = getHeader(cell.node()).creator();
     if (FieldRules.isRelative(writer.kind())) {
@@ -383,21 +499,23 @@ final class WorkingTree implements Ancestry {
       write
           .setCreationTimestamp(creator.timestamp())
           .setCreationIndex(creator.operationIndex())
-          .setPreviousValue(previous.value())
+          .setPreviousValue(previous)
           .setBatchNumber(page == null ? Long.MAX_VALUE : page.batchNumber());
     }
     int index = fields.intern(cell.node(), cell.name(), 0);
     List<FieldVersion> written =
         Objects.requireNonNullElseGet(fields.getValue(index), () -> new ArrayList<>(2));
     fields.setValue(index, written);
-    append(written, FieldVersion.create(writer, previous.value(), operand));
+    append(written, FieldVersion.create(writer, previous, operand));
     effects.addField(cell, writer, write);
   }
 
-  void addReference(NodeId target, NodeId source, Writer writer) {
+  @Override
+  public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
     // The root is live without a fact, so nothing else need have locked its partition.
     lockPartition(target, Lock.READ);
-    effects.addReference(target, source, writer);
+    sources.forEach(source -> overlay.addReference(new Reference(target, source, writer)));
+    effects.addReferences(target, sources, writer);
   }
 
   private static <K, V> V require(Map<K, V> known, K key, Set<K> missing) {
@@ -407,10 +525,6 @@ final class WorkingTree implements Ancestry {
       throw new MissingFact();
     }
     return fact;
-  }
-
-  private void addAttachedNode(long placementKey, NodeId node) {
-    append(attachedNodes.computeIfAbsent(placementKey, _ -> new ArrayList<>(2)), node);
   }
 
   private <V> void append(List<V> list, V value) {

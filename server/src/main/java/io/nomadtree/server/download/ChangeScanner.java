@@ -234,7 +234,8 @@ final class ChangeScanner {
     Scope keptScope = kept.getScope(node);
     if (keptScope != null) {
       if (before == null) {
-        // An ensured node. Its fields and children have records of their own.
+        // An ensured node, or one that a retry inserted. Its fields and children have records of
+        // their own.
         output.addNode(TreeReader.createStub(node, after).build());
       } else if (!before.parent().equals(after.parent()) && !node.equals(task.node())) {
         // The move of the top node is sent by a task of its parent's partition.

@@ -82,9 +82,9 @@ final class KeptNodes {
     if (header.isTombstone() || parent == null || !parent.isEnsured()) {
       return !header.isTombstone();
     }
-    return header
-        .writer()
-        .isAfter(Objects.requireNonNull(reader.getHistory(parent).getAt(to)).creator());
+    return !Objects.requireNonNull(reader.getHistory(parent).getAt(to))
+        .creator()
+        .isAfter(header.writer());
   }
 
   private @Nullable Scope getKeptScope(NodeHistory history, Scope parentScope) {

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ChangedNode;
 import io.nomadtree.server.proto.ChildrenFact;
+import io.nomadtree.server.proto.DetailFact;
 import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.ReferenceWrite;
@@ -22,17 +23,26 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Answers a {@link FactQuery} from the latest state. The attempt's locks keep the answers true. */
 final class FactReader {
   private static final int ESTIMATED_BYTES_PER_NODE = 4;
+
+  /** Usually enough to tell whether a contested field has changed, and to name who changed it. */
+  private static final int CONTESTED_VERSION_COUNT = 4;
+
+  /** Bounds what the subtrees of one query add to the answer, which has to fit in one message. */
+  private static final int MAX_SUBTREE_BYTES = 32 << 20;
+
+  private static final int ESTIMATED_BYTES_PER_HISTORY = 100;
 
   private final TreeReader reader;
   private final FactSet.Builder facts = FactSet.newBuilder();
@@ -65,6 +75,7 @@ final class FactReader {
     query.getSlotsList().forEach(this::readSlot);
     query.getSubtreesList().forEach(this::readSubtree);
     query.getChildrenList().forEach(this::readChildren);
+    query.getDetailsList().forEach(this::readDetails);
     query.getGroupsList().forEach(node -> facts.addGroups(reader.hasBlock(NodeId.of(node))));
     return facts
         .setHistories(PackedHistories.encode(histories))
@@ -76,16 +87,17 @@ final class FactReader {
     Cell cell = query.cell();
     List<ByteString> versions =
         reader.readSerializedVersions(cell, query.timestamp(), query.limit());
+    if (query.base() != NodeHistory.LATEST
+        && !versions.isEmpty()
+        && FieldVersion.readTimestamp(versions.getFirst()) > query.base()) {
+      readField(new FieldQuery(cell, query.timestamp(), CONTESTED_VERSION_COUNT));
+      return;
+    }
     FieldFact.write(
         fields,
         query,
         versions,
         versions.size() < query.limit() ? reader.getSerializedInitialValue(cell) : null);
-    if (query.base() != NodeHistory.LATEST
-        && !versions.isEmpty()
-        && FieldVersion.readTimestamp(versions.getFirst()) > query.base()) {
-      readField(new FieldQuery(cell, query.base(), 1));
-    }
   }
 
   private void readSlot(SlotFact query) {
@@ -104,41 +116,38 @@ final class FactReader {
   private void readSubtree(SinceQuery query) {
     NodeId root = NodeId.of(query.getNode());
     SubtreeFact.Builder subtree = SubtreeFact.newBuilder();
-    Deque<Iterator<Edge>> stack = new ArrayDeque<>();
+    Deque<Visit> stack = new ArrayDeque<>();
     if (reader.getLiveHeader(root, NodeHistory.LATEST) != null) {
       stack.push(visitSubtreeNode(root, query.getSince(), subtree));
     } else { // The chunk can reopen it before it deletes it.
       subtree.addAllReferences(reader.readReferences(root, query.getSince()));
     }
     while (!stack.isEmpty()) {
-      if (!stack.element().hasNext()) {
+      if (fields.getSize() + (long) histories.size() * ESTIMATED_BYTES_PER_HISTORY
+          > MAX_SUBTREE_BYTES) {
+        subtree.clear().setIsTruncated(true);
+        break;
+      }
+      if (!stack.element().children.hasNext()) {
         stack.pop();
         continue;
       }
-      NodeId child = stack.element().next().child();
+      NodeId child = stack.element().children.next().child();
       if (child.placementKey() == root.placementKey()) {
         stack.push(visitSubtreeNode(child, query.getSince(), subtree));
       } else {
         subtree.addLinkedChildren(child.toBytes());
+        reader.collectAncestry(stack.element().node, histories);
       }
     }
     facts.addSubtrees(subtree);
   }
 
-  private Iterator<Edge> visitSubtreeNode(NodeId node, long since, SubtreeFact.Builder subtree) {
+  private record Visit(NodeId node, Iterator<Edge> children) {}
+
+  private Visit visitSubtreeNode(NodeId node, long since, SubtreeFact.Builder subtree) {
     Header header = reader.getHistory(node).getLatest();
-    List<String> changedFields = new ArrayList<>(0);
-    reader
-        .readWrittenFields(node, header, NodeHistory.LATEST)
-        .forEach(
-            (name, version) -> {
-              if (version.writer().timestamp() > since) {
-                changedFields.add(name);
-              }
-            });
-    for (String field : changedFields) {
-      readField(new FieldQuery(new Cell(node, field), NodeHistory.LATEST, 1, since));
-    }
+    Set<String> changedFields = readFields(node, header, since);
     Iterator<Edge> children =
         reader.getEdges().iterate(node, NodeHistory.LATEST, NodeHistory.LATEST, EdgeReader.START);
     List<ReferenceWrite> references = reader.readReferences(node, since);
@@ -148,16 +157,48 @@ final class FactReader {
           ChangedNode.newBuilder().setNode(node.toBytes()).addAllFields(changedFields));
       reader.collectAncestry(node, histories);
     }
-    return children;
+    return new Visit(node, children);
+  }
+
+  /** Adds the fields that were written after {@code since}, and returns their names. */
+  private Set<String> readFields(NodeId node, Header header, long since) {
+    Set<String> names = new LinkedHashSet<>(0);
+    if (header.creator().timestamp() > since) {
+      names.addAll(reader.listInitialFieldNames(node));
+    }
+    reader
+        .readWrittenFields(node, header, NodeHistory.LATEST)
+        .forEach(
+            (name, version) -> {
+              if (version.writer().timestamp() > since) {
+                names.add(name);
+              }
+            });
+    long base = since == 0 ? NodeHistory.LATEST : since;
+    names.forEach(
+        name -> readField(new FieldQuery(new Cell(node, name), NodeHistory.LATEST, 1, base)));
+    return names;
+  }
+
+  private void readDetails(SinceQuery query) {
+    NodeId node = NodeId.of(query.getNode());
+    reader.collectAncestry(node, histories);
+    List<Header> headers = reader.getHistory(node).headers();
+    facts.addDetails(
+        DetailFact.newBuilder()
+            .addAllFields(headers.isEmpty() ? Set.of() : readFields(node, headers.getFirst(), 0))
+            .addAllReferences(reader.readReferences(node, query.getSince())));
   }
 
   private void readChildren(SinceQuery query) {
     NodeId parent = NodeId.of(query.getNode());
     ChildrenFact.Builder fact = ChildrenFact.newBuilder();
-    Iterator<Edge> edges =
-        reader.getEdges().iterate(parent, query.getSince(), NodeHistory.LATEST, EdgeReader.START);
+    Iterator<Edge> edges = reader.getEdges().iterateWithFormer(parent, query.getSince());
     while (edges.hasNext()) {
       Edge edge = edges.next();
+      if (edge.isPresent()) {
+        fact.addChildren(edge.child().toBytes());
+      }
       if (edge.wasPresent() != edge.isPresent() || edge.timestamp() > query.getSince()) {
         fact.addChangedChildren(edge.child().toBytes());
         if (edge.child().placementKey() == parent.placementKey()) {

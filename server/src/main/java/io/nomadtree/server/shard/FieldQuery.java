@@ -6,7 +6,8 @@ import io.nomadtree.server.tree.NodeHistory;
 /**
  * Asks for the newest {@code limit} versions of a field at or below {@code timestamp}.
  *
- * @param base if the newest version is above it, a second fact has the version at it
+ * @param base if the newest version is above it, the answer has a few more versions, which a guard
+ *     will probably need
  */
 public record FieldQuery(Cell cell, long timestamp, int limit, long base) {
   public FieldQuery(Cell cell, long timestamp, int limit) {

@@ -8,6 +8,7 @@ import io.nomadtree.server.tree.Writer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,18 @@ public final class PackedHistories {
       output.writeUniqueText(header.name());
       writeOptionalNode(output, header.endedRoot());
       writeOptionalNode(output, header.mergedInto());
+      if (header.mergedInto() != null) {
+        output.writeBoolean(header.isCombined());
+      }
+    }
+    if (node.isEnsured()) {
+      output.writeInt(history.forwardings().size());
+      for (Header forwarding : history.forwardings()) {
+        output.writeWriter(forwarding.writer());
+        output.writeNode(forwarding.parent());
+        output.writeUniqueText(forwarding.name());
+        output.writeNode(Objects.requireNonNull(forwarding.mergedInto()));
+      }
     }
   }
 
@@ -50,16 +63,32 @@ public final class PackedHistories {
       Header[] headers = new Header[input.readInt()];
       for (int i = 0; i < headers.length; i++) {
         Writer writer = input.readWriter();
+        Writer creator = input.readBoolean() ? writer : headers[i - 1].creator();
+        NodeId parent = input.readNode();
+        String name = input.readUniqueText();
+        NodeId endedRoot = readOptionalNode(input);
+        NodeId into = readOptionalNode(input);
         headers[i] =
             new Header(
                 writer,
-                input.readBoolean() ? writer : headers[i - 1].creator(),
+                creator,
+                parent,
+                name,
+                endedRoot,
+                into,
+                into != null && input.readBoolean());
+      }
+      Header[] forwardings = new Header[node.isEnsured() ? input.readInt() : 0];
+      for (int i = 0; i < forwardings.length; i++) {
+        forwardings[i] =
+            Header.createForwarding(
+                input.readWriter(),
+                node,
                 input.readNode(),
                 input.readUniqueText(),
-                readOptionalNode(input),
-                readOptionalNode(input));
+                input.readNode());
       }
-      sink.accept(node, new NodeHistory(List.of(headers)));
+      sink.accept(node, new NodeHistory(List.of(headers), List.of(forwardings)));
     }
   }
 

@@ -33,6 +33,10 @@ public final class PackedWriter {
   private long previousGroup;
   private long previousTimestamp = Writer.NONE.timestamp();
 
+  int getSize() {
+    return position;
+  }
+
   ByteString build() {
     return UnsafeByteOperations.unsafeWrap(buffer, 0, position);
   }

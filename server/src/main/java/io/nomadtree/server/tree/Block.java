@@ -70,7 +70,8 @@ final class Block {
       for (; cursor.isWithin(nodePrefix); cursor.next()) {
         versions.add(cursor.parseValue(StoredHeader.parser()));
       }
-      setHistory(offset, getHistory(offset).appendStored(versions.reversed()));
+      NodeId node = new NodeId(firstId.placementKey(), firstId.group(), firstId.ordinal() + offset);
+      setHistory(offset, getHistory(offset).appendStored(node, versions.reversed()));
     }
   }
 
@@ -79,7 +80,7 @@ final class Block {
       histories = new NodeHistory[TreeKeys.BLOCK_SIZE];
     }
     histories[offset] = history;
-    headerCount += history.headers().size();
+    headerCount += history.headers().size() + history.forwardings().size();
   }
 
   private void indexInsertedNodes(StoredBlock stored) {

@@ -50,16 +50,27 @@ public final class EdgeReader {
    * @param position only children after it
    */
   public Iterator<Edge> iterate(NodeId parent, long from, long to, byte[] position) {
+    return iterate(parent, from, to, position, /* includeAbsent= */ false);
+  }
+
+  /** Returns every edge that the node has or has had, compared between {@code from} and now. */
+  public Iterator<Edge> iterateWithFormer(NodeId parent, long from) {
+    return iterate(parent, from, NodeHistory.LATEST, START, /* includeAbsent= */ true);
+  }
+
+  private Iterator<Edge> iterate(
+      NodeId parent, long from, long to, byte[] position, boolean includeAbsent) {
     return new Iterator<>() {
       private int batchSize = FIRST_BATCH_SIZE;
-      private List<Edge> batch = list(parent, null, from, to, position, batchSize, false);
+      private List<Edge> batch = list(parent, null, from, to, position, batchSize, includeAbsent);
       private int index;
 
       @Override
       public boolean hasNext() {
         if (index == batchSize) {
           batchSize = Math.min(4 * batchSize, MAX_BATCH_SIZE);
-          batch = list(parent, null, from, to, batch.getLast().getPosition(), batchSize, false);
+          batch =
+              list(parent, null, from, to, batch.getLast().getPosition(), batchSize, includeAbsent);
           index = 0;
         }
         return index < batch.size();
@@ -167,7 +178,7 @@ public final class EdgeReader {
     cursor.advanceTo(TreeKeys.getVersionBound(edgePrefix, timestamp));
     return parent != null
         && cursor.isWithin(edgePrefix)
-        && TreeKeys.isAfter(cursor.getKey(), parent.creator())
+        && TreeKeys.isAtOrAfter(cursor.getKey(), parent.creator())
         && cursor.getValue()[0] == 1;
   }
 

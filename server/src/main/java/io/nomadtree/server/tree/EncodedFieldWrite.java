@@ -75,8 +75,8 @@ public final class EncodedFieldWrite {
   }
 
   /** Returns whether {@code writer} wrote in the node's validity interval that this write is in. */
-  boolean isCreatedBefore(Writer writer) {
-    return writer.isAfter(creationTimestamp, creationIndex);
+  boolean isInIntervalOf(Writer writer) {
+    return writer.isAfter(creationTimestamp, creationIndex - 1);
   }
 
   Writer parseWriter() {

@@ -89,7 +89,7 @@ public final class EncodedWrite {
     return has(PartitionWrite.BLOCKS_FIELD_NUMBER);
   }
 
-  /** Returns whether it writes more than references, which no device sees. */
+  /** Returns whether it writes more than references and forwardings, which no device sees. */
   boolean changesTree() {
     return changesStructure() || has(PartitionWrite.FIELDS_FIELD_NUMBER);
   }

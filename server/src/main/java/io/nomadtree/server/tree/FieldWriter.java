@@ -111,7 +111,7 @@ final class FieldWriter {
     Value value = first.parsePreviousValue();
     if (!stored.isEmpty() && first.parseWriter().isAfter(stored.getFirst().writer())) {
       FieldVersion previous = stored.removeFirst();
-      value = first.isCreatedBefore(previous.writer()) ? previous.value() : value;
+      value = first.isInIntervalOf(previous.writer()) ? previous.value() : value;
     }
     for (EncodedFieldWrite write : writes) {
       Writer writer = write.parseWriter();
@@ -120,7 +120,7 @@ final class FieldWriter {
         value = versions.getLast().value();
       }
       boolean wasRecreated =
-          !versions.isEmpty() && !write.isCreatedBefore(versions.getLast().writer());
+          !versions.isEmpty() && !write.isInIntervalOf(versions.getLast().writer());
       Value operand = Messages.parse(Value.parser(), write.getOperand());
       versions.add(FieldVersion.create(writer, wasRecreated ? Values.ABSENT : value, operand));
       value = versions.getLast().value();

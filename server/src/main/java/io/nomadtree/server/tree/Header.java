@@ -1,7 +1,9 @@
 package io.nomadtree.server.tree;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.StoredHeader;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A delete or merge writes a tombstone only on the top node of each partition in its subtree.
  * The nodes below end implicitly: see {@link Ancestry}.
  *
- * @param creator the insert or ensure that opened the validity interval
+ * @param creator the insert, ensure or merge that opened the validity interval
  * @param parent the root's is the root
  * @param endedRoot in a tombstone, the node that the delete or merge named
  * @param mergedInto in the tombstone of a merge, its target
+ * @param isCombined whether it is a tombstone of a merge with children
  */
 public record Header(
     Writer writer,
@@ -21,10 +24,11 @@ public record Header(
     NodeId parent,
     String name,
     @Nullable NodeId endedRoot,
-    @Nullable NodeId mergedInto) {
+    @Nullable NodeId mergedInto,
+    boolean isCombined) {
 
   public static Header createLive(Writer creator, NodeId parent, String name) {
-    return new Header(creator, creator, parent, name, null, null);
+    return new Header(creator, creator, parent, name, null, null, false);
   }
 
   public boolean isTombstone() {
@@ -36,11 +40,33 @@ public record Header(
   }
 
   public Header withPosition(Writer newWriter, NodeId newParent, String newName) {
-    return new Header(newWriter, creator, newParent, newName, null, null);
+    return new Header(newWriter, creator, newParent, newName, null, null, false);
   }
 
   public Header toTombstone(Writer newWriter, NodeId root, @Nullable NodeId into) {
-    return new Header(newWriter, creator, parent, name, root, into);
+    return new Header(newWriter, creator, parent, name, root, into, false);
+  }
+
+  /** Returns the tombstone of {@code node}, whose children a merge passes to {@code into}. */
+  public Header toCombined(Writer newWriter, NodeId node, NodeId into) {
+    return new Header(newWriter, creator, parent, name, node, into, true);
+  }
+
+  /**
+   * Returns the tombstone that leads from the ID which a forwarded ensure asked for to its result.
+   */
+  public static Header createForwarding(
+      Writer ensure, NodeId requested, NodeId parent, String name, NodeId result) {
+    return new Header(ensure, Writer.NONE, parent, name, requested, result, false);
+  }
+
+  public boolean isForwarding() {
+    return endedRoot != null && writer.kind() == OperationKind.ENSURE;
+  }
+
+  /** Returns the node that the delete or merge of this tombstone named. */
+  public NodeId getEndedRoot() {
+    return Objects.requireNonNull(endedRoot);
   }
 
   public StoredHeader toStored() {
@@ -48,7 +74,8 @@ public record Header(
         StoredHeader.newBuilder()
             .setWriter(writer.toStored())
             .setParent(parent.toBytes())
-            .setName(name);
+            .setName(name)
+            .setIsCombined(isCombined);
     if (endedRoot != null) {
       stored.setEndedRoot(endedRoot.toBytes());
     }

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * All versions of a node's header. They are never pruned. Immutable.
  *
  * @param headers oldest first; empty if the node has never existed
+ * @param forwardings the tombstones that forwarded ensures stored under this ID, oldest first. Only
+ *     validation reads them, and the ID was not live at the time of any.
  */
-public record NodeHistory(List<Header> headers) {
+public record NodeHistory(List<Header> headers, List<Header> forwardings) {
   public static final NodeHistory EMPTY = new NodeHistory(List.of());
   public static final NodeHistory ROOT =
       new NodeHistory(List.of(Header.createLive(Writer.NONE, NodeId.ROOT, "")));
@@ -20,6 +22,11 @@ public record NodeHistory(List<Header> headers) {
   /** A timestamp above every commit. */
   public static final long LATEST = Long.MAX_VALUE;
 
+  public NodeHistory(List<Header> headers) {
+    this(headers, List.of());
+  }
+
+  /** Returns whether the node has never existed. */
   public boolean isEmpty() {
     return headers.isEmpty();
   }
@@ -35,9 +42,34 @@ public record NodeHistory(List<Header> headers) {
 
   /** Returns the version directly after the given operation, or null. */
   public @Nullable Header getAt(long timestamp, int operationIndex) {
-    for (int i = headers.size() - 1; i >= 0; i--) {
-      if (!headers.get(i).writer().isAfter(timestamp, operationIndex)) {
-        return headers.get(i);
+    return findAt(headers, timestamp, operationIndex);
+  }
+
+  /** Returns the forwarding tombstone that applies now, or null. */
+  public @Nullable Header findForwarding() {
+    return forwardings.isEmpty() ? null : findForwardingAt(LATEST, Integer.MAX_VALUE);
+  }
+
+  /** Returns the forwarding tombstone that applied directly after an operation, or null. */
+  public @Nullable Header findForwardingAt(long timestamp, int operationIndex) {
+    Header forwarding = findAt(forwardings, timestamp, operationIndex);
+    Header header = getAt(timestamp, operationIndex);
+    return forwarding == null || header == null || forwarding.writer().isAfter(header.writer())
+        ? forwarding
+        : null;
+  }
+
+  /** Returns the newest header or forwarding tombstone, or null if the ID has neither. */
+  public @Nullable Header findLastPosition() {
+    Header forwarding = findForwarding();
+    return forwarding != null || isEmpty() ? forwarding : getLatest();
+  }
+
+  private static @Nullable Header findAt(
+      List<Header> versions, long timestamp, int operationIndex) {
+    for (int i = versions.size() - 1; i >= 0; i--) {
+      if (!versions.get(i).writer().isAfter(timestamp, operationIndex)) {
+        return versions.get(i);
       }
     }
     return null;
@@ -54,27 +86,37 @@ public record NodeHistory(List<Header> headers) {
   }
 
   public NodeHistory append(Header header) {
-    List<Header> extended = new ArrayList<>(headers);
+    if (isEmpty() && !header.isForwarding()) {
+      return new NodeHistory(List.of(header), forwardings);
+    }
+    List<Header> extended = new ArrayList<>(header.isForwarding() ? forwardings : headers);
     extended.add(header);
-    return new NodeHistory(extended);
+    return header.isForwarding()
+        ? new NodeHistory(headers, extended)
+        : new NodeHistory(extended, forwardings);
   }
 
-  /** Appends versions that are ordered oldest first. */
-  public NodeHistory appendStored(List<StoredHeader> versions) {
+  /** Appends versions of {@code node} that are ordered oldest first. */
+  public NodeHistory appendStored(NodeId node, List<StoredHeader> versions) {
     List<Header> extended = new ArrayList<>(headers);
+    List<Header> extendedForwardings = new ArrayList<>(forwardings);
     for (StoredHeader stored : versions) {
       Writer writer = Writer.of(stored.getWriter());
-      boolean isCreation =
-          writer.kind() == OperationKind.INSERT || writer.kind() == OperationKind.ENSURE;
+      NodeId parent = NodeId.of(stored.getParent());
+      NodeId endedRoot = stored.getEndedRoot().isEmpty() ? null : NodeId.of(stored.getEndedRoot());
+      NodeId into = stored.getMergedInto().isEmpty() ? null : NodeId.of(stored.getMergedInto());
+      if (into != null && writer.kind() == OperationKind.ENSURE) {
+        extendedForwardings.add(
+            Header.createForwarding(writer, node, parent, stored.getName(), into));
+        continue;
+      }
+      // An ensured node never moves, so each of its live headers opens a validity interval.
+      boolean isCreation = extended.isEmpty() || (node.isEnsured() && endedRoot == null);
+      Writer creator = isCreation ? writer : extended.getLast().creator();
       extended.add(
           new Header(
-              writer,
-              isCreation ? writer : extended.getLast().creator(),
-              NodeId.of(stored.getParent()),
-              stored.getName(),
-              stored.getEndedRoot().isEmpty() ? null : NodeId.of(stored.getEndedRoot()),
-              stored.getMergedInto().isEmpty() ? null : NodeId.of(stored.getMergedInto())));
+              writer, creator, parent, stored.getName(), endedRoot, into, stored.getIsCombined()));
     }
-    return new NodeHistory(extended);
+    return new NodeHistory(extended, extendedForwardings);
   }
 }

@@ -135,12 +135,12 @@ public final class TreeKeys {
     return ~ByteBuffer.wrap(key).getInt(key.length - Integer.BYTES);
   }
 
-  /** Returns whether the version in {@code key} follows {@code writer}. */
-  static boolean isAfter(byte[] key, Writer writer) {
+  /** Returns whether {@code writer} or a later operation wrote the version in {@code key}. */
+  static boolean isAtOrAfter(byte[] key, Writer writer) {
     long timestamp = getTimestamp(key);
     int operationIndex = getOperationIndex(key);
     return timestamp > writer.timestamp()
-        || (timestamp == writer.timestamp() && operationIndex > writer.operationIndex());
+        || (timestamp == writer.timestamp() && operationIndex >= writer.operationIndex());
   }
 
   private static KeyBuilder createCellPrefix(NodeId node, int kind) {

@@ -88,6 +88,9 @@ public final class TreeReader implements Ancestry, AutoCloseable {
             pending.add(parent);
           }
         }
+        if (!history.forwardings().isEmpty()) {
+          pending.add(history.forwardings().getFirst().parent());
+        }
       }
     }
   }
@@ -141,7 +144,7 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     while (cursor.isWithin(prefix)) {
       byte[] fieldPrefix = TreeKeys.removeVersion(cursor.getKey());
       cursor.advanceTo(TreeKeys.getVersionBound(fieldPrefix, timestamp));
-      if (cursor.isWithin(fieldPrefix) && TreeKeys.isAfter(cursor.getKey(), header.creator())) {
+      if (cursor.isWithin(fieldPrefix) && TreeKeys.isAtOrAfter(cursor.getKey(), header.creator())) {
         String name =
             new String(
                 fieldPrefix,
@@ -153,6 +156,14 @@ public final class TreeReader implements Ancestry, AutoCloseable {
       cursor.advanceTo(TreeKeys.getEndOfVersions(fieldPrefix));
     }
     return versions;
+  }
+
+  /** Returns the names of the fields that the insert of {@code node} gave it. */
+  public List<String> listInitialFieldNames(NodeId node) {
+    Node inserted = getBlock(node).getInsertedNode(node);
+    return inserted == null
+        ? List.of()
+        : inserted.getFieldsList().stream().map(Field::getName).toList();
   }
 
   /**
@@ -214,7 +225,7 @@ public final class TreeReader implements Ancestry, AutoCloseable {
       return Values.ABSENT;
     }
     for (StoredFieldVersion version : readFieldVersions(cell, timestamp, 1)) {
-      if (Writer.of(version.getWriter()).isAfter(header.creator())) {
+      if (!header.creator().isAfter(Writer.of(version.getWriter()))) {
         return version.getValue();
       }
     }

@@ -3,11 +3,14 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireReader;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ReferenceWrite;
+import io.nomadtree.server.proto.StoredBlock;
 import io.nomadtree.server.proto.StoredLink;
+import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
@@ -79,7 +82,8 @@ public final class TreeStore {
         switch (item.getNumber()) {
           case PartitionWrite.BLOCKS_FIELD_NUMBER ->
               putBlock(new EncodedBlockWrite(write, item), batch);
-          case PartitionWrite.HEADERS_FIELD_NUMBER -> putHeader(item.getBytes(), batch);
+          case PartitionWrite.HEADERS_FIELD_NUMBER, PartitionWrite.FORWARDINGS_FIELD_NUMBER ->
+              putHeader(item.getBytes(), batch);
           case PartitionWrite.FIELDS_FIELD_NUMBER -> fields.add(new EncodedFieldWrite(write, item));
           case PartitionWrite.EDGES_FIELD_NUMBER -> putEdge(write, item.openMessage(), batch);
           case PartitionWrite.REFERENCES_FIELD_NUMBER -> putReference(item.getBytes(), batch);
@@ -117,6 +121,13 @@ public final class TreeStore {
         TreeKeys.appendVersion(
             TreeKeys.createHeaderPrefix(node), Writer.of(write.getHeader().getWriter())),
         write.getHeader().toByteString());
+    StoredWriter writer = write.getHeader().getWriter();
+    if (writer.getKind() == OperationKind.INSERT) {
+      // A retry stores its nodes as versions. The empty block keeps others from using their IDs.
+      batch.put(
+          TreeKeys.createBlockKey(node),
+          StoredBlock.newBuilder().setWriter(writer).build().toByteString());
+    }
   }
 
   private static void putReference(ByteString serialized, WriteBatch batch) {

@@ -5,6 +5,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.StoredWriter;
+import java.util.Comparator;
 
 /**
  * The operation that wrote a version. Versions are ordered by commit timestamp, then by operation
@@ -20,6 +21,10 @@ public record Writer(
 
   /** The writer of the root, which precedes every commit. */
   public static final Writer NONE = new Writer(0, 0, 0, 0, OperationKind.INSERT, "");
+
+  /** Commit order. */
+  public static final Comparator<Writer> ORDER =
+      Comparator.comparingLong(Writer::timestamp).thenComparingInt(Writer::operationIndex);
 
   public static Writer of(StoredWriter stored) {
     return new Writer(

@@ -1,4 +1,4 @@
-package io.nomadtree.server.commit;
+package io.nomadtree.server.validation;
 
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Field;

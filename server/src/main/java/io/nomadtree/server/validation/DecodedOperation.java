@@ -1,5 +1,6 @@
-package io.nomadtree.server.commit;
+package io.nomadtree.server.validation;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -11,15 +12,17 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.tree.Cell;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A valid operation in the form that the planner and the evaluator use. It is built while the
  * parsed message is in the CPU's caches. Evaluation comes a round trip later, and would miss them
  * on each of the message's many objects.
  */
-sealed interface DecodedOperation {
+public sealed interface DecodedOperation {
   OperationKind kind();
 
   /**
@@ -34,7 +37,8 @@ sealed interface DecodedOperation {
       String name,
       List<Field> fields,
       byte[] encodedFields,
-      boolean hasLiveReference)
+      boolean hasLiveReference,
+      boolean hasPinnedReference)
       implements DecodedOperation {
     @Override
     public OperationKind kind() {
@@ -50,11 +54,11 @@ sealed interface DecodedOperation {
    */
   record FieldAccess(OperationKind kind, Operation operation, Cell cell, Value operand, Lock lock)
       implements DecodedOperation {
-    Lock getPartitionLock() {
+    public Lock getPartitionLock() {
       return kind == OperationKind.EXPECT ? Lock.READ : Lock.WRITE;
     }
 
-    boolean isOverwrite() {
+    public boolean isOverwrite() {
       return kind == OperationKind.SET || kind == OperationKind.REPOINT;
     }
   }
@@ -70,7 +74,7 @@ sealed interface DecodedOperation {
     }
     FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
     return field == null
-        ? new Other(Evaluator.getKind(operation), operation)
+        ? new Other(getKind(operation), operation)
         : new FieldAccess(
             field.kind(),
             operation,
@@ -83,8 +87,10 @@ sealed interface DecodedOperation {
   private static Insertion decodeInsert(TransactionId id, int index, Insert insert) {
     List<Field> fields = insert.getFieldsList();
     boolean hasLiveReference = false;
+    boolean hasPinnedReference = false;
     for (int i = 0; i < fields.size(); i++) {
       hasLiveReference |= Values.isLiveReference(fields.get(i).getValue());
+      hasPinnedReference |= fields.get(i).getValue().getReference().getPinned();
     }
     return new Insertion(
         NodeId.ofInserted(id, index, insert),
@@ -92,6 +98,42 @@ sealed interface DecodedOperation {
         insert.getName().isEmpty() ? "" : insert.getName(),
         fields,
         InsertedNodes.encodeFields(fields),
-        hasLiveReference);
+        hasLiveReference,
+        hasPinnedReference);
+  }
+
+  static OperationKind getKind(Operation operation) {
+    return OperationKind.forNumber(operation.getKindCase().getNumber());
+  }
+
+  /** Returns the nodes that a valid operation needs to be live, beginning with its subject. */
+  static List<NodeId> listNamedNodes(Operation operation) {
+    List<ByteString> nodes = new ArrayList<>(2);
+    List<Value> values = new ArrayList<>(1);
+    switch (operation.getKindCase()) {
+      case INSERT -> {
+        nodes.add(operation.getInsert().getParent());
+        operation.getInsert().getFieldsList().forEach(field -> values.add(field.getValue()));
+      }
+      case ENSURE -> nodes.add(operation.getEnsure().getParent());
+      case MOVE ->
+          nodes.addAll(List.of(operation.getMove().getNode(), operation.getMove().getParent()));
+      case RENAME -> nodes.add(operation.getRename().getNode());
+      case DELETE -> nodes.add(operation.getDelete().getNode());
+      case MERGE ->
+          nodes.addAll(List.of(operation.getMerge().getNode(), operation.getMerge().getInto()));
+      case EXPECT_CHILDREN -> nodes.add(operation.getExpectChildren().getNode());
+      case SET, REPOINT, ADD, MAX, MIN, EXPECT -> {
+        FieldRules.FieldOperation field =
+            Objects.requireNonNull(FieldRules.getFieldOperation(operation));
+        nodes.add(field.node());
+        values.add(field.operand());
+      }
+      case RESOLVE, KIND_NOT_SET -> {}
+    }
+    values.stream()
+        .filter(Values::isLiveReference)
+        .forEach(value -> nodes.add(value.getReference().getNode()));
+    return nodes.stream().map(NodeId::of).toList();
   }
 }

@@ -1,0 +1,87 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.shard.CellMap;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.validation.TreeFacts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds what the overlay of a {@link WorkingTree} has touched, by parent and by node. Writes only
+ * append to lists, which are indexed when a guard asks. Nothing is removed when a transaction
+ * fails, so every answer can hold more than is true.
+ */
+final class OverlayIndex {
+  private final WorkingTree tree;
+  private final CellMap<?> writtenFields;
+  private final List<NodeId> unindexedNodes = new ArrayList<>();
+  private int indexedFieldCount;
+
+  /** The touched nodes and their ancestors, under each parent that they have had. */
+  private final Map<NodeId, Set<NodeId>> childrenByParent = new HashMap<>();
+
+  private final Set<NodeId> indexedNodes = new HashSet<>();
+  private final Map<NodeId, List<String>> fieldsByNode = new HashMap<>();
+  private final Map<NodeId, List<TreeFacts.Reference>> referencesByTarget = new HashMap<>();
+
+  OverlayIndex(WorkingTree tree, CellMap<?> writtenFields) {
+    this.tree = tree;
+    this.writtenFields = writtenFields;
+  }
+
+  /** Makes {@code node}, whose history is known, reachable from its ancestors. */
+  void addNode(NodeId node) {
+    unindexedNodes.add(node);
+  }
+
+  void addReference(TreeFacts.Reference reference) {
+    referencesByTarget.computeIfAbsent(reference.target(), _ -> new ArrayList<>(1)).add(reference);
+    addNode(reference.target());
+  }
+
+  Set<NodeId> listChildren(NodeId parent) {
+    update();
+    return childrenByParent.getOrDefault(parent, Set.of());
+  }
+
+  List<String> listFieldNames(NodeId node) {
+    update();
+    return fieldsByNode.getOrDefault(node, List.of());
+  }
+
+  List<TreeFacts.Reference> listReferences(NodeId target) {
+    return referencesByTarget.getOrDefault(target, List.of());
+  }
+
+  private void update() {
+    for (; indexedFieldCount < writtenFields.size(); indexedFieldCount++) {
+      NodeId node = writtenFields.getNode(indexedFieldCount);
+      fieldsByNode
+          .computeIfAbsent(node, _ -> new ArrayList<>(2))
+          .add(writtenFields.getName(indexedFieldCount));
+      addNode(node);
+    }
+    for (int i = 0; i < unindexedNodes.size(); i++) {
+      NodeId node = unindexedNodes.get(i);
+      NodeHistory history = node.isRoot() ? null : tree.peekHistory(node);
+      if (history == null || history.isEmpty()) {
+        continue;
+      }
+      indexedNodes.add(node);
+      for (Header header : history.headers()) {
+        childrenByParent.computeIfAbsent(header.parent(), _ -> new LinkedHashSet<>()).add(node);
+        if (!indexedNodes.contains(header.parent())) {
+          unindexedNodes.add(header.parent());
+        }
+      }
+    }
+    unindexedNodes.clear();
+  }
+}

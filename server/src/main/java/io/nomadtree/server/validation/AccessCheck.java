@@ -1,0 +1,19 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.auth.Grants;
+
+/** The grants of the current operation. */
+public interface AccessCheck {
+
+  /**
+   * Throws a {@link Failure} unless {@code right} is granted on {@code node}, or on its child if
+   * {@code childName} is not empty.
+   */
+  void check(NodeId node, String childName, Grants.Right right);
+
+  boolean allows(NodeId node, String childName, Grants.Right right);
+
+  /** Returns whether the checks so far let the operation overwrite only its own chain's writes. */
+  boolean isLimitedToOwnWrites();
+}

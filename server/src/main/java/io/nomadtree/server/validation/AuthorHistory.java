@@ -1,0 +1,108 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.tree.Writer;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from its versions whether a fact can hold anything that the author has not seen. */
+record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
+
+  /** Returns whether every write that makes up {@code fact} is at or below a base, or seen. */
+  boolean isUnchanged(Fact fact, long base) {
+    if (chain.findLastCommitted(fact, base, chain::isMispredicted) != null) {
+      return false;
+    }
+    return chain.isReplayed() ? isWrittenByTransaction(fact) : isWrittenByChain(fact, base);
+  }
+
+  /** Returns whether, above {@code base}, only the chain has written what {@code fact} holds. */
+  boolean isWrittenByChain(Fact fact, long base) {
+    FactHistory.Version decisive =
+        history.findVersion(
+            fact, base, version -> isSeen(version) ? !version.isRelative() : version.isChange());
+    return decisive == null || isSeen(decisive) || isEnsuredAfter(fact, decisive.writer());
+  }
+
+  private boolean isSeen(FactHistory.Version version) {
+    return isPredictable(version.writer()) && chain.findLink(version.writer()) != null;
+  }
+
+  /** The server expands a merge with children, so its author has not seen what it wrote. */
+  private boolean isPredictable(Writer writer) {
+    OwnOperation own = writer.kind() == OperationKind.MERGE ? chain.findOperation(writer) : null;
+    return own == null || !own.isMergeWithChildren();
+  }
+
+  /** A replayed operation has seen nothing but the earlier operations of its transaction. */
+  private boolean isWrittenByTransaction(Fact fact) {
+    long timestamp = chain.getCurrent().timestamp;
+    FactHistory.Version decisive =
+        history.findVersion(
+            fact, timestamp - 1, version -> !version.isRelative() || !isSeen(version));
+    if (decisive != null) {
+      return isSeen(decisive) || isEnsuredAfter(fact, decisive.writer());
+    }
+    return fact.node().isEnsured()
+        ? findOwnEnsure(fact, timestamp - 1) != null
+        : tree.getHeader(fact.node()).creator().timestamp() == timestamp;
+  }
+
+  /** An own ensure counts as writing its node's position, although it stores nothing new. */
+  private boolean isEnsuredAfter(Fact fact, Writer writer) {
+    OwnOperation ensure = findOwnEnsure(fact, writer.timestamp() - 1);
+    return ensure != null && ensure.getWriter().isAfter(writer);
+  }
+
+  /** Returns the chain's last ensure above {@code base} of the node whose position is a fact. */
+  @Nullable OwnOperation findOwnEnsure(Fact fact, long base) {
+    boolean isPosition =
+        switch (fact.kind()) {
+          case EXISTENCE, PARENT, NAME -> true;
+          case FIELD, EDGE, CHILDREN -> false;
+        };
+    return isPosition && fact.node().isEnsured()
+        ? chain.findLastCommitted(
+            fact,
+            base,
+            own -> own.getKind() == OperationKind.ENSURE && own.getSubject().equals(fact.node()))
+        : null;
+  }
+
+  /**
+   * Throws unless the current operation may overwrite {@code fact}.
+   *
+   * @param isObserved whether the fact equals what the operation observed
+   * @param isNewValue whether it equals what the operation writes
+   */
+  void requireOverwritable(Fact fact, boolean isObserved, boolean isNewValue, GuardFailure guard) {
+    if (!isObserved
+        && !(isNewValue && !chain.isReplayed())
+        && !isUnchanged(fact, chain.getEffectiveBase())) {
+      String aspect =
+          fact.field().isEmpty()
+              ? "the " + fact.kind().name().toLowerCase(Locale.ROOT)
+              : "field \"" + fact.field() + "\"";
+      throw new FailedGuard(
+          guard,
+          aspect + " of node " + fact.node() + " is not what the operation observed",
+          List.of(fact));
+    }
+  }
+
+  /** Throws unless only the chain has written what {@code facts} hold. */
+  void requireOwnWrites(List<Fact> facts) {
+    MissingFact.forEach(
+        facts,
+        fact -> {
+          if (!isWrittenByChain(fact, 0)) {
+            throw Failure.createInvalid(
+                ErrorCode.NOT_AUTHORIZED,
+                "a withdrawn grant does not cover others' data in node " + fact.node());
+          }
+        });
+  }
+}

@@ -1,0 +1,97 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.LiveTree;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.NodeHistory;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live tree for a computation that visits many nodes. A missing fact yields an empty answer, so
+ * that the computation goes on and one round gets all that it lacks.
+ */
+final class BatchingTree implements LiveTree {
+  private final TreeFacts tree;
+  private @Nullable MissingFact missing;
+
+  private BatchingTree(TreeFacts tree) {
+    this.tree = tree;
+  }
+
+  /** Returns the result of {@code computation}, or throws if an answer that it used was missing. */
+  static <T> T compute(TreeFacts tree, Function<LiveTree, T> computation) {
+    BatchingTree batching = new BatchingTree(tree);
+    T result = computation.apply(batching);
+    if (batching.missing != null) {
+      throw batching.missing;
+    }
+    return result;
+  }
+
+  /** Returns those of the fields called {@code names} that the live {@code node} has. */
+  static Map<String, Value> readFields(TreeFacts tree, NodeId node, Set<String> names) {
+    Map<String, Value> fields = new LinkedHashMap<>();
+    MissingFact.forEach(names, name -> fields.put(name, tree.getValue(new Cell(node, name))));
+    fields.values().removeIf(Values::isAbsent);
+    return fields;
+  }
+
+  private <T> T read(Supplier<T> reader, T substitute) {
+    try {
+      return reader.get();
+    } catch (MissingFact e) {
+      missing = e;
+      return substitute;
+    }
+  }
+
+  /** Only nodes that exist or have existed are asked for. */
+  @Override
+  public boolean isLive(NodeId node) {
+    return read(
+        () -> !tree.getHeader(node).isTombstone() && tree.findEnd(node, NodeHistory.LATEST) == null,
+        false);
+  }
+
+  @Override
+  public NodeId getParent(NodeId node) {
+    return tree.getHeader(node).parent();
+  }
+
+  @Override
+  public String getName(NodeId node) {
+    return tree.getHeader(node).name();
+  }
+
+  @Override
+  public Map<String, Value> getFields(NodeId node) {
+    return read(() -> readFields(tree, node, tree.listFieldNames(node)), Map.of());
+  }
+
+  @Override
+  public Collection<NodeId> listChildren(NodeId node) {
+    return read(
+        () -> {
+          Collection<NodeId> children = tree.getChildren(node, 0).live();
+          tree.requireHistories(children);
+          return children;
+        },
+        List.of());
+  }
+
+  @Override
+  public @Nullable NodeId findChild(NodeId parent, String name) {
+    TreeFacts.Slot slot =
+        read(() -> tree.getSlot(parent, name, /* isTaking= */ true), TreeFacts.Slot.UNUSED);
+    return slot.isPresent() ? slot.child() : null;
+  }
+}

@@ -1,0 +1,212 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the cause of a failed guard, by the steps in docs/validation.md. It never decides whether a
+ * transaction commits. It reads the tree with the effects of the transaction's earlier operations.
+ */
+record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
+
+  private record Write(Fact fact, FactHistory.Version version) {}
+
+  /**
+   * Returns the verdict for {@code failed}.
+   *
+   * @param involvedNodes those that the operation names, and that its forwarding passed
+   * @param expansions those of the transaction's earlier merges
+   */
+  Failure findCause(
+      FailedGuard failed, List<NodeId> involvedNodes, List<EndingGuards.Expansion> expansions) {
+    if (chain.hasLostView()) {
+      return Failure.createBaseLost(failed.guard, failed.getMessage());
+    }
+    Failure cause =
+        failed.ownOperation == null
+            ? searchFacts(failed, involvedNodes)
+            : searchOwnOperations(failed.guard, List.of(failed.ownOperation));
+    if (cause == null && chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null) {
+      cause = searchBehindMerge(failed.guard, expansions);
+    }
+    return cause != null
+        ? cause
+        : Failure.createInvalid(
+            failed.guard,
+            ErrorCode.GUARD_FALSE_AT_BASE,
+            failed.getMessage() + ", and no commit after the base caused that");
+  }
+
+  private @Nullable Failure searchFacts(FailedGuard failed, List<NodeId> involvedNodes) {
+    boolean needsLiveNode =
+        failed.guard == GuardFailure.NODE_ENDED || failed.guard == GuardFailure.NODE_MISSING;
+    Set<Fact> changedFacts = needsLiveNode ? Set.of() : new HashSet<>(failed.facts);
+    Set<Fact> facts = new LinkedHashSet<>(failed.facts);
+    MissingFact.forEach(
+        involvedNodes,
+        node -> history.listEnsuredPath(node).forEach(step -> facts.add(Fact.ofExistence(step))));
+
+    SortedSet<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());
+    List<Writer> ownWriters = new ArrayList<>();
+    Failure cause =
+        searchOtherChains(
+            failed.guard,
+            facts,
+            (fact, version) ->
+                changedFacts.contains(fact)
+                    ? failed.isAdverse.test(version.before().get(), version.after())
+                    : Values.isAbsent(version.after()) && !history.isLive(fact.node()),
+            ownWriters::add);
+    if (cause != null) {
+      return cause;
+    }
+    ownWriters.forEach(writer -> ownOperations.add(chain.findOperation(writer)));
+    facts.forEach(fact -> ownOperations.addAll(chain.listOperationsInView(fact)));
+    return searchOwnOperations(failed.guard, ownOperations);
+  }
+
+  /**
+   * Step 1: the newest adverse write of another chain, preferring facts that differ from the base.
+   */
+  private @Nullable Failure searchOtherChains(
+      GuardFailure guard,
+      Collection<Fact> facts,
+      BiPredicate<Fact, FactHistory.Version> isAdverse,
+      Consumer<Writer> ownWriters) {
+    long base = chain.getEffectiveBase();
+    List<Write> writes = new ArrayList<>();
+    MissingFact.forEach(
+        facts,
+        fact -> {
+          FactHistory.Version adverse =
+              history.findVersion(
+                  fact,
+                  base,
+                  version -> {
+                    if (chain.findLink(version.writer()) != null) {
+                      ownWriters.accept(version.writer());
+                      return false;
+                    }
+                    return version.isChange() && isAdverse.test(fact, version);
+                  });
+          if (adverse != null) {
+            writes.add(new Write(fact, adverse));
+          }
+        });
+    if (writes.isEmpty()) {
+      return null;
+    }
+    writes.sort(Comparator.comparing(write -> write.version.writer(), Writer.ORDER.reversed()));
+    List<Write> differing = new ArrayList<>();
+    if (writes.getFirst().version.writer().isAfter(writes.getLast().version.writer())) {
+      MissingFact.forEach(
+          writes,
+          write -> {
+            if (differing.isEmpty() && history.differsFrom(write.fact, base)) {
+              differing.add(write);
+            }
+          });
+    }
+    FactHistory.Version cause = (differing.isEmpty() ? writes : differing).getFirst().version;
+    return createRefusal(guard, cause.writer(), cause.subject());
+  }
+
+  /** Steps 2 and 3, for operations that are ordered newest first. */
+  private @Nullable Failure searchOwnOperations(
+      GuardFailure guard, Collection<OwnOperation> operations) {
+    for (OwnOperation own : operations) {
+      if (own.hasFailed()) {
+        return createDependent(guard, own.link());
+      }
+      Header merge = findForwardingMerge(own);
+      if (merge != null) {
+        return createRefusal(guard, merge.writer(), merge.getEndedRoot());
+      }
+    }
+    for (OwnOperation own : operations) {
+      if (!chain.isCurrent(own)) {
+        return createRefusal(guard, own.getWriter(), own.getSubject());
+      }
+    }
+    return null;
+  }
+
+  /** Returns the newest merge that forwarded {@code own}, if a refusal can name it. */
+  private @Nullable Header findForwardingMerge(OwnOperation own) {
+    return own.listForwardedNodes().stream()
+        .map(node -> history.getEnding(node, own.getWriter()))
+        .max(Comparator.comparing(Header::writer, Writer.ORDER))
+        .filter(end -> end.writer().timestamp() > chain.getEffectiveBase())
+        .filter(end -> end.writer().timestamp() < chain.getCurrent().timestamp)
+        .orElse(null);
+  }
+
+  /**
+   * Step 4. The view and the server can have expanded an own merge differently, so the cause is
+   * whatever made their trees differ.
+   */
+  private @Nullable Failure searchBehindMerge(
+      GuardFailure guard, List<EndingGuards.Expansion> expansions) {
+    Set<Fact> facts = new LinkedHashSet<>();
+    for (EndingGuards.Expansion expansion : expansions) {
+      if (expansion.pairs().isEmpty()) {
+        facts.add(Fact.ofExistence(expansion.node()));
+      }
+      MissingFact.forEach(
+          expansion.pairs().stream()
+              .flatMap(pair -> Stream.of(pair.source(), pair.destination()))
+              .toList(),
+          node -> addExpansionFacts(node, expansion.writer(), facts));
+    }
+    Failure cause = searchOtherChains(guard, facts, (_, _) -> true, _ -> {});
+    OwnOperation own =
+        cause != null ? null : chain.findLastDivergent(last -> !chain.isCurrent(last));
+    if (own == null) {
+      return cause;
+    }
+    return own.hasFailed()
+        ? createDependent(guard, own.link())
+        : createRefusal(guard, own.getWriter(), own.getSubject());
+  }
+
+  private void addExpansionFacts(NodeId node, Writer merge, Set<Fact> facts) {
+    tree.listFieldNames(node).forEach(field -> facts.add(Fact.ofField(node, field)));
+    Collection<NodeId> children = tree.getChildren(node, chain.getEffectiveBase()).changed();
+    tree.requireHistories(children);
+    for (NodeId child : children) {
+      facts.add(Fact.ofEdge(node, child));
+      if (history.wasChild(child, node, merge)) {
+        facts.addAll(Fact.listPosition(child));
+      }
+    }
+  }
+
+  /** A write at or below the base was hidden by the failed predecessor that lowered the base. */
+  private Failure createRefusal(GuardFailure guard, Writer writer, NodeId node) {
+    return writer.timestamp() > chain.getBase()
+        ? Failure.createRefusal(guard, writer.toCommittedOperation(node.toBytes()))
+        : createDependent(guard, Objects.requireNonNull(chain.findLowestFailedLink()));
+  }
+
+  private static Failure createDependent(GuardFailure guard, Chain.Link failed) {
+    return Failure.createDependent(guard, Objects.requireNonNull(failed.failure));
+  }
+}

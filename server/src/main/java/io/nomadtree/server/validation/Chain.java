@@ -1,0 +1,455 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transaction under evaluation and those queued before it in the same store. It answers which
+ * transactions belong to it, how they were decided, and which of their operations named a fact. A
+ * clone or a restored backup forks the chain, so commits with the same home key can still be
+ * foreign. The chain ends before a predecessor that another subject has claimed without its store
+ * secret.
+ *
+ * <p>Stored predecessors are loaded, and operations indexed, only when a guard asks for them.
+ */
+public final class Chain {
+
+  /** The decided transactions of the chain's store. */
+  public interface Store {
+    /** Returns null if the transaction has no verdict. */
+    @Nullable StoredTransaction loadTransaction(long nonce);
+  }
+
+  /** One transaction of the chain. */
+  public static final class Link {
+    public final Transaction transaction;
+
+    /** In the current epoch. */
+    public final long base;
+
+    public final long timestamp;
+
+    /** The index in the chunk, or a negative number for a stored predecessor. */
+    final int position;
+
+    final Set<Integer> fallbackIndexes = new LinkedHashSet<>();
+    final Map<Integer, Map<NodeId, NodeId>> redirects = new LinkedHashMap<>();
+
+    /** Set if it was refused or invalid. */
+    @Nullable Verdict failure;
+
+    private final String uploader;
+    private final String author;
+    private int indexedOperationCount;
+
+    private Link(
+        Transaction transaction,
+        long base,
+        int position,
+        long timestamp,
+        String uploader,
+        String author) {
+      this.transaction = transaction;
+      this.base = base;
+      this.position = position;
+      this.timestamp = timestamp;
+      this.uploader = uploader;
+      this.author = author;
+    }
+
+    /** Returns whether the token subject or the store secret shows that one store made both. */
+    public boolean isFromSameStore(Link other) {
+      long secret = transaction.getStoreSecret();
+      return uploader.equals(other.uploader)
+          || (secret != 0 && secret == other.transaction.getStoreSecret());
+    }
+
+    public boolean isForwarded(int index) {
+      return redirects.containsKey(index);
+    }
+
+    /** Adds the fallbacks and redirects to the verdict of its commit. */
+    public void addOutcomes(Verdict.Builder verdict) {
+      verdict.addAllFallbackIndexes(fallbackIndexes);
+      redirects.forEach(
+          (index, targets) ->
+              targets.forEach(
+                  (from, to) ->
+                      verdict.addRedirects(
+                          Redirect.newBuilder()
+                              .setOperationIndex(index)
+                              .setFrom(from.toBytes())
+                              .setTo(to.toBytes()))));
+    }
+
+    Writer getWriter(int index, OperationKind kind) {
+      TransactionId id = transaction.getId();
+      return new Writer(id.getHomeKey(), id.getNonce(), timestamp, index, kind, author);
+    }
+
+    private void addRedirect(int index, NodeId from, NodeId to) {
+      redirects.computeIfAbsent(index, _ -> new LinkedHashMap<>()).put(from, to);
+    }
+
+    private long getEffectiveBase() {
+      return failure != null && failure.hasEffectiveBase()
+          ? Math.min(base, failure.getEffectiveBase())
+          : base;
+    }
+  }
+
+  private static final long UNKNOWN = -1;
+
+  private final Store store;
+  private final Epochs epochs;
+  private final Deque<Link> links = new ArrayDeque<>();
+  private final Deque<Link> failedLinks = new ArrayDeque<>(0);
+  private final Deque<Link> unindexedLinks = new ArrayDeque<>();
+  private final Map<Long, Link> linksByNonce = new HashMap<>();
+  private final Map<Fact, Deque<OwnOperation>> operationsByFact = new HashMap<>();
+
+  /** The operations that failed or are unpredicted, in order. */
+  private final Deque<OwnOperation> divergentOperations = new ArrayDeque<>(0);
+
+  private long lastPrunedTimestamp;
+  private boolean isComplete;
+  private int chunkLength;
+
+  private int operationIndex;
+  private boolean hasLostView;
+  private long effectiveBase;
+
+  public Chain(Store store, Epochs epochs) {
+    this.store = store;
+    this.epochs = epochs;
+  }
+
+  /** Makes {@code transaction} the current one. Its writes are attributed to {@code author}. */
+  public Link begin(Transaction transaction, long timestamp, String uploader, String author) {
+    Link link =
+        new Link(
+            transaction, epochs.getBase(transaction), chunkLength++, timestamp, uploader, author);
+    links.addLast(link);
+    unindexedLinks.addLast(link);
+    linksByNonce.put(transaction.getId().getNonce(), link);
+    operationIndex = 0;
+    hasLostView = computeHasLostView();
+    effectiveBase = hasLostView ? 0 : UNKNOWN;
+    return link;
+  }
+
+  /** Ends the current transaction with {@code verdict}, which is not a commit. */
+  public void fail(Verdict verdict) {
+    Link link = getCurrent();
+    // Its author saw it without the server's redirects and fallbacks, so it is indexed again.
+    while (link.indexedOperationCount > 0) {
+      index(link, --link.indexedOperationCount, (operations, _) -> operations.removeLast());
+    }
+    link.fallbackIndexes.clear();
+    link.redirects.clear();
+    link.failure = verdict;
+    failedLinks.addLast(link);
+  }
+
+  public Link getCurrent() {
+    return links.getLast();
+  }
+
+  public long getBase() {
+    return getCurrent().base;
+  }
+
+  public int getOperationIndex() {
+    return operationIndex;
+  }
+
+  void setOperationIndex(int index) {
+    operationIndex = index;
+  }
+
+  /** Returns whether a restore has lost a snapshot or a verdict that the author's view showed. */
+  boolean hasLostView() {
+    return hasLostView;
+  }
+
+  private boolean computeHasLostView() {
+    long sharedThrough = epochs.getSharedThrough(getCurrent().transaction.getEpoch());
+    if (sharedThrough == Epochs.UNLIMITED) {
+      return false;
+    }
+    if (getCurrent().transaction.getBase() > sharedThrough) {
+      return true;
+    }
+    loadWhile(this::isPending);
+    for (Link link : links.reversed()) {
+      if (!isPending(link)) {
+        return link.timestamp > sharedThrough;
+      }
+    }
+    return links.getFirst().transaction.getPredecessorNonce() != 0;
+  }
+
+  /** Returns whether the current operation was made on another state than its base. */
+  boolean isReplayed() {
+    return hasLostView || getCurrent().transaction.getOperations(operationIndex).getIsReplayed();
+  }
+
+  /** Returns the lowest base of the current transaction and of the failed work in its view. */
+  public long getEffectiveBase() {
+    if (effectiveBase == UNKNOWN) {
+      Link lowest = findLowestFailedLink();
+      effectiveBase = Math.min(getBase(), lowest == null ? getBase() : lowest.getEffectiveBase());
+    }
+    return effectiveBase;
+  }
+
+  /** Returns the oldest of the failed pending predecessors with the lowest effective base. */
+  @Nullable Link findLowestFailedLink() {
+    loadPending();
+    Link lowest = null;
+    for (Link link : failedLinks.reversed()) {
+      if (!isPending(link)) {
+        break;
+      }
+      if (lowest == null || link.getEffectiveBase() <= lowest.getEffectiveBase()) {
+        lowest = link;
+      }
+    }
+    return lowest;
+  }
+
+  boolean hasFailedPendingPredecessor() {
+    loadPending();
+    return !failedLinks.isEmpty() && isPending(failedLinks.getLast());
+  }
+
+  /** Records that the current operation uses {@code to} where it names {@code from}. */
+  void addRedirect(NodeId from, NodeId to) {
+    getCurrent().addRedirect(operationIndex, from, to);
+  }
+
+  /** Records that the current operation ran its {@code otherwise}. */
+  void addFallback() {
+    getCurrent().fallbackIndexes.add(operationIndex);
+  }
+
+  /** Returns the transaction of {@code writer} if it is in the chain, or else null. */
+  public @Nullable Link findLink(Writer writer) {
+    Link current = getCurrent();
+    if (writer.timestamp() == current.timestamp) {
+      return current;
+    }
+    if (writer.homeKey() != current.transaction.getId().getHomeKey()) {
+      return null;
+    }
+    loadWhile(oldest -> oldest.timestamp > writer.timestamp());
+    return linksByNonce.get(writer.nonce());
+  }
+
+  /** Returns the operation of {@code writer} if it is in the chain, or else null. */
+  @Nullable OwnOperation findOperation(Writer writer) {
+    Link link = findLink(writer);
+    if (link != null && link.transaction.getOperationsCount() == 0) {
+      throw Failure.createHistoryPruned();
+    }
+    return link == null ? null : new OwnOperation(link, writer.operationIndex());
+  }
+
+  /** Returns the last operation of a failed pending predecessor that named {@code fact}. */
+  @Nullable OwnOperation findLastFailed(Fact fact, Predicate<OwnOperation> condition) {
+    return hasFailedPendingPredecessor()
+        ? findLast(getOperations(fact), own -> isFailedInView(own) && condition.test(own))
+        : null;
+  }
+
+  /** Returns the last operation above {@code base} that named {@code fact} and has not failed. */
+  @Nullable OwnOperation findLastCommitted(
+      Fact fact, long base, Predicate<OwnOperation> condition) {
+    requireOperationsAfter(base);
+    for (OwnOperation own : getOperations(fact).reversed()) {
+      if (own.link().timestamp <= base) {
+        break;
+      }
+      if (!own.hasFailed() && condition.test(own)) {
+        return own;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the operations that named {@code fact} and that the view had on top of its base. */
+  List<OwnOperation> listOperationsInView(Fact fact) {
+    requireOperationsAfter(getEffectiveBase());
+    return getOperations(fact).stream().filter(this::isInView).toList();
+  }
+
+  /**
+   * Returns the last operation in the view that failed or is unpredicted, and meets a condition.
+   */
+  @Nullable OwnOperation findLastDivergent(Predicate<OwnOperation> condition) {
+    requireOperationsAfter(getEffectiveBase());
+    updateIndex();
+    return findLast(divergentOperations, own -> isInView(own) && condition.test(own));
+  }
+
+  /** Returns whether {@code own} is an earlier operation of the current transaction. */
+  boolean isCurrent(OwnOperation own) {
+    return own.link().position == getCurrent().position;
+  }
+
+  /** Returns whether an own operation that took effect can have had another one in the view. */
+  boolean isMispredicted(OwnOperation own) {
+    return own.isForwarded() || own.hasUnexpectedOutcome(isCurrent(own));
+  }
+
+  private boolean isInView(OwnOperation own) {
+    return own.hasFailed() ? isFailedInView(own) : own.link().timestamp > getEffectiveBase();
+  }
+
+  private boolean isFailedInView(OwnOperation own) {
+    return own.hasFailed() && isPending(own.link());
+  }
+
+  /** Returns whether the author had no verdict for {@code link}. It is true of the current one. */
+  private boolean isPending(Link link) {
+    return link.position >= getOldestPendingPosition();
+  }
+
+  private long getOldestPendingPosition() {
+    return getCurrent().position
+        - Integer.toUnsignedLong(getCurrent().transaction.getPendingPredecessorCount());
+  }
+
+  private static @Nullable OwnOperation findLast(
+      Deque<OwnOperation> operations, Predicate<OwnOperation> condition) {
+    return operations.reversed().stream().filter(condition).findFirst().orElse(null);
+  }
+
+  private Deque<OwnOperation> getOperations(Fact fact) {
+    updateIndex();
+    return operationsByFact.getOrDefault(fact, new ArrayDeque<>(0));
+  }
+
+  private void loadPending() {
+    if (links.getFirst().position > getOldestPendingPosition()) {
+      loadWhile(oldest -> oldest.position > getOldestPendingPosition());
+    }
+  }
+
+  /** Loads the predecessors above {@code timestamp}, and throws if their operations are pruned. */
+  public void requireOperationsAfter(long timestamp) {
+    loadWhile(oldest -> oldest.timestamp > timestamp);
+    if (lastPrunedTimestamp > timestamp) {
+      throw Failure.createHistoryPruned();
+    }
+  }
+
+  /** Loads stored predecessors for as long as the oldest link meets {@code condition}. */
+  private void loadWhile(Predicate<Link> condition) {
+    while (!isComplete && condition.test(links.getFirst())) {
+      Link link = loadPredecessor(links.getFirst());
+      if (link == null) {
+        isComplete = true;
+        return;
+      }
+      if (link.failure != null) {
+        failedLinks.addFirst(link);
+      } else if (link.transaction.getOperationsCount() == 0) {
+        lastPrunedTimestamp = Math.max(lastPrunedTimestamp, link.timestamp);
+      }
+      links.addFirst(link);
+      linksByNonce.put(link.transaction.getId().getNonce(), link);
+      unindexedLinks.addFirst(link);
+    }
+  }
+
+  private @Nullable Link loadPredecessor(Link successor) {
+    long nonce = successor.transaction.getPredecessorNonce();
+    StoredTransaction stored = nonce == 0 ? null : store.loadTransaction(nonce);
+    if (stored == null) {
+      if (nonce != 0 && !epochs.isRestored()) {
+        throw new IllegalStateException("predecessor " + nonce + " has no verdict");
+      }
+      return null;
+    }
+    Verdict verdict = stored.getVerdict();
+    Transaction transaction = TransactionStore.parseTransaction(stored);
+    Link link =
+        new Link(
+            transaction,
+            epochs.getBase(transaction),
+            successor.position - 1,
+            verdict.getTimestamp(),
+            stored.getAuthor(),
+            stored.getFirstAuthor().isEmpty() ? stored.getAuthor() : stored.getFirstAuthor());
+    // A store without a secret cannot be told from an impostor, and must survive a new login.
+    if (transaction.getStoreSecret() != 0 && !link.isFromSameStore(successor)) {
+      return null;
+    }
+    link.fallbackIndexes.addAll(verdict.getFallbackIndexesList());
+    for (Redirect redirect : verdict.getRedirectsList()) {
+      link.addRedirect(
+          redirect.getOperationIndex(), NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
+    }
+    link.failure = verdict.getStatus() == VerdictStatus.COMMITTED ? null : verdict;
+    return link;
+  }
+
+  /** Indexes the loaded predecessors, and the current transaction up to its current operation. */
+  private void updateIndex() {
+    Deque<Link> stored = new ArrayDeque<>(0);
+    while (unindexedLinks.getFirst().position < 0) {
+      stored.addFirst(unindexedLinks.removeFirst());
+    }
+    for (Link link : stored) {
+      for (int index = link.transaction.getOperationsCount() - 1; index >= 0; index--) {
+        index(link, index, Deque::addFirst);
+      }
+    }
+    while (true) {
+      Link link = unindexedLinks.getFirst();
+      boolean isCurrent = unindexedLinks.size() == 1;
+      int operationCount = isCurrent ? operationIndex : link.transaction.getOperationsCount();
+      while (link.indexedOperationCount < operationCount) {
+        index(link, link.indexedOperationCount++, Deque::addLast);
+      }
+      if (isCurrent) {
+        return;
+      }
+      unindexedLinks.removeFirst();
+    }
+  }
+
+  private void index(Link link, int index, BiConsumer<Deque<OwnOperation>, OwnOperation> update) {
+    OwnOperation own = new OwnOperation(link, index);
+    for (Fact fact : own.listNamedFacts()) {
+      update.accept(operationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
+    }
+    if (own.hasFailed()
+        || own.isForwarded()
+        || own.hasUnexpectedOutcome(/* isCurrent= */ false)
+        || own.isMergeWithChildren()) {
+      update.accept(divergentOperations, own);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.nomadtree.server.validation;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.ObservedHash;
+import io.nomadtree.protocol.ExpectChildren;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.tree.NodeHistory;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The guard of expectChildren. */
+record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeResolver resolver) {
+
+  void check(ExpectChildren expect) {
+    NodeId parent = NodeId.of(expect.getNode());
+    resolver.requireLive(parent, Grants.Right.READ);
+    ByteString observedHash = expect.getObservedHash();
+    if (!observedHash.isEmpty()
+        && observedHash.equals(
+            ObservedHash.ofChildren(tree.getChildren(parent, NodeHistory.LATEST).live()))) {
+      return;
+    }
+
+    TreeFacts.Children children = tree.getChildren(parent, chain.getEffectiveBase());
+    tree.requireHistories(children.changed());
+    List<Fact> edges = new ArrayList<>(List.of(Fact.ofChildren(parent)));
+    children.changed().forEach(child -> edges.add(Fact.ofEdge(parent, child)));
+    List<Fact> facts = new ArrayList<>(edges);
+    facts.add(Fact.ofExistence(parent));
+    Set<NodeId> changed = new HashSet<>(children.changed());
+    for (NodeId child : children.live()) {
+      for (Fact fact : List.of(Fact.ofExistence(child), Fact.ofParent(child))) {
+        // Other facts have no version above the effective base, and so explain nothing.
+        if (changed.contains(child) || !chain.listOperationsInView(fact).isEmpty()) {
+          facts.add(fact);
+        }
+      }
+    }
+
+    boolean isProven =
+        observedHash.isEmpty()
+            && edges.stream().allMatch(edge -> author.isUnchanged(edge, chain.getEffectiveBase()))
+            && facts.stream().allMatch(fact -> chain.findLastFailed(fact, _ -> true) == null);
+    if (!isProven) {
+      throw new FailedGuard(
+          GuardFailure.CHILDREN_CHANGED, "the children of node " + parent + " differ", facts);
+    }
+  }
+}

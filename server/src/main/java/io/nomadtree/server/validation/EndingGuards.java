@@ -1,0 +1,222 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.DiscardedFacts;
+import io.nomadtree.core.MergePlan;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Delete;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Merge;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The guards and effects of delete, merge and mergeWithChildren. */
+final class EndingGuards {
+
+  /** What a merge of the current transaction read. Without pairs, it found its node ended. */
+  record Expansion(Writer writer, NodeId node, List<MergePlan.Pair> pairs) {}
+
+  private final TreeFacts tree;
+  private final TreeEffects effects;
+  private final Chain chain;
+  private final NodeResolver resolver;
+  private final PositionGuards positions;
+  private final DiscardGuard discards;
+  private final ReferenceGuard references;
+  private final List<Expansion> expansions = new ArrayList<>(0);
+
+  EndingGuards(
+      TreeFacts tree,
+      TreeEffects effects,
+      Chain chain,
+      NodeResolver resolver,
+      PositionGuards positions,
+      DiscardGuard discards,
+      ReferenceGuard references) {
+    this.tree = tree;
+    this.effects = effects;
+    this.chain = chain;
+    this.resolver = resolver;
+    this.positions = positions;
+    this.discards = discards;
+    this.references = references;
+  }
+
+  void beginTransaction() {
+    expansions.clear();
+  }
+
+  List<Expansion> getExpansions() {
+    return expansions;
+  }
+
+  void delete(Delete delete, Writer writer) {
+    NodeId node = NodeId.of(delete.getNode());
+    effects.lockStructure(node);
+    if (resolver.findEnd(node, Grants.Right.WRITE, "") == null) {
+      var observed =
+          new DiscardGuard.Observed(delete.getObservedHash(), delete.getObservedNodesList());
+      endSubtree(node, null, observed, writer);
+    } else if (chain.isReplayed()) {
+      throw FailedGuard.ofEndedNode(node);
+    }
+  }
+
+  void merge(Merge merge, Writer writer) {
+    NodeId node = NodeId.of(merge.getNode());
+    NodeId into = NodeId.of(merge.getInto());
+    effects.lockStructure(node);
+    Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
+    if (end != null) {
+      boolean isRepetition =
+          !end.isForwarding()
+              && node.equals(end.endedRoot())
+              && into.equals(end.mergedInto())
+              && end.isCombined() == merge.getWithChildren();
+      if (!isRepetition || chain.isReplayed()) {
+        throw FailedGuard.ofEndedNode(node);
+      }
+      expansions.add(new Expansion(writer, node, List.of()));
+      return;
+    }
+
+    resolver.requireLive(into, Grants.Right.WRITE);
+    positions.requireOutside(into, node);
+    var observed = new DiscardGuard.Observed(merge.getObservedHash(), merge.getObservedNodesList());
+    if (merge.getWithChildren()) {
+      mergeWithChildren(node, into, observed, writer);
+      return;
+    }
+    if (observed.hash().isEmpty() && hasSetEnsuredNode()) {
+      throw Failure.createInvalid(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "an earlier SDK made this merge, and the values that it copied can be out of date;"
+              + " merge the nodes again");
+    }
+    endSubtree(node, into, observed, writer);
+  }
+
+  /** Released SDKs expanded mergeWithChildren on the device, and copied fields with sets. */
+  private boolean hasSetEnsuredNode() {
+    List<Operation> operations = chain.getCurrent().transaction.getOperationsList();
+    return operations.subList(0, chain.getOperationIndex()).stream()
+        .filter(operation -> operation.hasSet() || operation.hasRepoint())
+        .anyMatch(operation -> DecodedOperation.listNamedNodes(operation).getFirst().isEnsured());
+  }
+
+  /** Writes one tombstone for each partition, so the effects do not grow with the subtree. */
+  private void endSubtree(
+      NodeId root, @Nullable NodeId into, DiscardGuard.Observed observed, Writer writer) {
+    TreeFacts.Subtree subtree = tree.getSubtree(root, references.getOldestUnseenTimestamp());
+    Set<Long> partitions = new HashSet<>();
+    subtree.partitionTops().forEach(top -> partitions.add(top.placementKey()));
+    references.check(subtree.references(), source -> isInside(source, root, partitions));
+    discards.checkSubtree(root, observed);
+    for (NodeId top : subtree.partitionTops()) {
+      effects.replaceHeader(top, tree.getHeader(top).toTombstone(writer, root, into));
+    }
+  }
+
+  private boolean isInside(NodeId node, NodeId root, Set<Long> partitions) {
+    NodeId current = node;
+    while (!current.equals(root)
+        && !current.isRoot()
+        && partitions.contains(current.placementKey())) {
+      current = tree.getHeader(current).parent();
+    }
+    return current.equals(root);
+  }
+
+  private void mergeWithChildren(
+      NodeId node, NodeId into, DiscardGuard.Observed observed, Writer writer) {
+    MergePlan plan = BatchingTree.compute(tree, live -> MergePlan.create(live, node, into));
+    Map<NodeId, Map<String, Value>> fieldsBySource = new HashMap<>();
+    List<TreeFacts.Reference> incoming = new ArrayList<>();
+    Set<NodeId> combined = new HashSet<>();
+    MissingFact.forEach(
+        plan.pairs(),
+        pair -> {
+          effects.lockStructure(pair.source());
+          if (!pair.isCopy()) {
+            combined.add(pair.source());
+          }
+          MissingFact.forEach(
+              List.<Runnable>of(
+                  () -> tree.requireHistories(List.of(pair.destination())),
+                  () -> fieldsBySource.put(pair.source(), readFields(pair.source())),
+                  () ->
+                      incoming.addAll(
+                          tree.listReferences(
+                              pair.source(), references.getOldestUnseenTimestamp()))),
+              Runnable::run);
+        });
+    references.check(incoming, combined::contains);
+    discards.checkPlan(
+        plan, BatchingTree.compute(tree, live -> DiscardedFacts.ofPlan(live, plan)), observed);
+
+    // The duplicate gives up its name first, because one of its children can take it.
+    for (MergePlan.Pair pair : plan.pairs()) {
+      effects.replaceHeader(
+          pair.source(),
+          tree.getHeader(pair.source()).toCombined(writer, pair.source(), pair.destination()));
+    }
+    copyNodes(plan, fieldsBySource, writer);
+    plan.moves().stream()
+        .map(MergePlan.ChildMove::parent)
+        .distinct()
+        .forEach(positions::checkDepth);
+    for (MergePlan.ChildMove move : plan.moves()) {
+      Header header = tree.getHeader(move.child());
+      effects.replaceHeader(
+          move.child(), header.withPosition(writer, move.parent(), header.name()));
+    }
+    expansions.add(new Expansion(writer, node, plan.pairs()));
+  }
+
+  private Map<String, Value> readFields(NodeId node) {
+    return BatchingTree.readFields(tree, node, tree.listFieldNames(node));
+  }
+
+  private void copyNodes(
+      MergePlan plan, Map<NodeId, Map<String, Value>> fieldsBySource, Writer writer) {
+    Map<NodeId, List<NodeId>> sourcesByTarget = new LinkedHashMap<>();
+    for (MergePlan.Pair pair : plan.pairs()) {
+      if (!pair.isCopy()) {
+        continue;
+      }
+      NodeId copy = pair.destination();
+      NodeId parent = pair.destinationParent();
+      String name = tree.getHeader(pair.source()).name();
+      positions.checkDepth(parent);
+      effects.open(
+          copy,
+          positions.getEnsuredHistory(parent, name, copy),
+          Header.createLive(writer, parent, name));
+      Objects.requireNonNull(fieldsBySource.get(pair.source()))
+          .forEach(
+              (field, value) -> {
+                effects.writeField(new Cell(copy, field), writer, value);
+                if (Values.isLiveReference(value)) {
+                  sourcesByTarget
+                      .computeIfAbsent(
+                          NodeId.of(value.getReference().getNode()), _ -> new ArrayList<>(1))
+                      .add(copy);
+                }
+              });
+    }
+    sourcesByTarget.forEach((target, sources) -> effects.addReferences(target, sources, writer));
+  }
+}

@@ -1,0 +1,252 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.FieldVersion;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions of facts, in one form for all kinds. The tree stores less than this shows: a delete
+ * writes nothing on most of the nodes that it ends, and nothing on their fields.
+ */
+final class FactHistory {
+  private static final Value TRUE = Values.ofBoolean(true);
+
+  /**
+   * One write of a fact. Existence and edges are true or absent.
+   *
+   * @param subject the node that a refusal names with {@code writer}
+   * @param before throws {@code HISTORY_PRUNED} if that value is no longer known
+   * @param isRelative whether it keeps the effect of the version before it
+   */
+  record Version(
+      Writer writer, NodeId subject, Supplier<Value> before, Value after, boolean isRelative) {
+
+    boolean isChange() {
+      return !Values.areEqual(before.get(), after);
+    }
+  }
+
+  private final TreeFacts tree;
+
+  FactHistory(TreeFacts tree) {
+    this.tree = tree;
+  }
+
+  /** Returns the newest version of {@code fact} above {@code base} that meets a condition. */
+  @Nullable Version findVersion(Fact fact, long base, Predicate<Version> condition) {
+    if (fact.kind() == Fact.Kind.FIELD) {
+      return findFieldVersion(fact.toCell(), base, condition);
+    }
+    for (Version version : listStructuralVersions(fact).reversed()) {
+      if (version.writer.timestamp() > base && condition.test(version)) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code fact} now has another value than at {@code base}. */
+  boolean differsFrom(Fact fact, long base) {
+    if (fact.kind() == Fact.Kind.FIELD) {
+      Value now = isLive(fact.node()) ? tree.getValue(fact.toCell()) : Values.ABSENT;
+      return !Values.areEqual(getFieldAt(fact.toCell(), base), now);
+    }
+    Value then = Values.ABSENT;
+    Value now = Values.ABSENT;
+    for (Header state : listStates(Objects.requireNonNullElse(fact.child(), fact.node()))) {
+      now = getValue(fact, state);
+      then = state.writer().timestamp() <= base ? now : then;
+    }
+    return !Values.areEqual(then, now);
+  }
+
+  boolean isLive(NodeId node) {
+    return tree.getLiveHeader(node, NodeHistory.LATEST) != null;
+  }
+
+  /** Returns whether {@code child} was under {@code parent} directly before an operation. */
+  boolean wasChild(NodeId child, NodeId parent, Writer operation) {
+    Header last = null;
+    for (Header state : listStates(child)) {
+      last = operation.isAfter(state.writer()) ? state : last;
+    }
+    return last != null && !last.isTombstone() && last.parent().equals(parent);
+  }
+
+  /** Returns the delete or merge because of which an ID was not live directly before a write. */
+  Header getEnding(NodeId node, Writer later) {
+    int index = later.operationIndex() - 1;
+    Header forwarding = tree.getHistory(node).findForwardingAt(later.timestamp(), index);
+    return forwarding != null
+        ? getEnding(forwarding.parent(), forwarding.writer())
+        : Objects.requireNonNull(tree.findEnd(node, later.timestamp(), index));
+  }
+
+  /** Returns {@code node}, and for as long as an ID derives from its parent's, that parent. */
+  List<NodeId> listEnsuredPath(NodeId node) {
+    List<NodeId> path = new ArrayList<>(List.of(node));
+    while (path.getLast().isEnsured()) {
+      Header position = tree.getHistory(path.getLast()).findLastPosition();
+      if (position == null) {
+        break;
+      }
+      path.add(position.parent());
+    }
+    return path;
+  }
+
+  /** Returns the node's headers, with a tombstone for each end by the delete of an ancestor. */
+  private List<Header> listStates(NodeId node) {
+    List<Header> headers = tree.getHistory(node).headers();
+    List<Header> states = new ArrayList<>(headers.size() + 1);
+    for (int i = 0; i < headers.size(); i++) {
+      Header header = headers.get(i);
+      states.add(header);
+      boolean isLastOfInterval = i + 1 == headers.size() || headers.get(i + 1).isCreation();
+      Header end =
+          isLastOfInterval && !header.isTombstone() ? tree.findEndOfInterval(node, header) : null;
+      if (end != null) {
+        states.add(header.toTombstone(end.writer(), end.getEndedRoot(), end.mergedInto()));
+      }
+    }
+    return states;
+  }
+
+  private static Value getValue(Fact fact, Header state) {
+    return switch (fact.kind()) {
+      case EXISTENCE -> state.isTombstone() ? Values.ABSENT : TRUE;
+      case PARENT -> Values.ofLiveReference(state.parent());
+      case NAME -> Values.ofText(state.name());
+      case EDGE ->
+          state.isTombstone() || !state.parent().equals(fact.node()) ? Values.ABSENT : TRUE;
+      case FIELD, CHILDREN -> Values.ABSENT;
+    };
+  }
+
+  /** Returns the versions oldest first. */
+  private List<Version> listStructuralVersions(Fact fact) {
+    NodeId node = Objects.requireNonNullElse(fact.child(), fact.node());
+    List<Version> versions = new ArrayList<>(2);
+    Value previous = Values.ABSENT;
+    for (Header state : listStates(node)) {
+      Value before = previous;
+      Value after = getValue(fact, state);
+      if (!before.equals(after) || writesWithoutChange(fact, state)) {
+        NodeId subject = Objects.requireNonNullElse(state.endedRoot(), node);
+        versions.add(
+            new Version(state.writer(), subject, () -> before, after, fact.child() != null));
+      }
+      previous = after;
+    }
+    if (fact.kind() == Fact.Kind.EXISTENCE) {
+      for (Header forwarding : tree.getHistory(node).forwardings()) {
+        Header end = getEnding(forwarding.parent(), forwarding.writer());
+        versions.add(
+            new Version(end.writer(), end.getEndedRoot(), () -> TRUE, Values.ABSENT, false));
+      }
+      versions.sort(Comparator.comparing(Version::writer, Writer.ORDER));
+    }
+    return versions;
+  }
+
+  private static boolean writesWithoutChange(Fact fact, Header state) {
+    OperationKind kind = state.writer().kind();
+    return switch (fact.kind()) {
+      case PARENT -> state.isCreation() || kind == OperationKind.MOVE;
+      case NAME -> state.isCreation() || kind == OperationKind.RENAME;
+      case EXISTENCE, EDGE, FIELD, CHILDREN -> false;
+    };
+  }
+
+  private @Nullable Version findFieldVersion(Cell cell, long base, Predicate<Version> condition) {
+    if (tree.getHistory(cell.node()).isEmpty()) {
+      return null;
+    }
+    List<Header> ends = listStates(cell.node()).stream().filter(Header::isTombstone).toList();
+    FieldVersion newer = null;
+    for (int age = 0; ; age++) {
+      FieldVersion stored = newer == null ? tree.findVersion(cell, 0) : findOlder(cell, newer, age);
+      if (stored == null) {
+        return null;
+      }
+      Header end = findEndBetween(ends, stored, newer);
+      if (end != null && end.writer().timestamp() > base && !Values.isAbsent(stored.value())) {
+        Version removal =
+            new Version(end.writer(), end.getEndedRoot(), stored::value, Values.ABSENT, false);
+        if (condition.test(removal)) {
+          return removal;
+        }
+      }
+      if (stored.writer().timestamp() <= base) {
+        return null;
+      }
+      int olderAge = age + 1;
+      Supplier<Value> before =
+          () -> {
+            FieldVersion older = findOlder(cell, stored, olderAge);
+            return older == null || findEndBetween(ends, older, stored) != null
+                ? Values.ABSENT
+                : older.value();
+          };
+      boolean isRelative = FieldRules.isRelative(stored.writer().kind());
+      Version version =
+          new Version(stored.writer(), cell.node(), before, stored.value(), isRelative);
+      if (condition.test(version)) {
+        return version;
+      }
+      newer = stored;
+    }
+  }
+
+  /** Returns the version directly before {@code newer}, which has {@code age}. */
+  private @Nullable FieldVersion findOlder(Cell cell, FieldVersion newer, int age) {
+    if (newer.writer().kind() == OperationKind.INSERT) {
+      return null;
+    }
+    if (newer.writer().timestamp() <= tree.getHorizon()) {
+      throw Failure.createHistoryPruned();
+    }
+    return tree.findVersion(cell, age);
+  }
+
+  private static @Nullable Header findEndBetween(
+      List<Header> ends, FieldVersion older, @Nullable FieldVersion newer) {
+    for (Header end : ends) {
+      if (end.writer().isAfter(older.writer())) {
+        return newer == null || newer.writer().isAfter(end.writer()) ? end : null;
+      }
+    }
+    return null;
+  }
+
+  private Value getFieldAt(Cell cell, long timestamp) {
+    Header header = tree.getLiveHeader(cell.node(), timestamp);
+    if (header == null) {
+      return Values.ABSENT;
+    }
+    FieldVersion version = tree.findVersion(cell, 0);
+    if (version != null && version.writer().timestamp() > timestamp) {
+      if (timestamp < tree.getHorizon()) {
+        throw Failure.createHistoryPruned();
+      }
+      version = tree.findVersionAt(cell, timestamp);
+    }
+    return version == null || header.creator().isAfter(version.writer())
+        ? Values.ABSENT
+        : version.value();
+  }
+}

@@ -1,0 +1,93 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Evaluates tree operations by the rules of docs/validation.md. The result depends only on the
+ * operation, the facts and the chain. For one thread at a time.
+ */
+public final class Guards {
+  private final Chain chain;
+  private final NodeResolver resolver;
+  private final FieldGuards fields;
+  private final PositionGuards positions;
+  private final EndingGuards endings;
+  private final ChildrenGuard children;
+  private final CauseFinder causes;
+
+  public Guards(TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access) {
+    this.chain = chain;
+    FactHistory history = new FactHistory(tree);
+    AuthorHistory author = new AuthorHistory(tree, history, chain);
+    resolver = new NodeResolver(tree, chain, access);
+    fields = new FieldGuards(tree, effects, chain, author, resolver, access);
+    positions = new PositionGuards(tree, effects, chain, author, resolver, access);
+    endings =
+        new EndingGuards(
+            tree,
+            effects,
+            chain,
+            resolver,
+            positions,
+            new DiscardGuard(tree, history, chain, author, access),
+            new ReferenceGuard(tree, history, chain, author));
+    children = new ChildrenGuard(tree, chain, author, resolver);
+    causes = new CauseFinder(tree, history, chain);
+  }
+
+  /** Call it after {@link Chain#begin}. */
+  public void beginTransaction() {
+    endings.beginTransaction();
+  }
+
+  /**
+   * Checks the guards of an operation of the chain's current transaction, and passes on its
+   * effects. A {@code resolve} is not a tree operation.
+   *
+   * @throws FailedGuard if a guard is false
+   * @throws Failure if the transaction is invalid for another reason
+   * @throws MissingFact if the outcome needs another round
+   */
+  public void evaluateOperation(DecodedOperation operation, Writer writer) {
+    chain.setOperationIndex(writer.operationIndex());
+    resolver.beginOperation();
+    switch (operation) {
+      case DecodedOperation.Insertion insertion -> positions.insert(insertion, writer);
+      case DecodedOperation.FieldAccess access -> fields.evaluate(access, writer);
+      case DecodedOperation.Other other -> evaluateOther(other.operation(), writer);
+    }
+  }
+
+  private void evaluateOther(Operation operation, Writer writer) {
+    switch (operation.getKindCase()) {
+      case ENSURE -> positions.ensure(operation.getEnsure(), writer);
+      case MOVE -> positions.move(operation.getMove(), writer);
+      case RENAME -> positions.rename(operation.getRename(), writer);
+      case DELETE -> endings.delete(operation.getDelete(), writer);
+      case MERGE -> endings.merge(operation.getMerge(), writer);
+      case EXPECT_CHILDREN -> children.check(operation.getExpectChildren());
+      default -> throw new IllegalStateException("unexpected " + operation.getKindCase());
+    }
+  }
+
+  /**
+   * Returns the verdict for the guard that the last operation failed on. Call it before the
+   * transaction's effects are undone.
+   *
+   * @throws MissingFact if the search needs another round
+   */
+  public Failure findCause(FailedGuard failed) {
+    Operation operation = chain.getCurrent().transaction.getOperations(chain.getOperationIndex());
+    List<NodeId> involvedNodes = new ArrayList<>(DecodedOperation.listNamedNodes(operation));
+    involvedNodes.addAll(resolver.getPassedNodes());
+    try {
+      return causes.findCause(failed, involvedNodes, endings.getExpansions());
+    } catch (Failure pruned) {
+      return pruned;
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that the nodes that an operation names exist, are authorized and are live. */
+final class NodeResolver {
+  /** One merge can apply several times on a path, and merges of reopened nodes can form a cycle. */
+  private static final int MAX_MERGE_COUNT = 1000;
+
+  private final TreeFacts tree;
+  private final Chain chain;
+  private final AccessCheck access;
+
+  /** The ended nodes that forwarding has passed for the current operation. */
+  private final List<NodeId> passedNodes = new ArrayList<>(0);
+
+  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access) {
+    this.tree = tree;
+    this.chain = chain;
+    this.access = access;
+  }
+
+  void beginOperation() {
+    passedNodes.clear();
+  }
+
+  List<NodeId> getPassedNodes() {
+    return passedNodes;
+  }
+
+  /**
+   * Returns the tombstone of {@code node}, or null if it is live. {@code childName}, if not empty,
+   * moves the check of {@code right} to the path of that child.
+   */
+  @Nullable Header findEnd(NodeId node, Grants.Right right, String childName) {
+    if (hasNeverExisted(node)) {
+      throw FailedGuard.ofMissingNode(node);
+    }
+    try {
+      access.check(node, childName, right);
+    } catch (Failure failure) {
+      throw chain.hasLostView()
+          ? Failure.createBaseLost(
+              GuardFailure.GUARD_FAILURE_UNSPECIFIED, failure.getVerdict().getError().getMessage())
+          : failure;
+    }
+    return findTombstone(node);
+  }
+
+  private boolean hasNeverExisted(NodeId node) {
+    NodeHistory history = tree.getHistory(node);
+    if (history.isEmpty()) {
+      tree.confirmAbsent(node);
+    }
+    return history.isEmpty() && history.forwardings().isEmpty();
+  }
+
+  private @Nullable Header findTombstone(NodeId node) {
+    Header forwarding = tree.getHistory(node).findForwarding();
+    return forwarding != null ? forwarding : tree.findEnd(node, NodeHistory.LATEST);
+  }
+
+  /** Returns the live header of a node for an operation that a merge does not forward. */
+  Header requireLive(NodeId node, Grants.Right right) {
+    if (findEnd(node, right, "") != null) {
+      throw FailedGuard.ofEndedNode(node);
+    }
+    return tree.getHeader(node);
+  }
+
+  /** Returns the live node that an operation on {@code node} goes to, and records a redirect. */
+  NodeId forward(NodeId node, Grants.Right right, String childName) {
+    if (findEnd(node, right, childName) == null) {
+      return node;
+    }
+    NodeId target = followMerges(node);
+    if (target == null) {
+      throw FailedGuard.ofEndedNode(node);
+    }
+    chain.addRedirect(node, target);
+    return target;
+  }
+
+  /** Returns the live node at the same relative path as {@code start}, or null. */
+  private @Nullable NodeId followMerges(NodeId start) {
+    Deque<String> names = new ArrayDeque<>();
+    int mergeCount = 0;
+    NodeId current = start;
+    while (current != null) {
+      if (tree.getHistory(current).findForwarding() == null) {
+        // This waits for a node that a commit has linked, and its shard has yet to create.
+        tree.getHeader(current);
+      }
+      Header end = findTombstone(current);
+      if (end == null && names.isEmpty()) {
+        return current;
+      }
+      if (end == null) {
+        current = findHolder(current, names.removeFirst());
+        continue;
+      }
+      passedNodes.add(current);
+      if (end.mergedInto() == null || ++mergeCount > MAX_MERGE_COUNT) {
+        return null;
+      }
+      for (; !current.equals(end.endedRoot()); current = tree.getHeader(current).parent()) {
+        names.addFirst(tree.getHeader(current).name());
+      }
+      current = names.contains("") ? null : end.mergedInto();
+    }
+    return null;
+  }
+
+  /** Returns the child that has {@code name}, or the last one if it ended with it, or null. */
+  private @Nullable NodeId findHolder(NodeId parent, String name) {
+    TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ false);
+    NodeId child = slot.child();
+    if (child == null || slot.isPresent()) {
+      return child;
+    }
+    Header header = tree.getHeader(child);
+    boolean endedInSlot =
+        child.equals(header.endedRoot())
+            && header.parent().equals(parent)
+            && header.name().equals(name);
+    return endedInSlot ? child : null;
+  }
+
+  /** Returns {@code value} with a live reference forwarded, after checking its target. */
+  Value resolveReference(Value value) {
+    if (!value.hasReference()) {
+      return value;
+    }
+    NodeId target = NodeId.of(value.getReference().getNode());
+    if (value.getReference().getPinned()) {
+      OwnOperation failedCreator =
+          chain.findLastFailed(
+              Fact.ofExistence(target),
+              own ->
+                  own.getKind() == OperationKind.INSERT || own.getKind() == OperationKind.ENSURE);
+      if (failedCreator != null && hasNeverExisted(target)) {
+        throw FailedGuard.ofMissingNode(target);
+      }
+      return value;
+    }
+    Header end = value.getReference().getIsCopy() ? findEnd(target, Grants.Right.READ, "") : null;
+    boolean staysDangling =
+        end != null
+            && !end.isForwarding()
+            && (end.writer().timestamp() <= chain.getBase()
+                || chain.findLink(end.writer()) != null);
+    return Values.ofLiveReference(staysDangling ? target : forward(target, Grants.Right.READ, ""));
+  }
+}

@@ -1,0 +1,216 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Ensure;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Move;
+import io.nomadtree.protocol.Rename;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.tree.Ancestry;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The guards and effects of insert, ensure, move and rename. */
+record PositionGuards(
+    TreeFacts tree,
+    TreeEffects effects,
+    Chain chain,
+    AuthorHistory author,
+    NodeResolver resolver,
+    AccessCheck access) {
+
+  void insert(DecodedOperation.Insertion insertion, Writer writer) {
+    NodeId node = insertion.node();
+    NodeId parent = resolver.forward(insertion.parent(), Grants.Right.WRITE, insertion.name());
+    List<Field> fields = insertion.fields();
+    if (insertion.hasLiveReference()
+        || (insertion.hasPinnedReference() && chain.hasFailedPendingPredecessor())) {
+      fields = resolveReferences(fields);
+    }
+    checkDepth(parent);
+    requireFreeName(parent, insertion.name(), node);
+    if (tree.isIdTaken(node)) {
+      throw Failure.createInvalid(ErrorCode.MALFORMED, "node ID " + node + " is already in use");
+    }
+
+    Header header = Header.createLive(writer, parent, insertion.name());
+    if (!insertion.hasLiveReference()) {
+      effects.insert(node, header, fields, insertion.encodedFields());
+      return;
+    }
+    effects.insert(node, header, fields, InsertedNodes.encodeFields(fields));
+    fields.stream()
+        .filter(field -> Values.isLiveReference(field.getValue()))
+        .map(field -> NodeId.of(field.getValue().getReference().getNode()))
+        .distinct()
+        .forEach(target -> effects.addReferences(target, List.of(node), writer));
+  }
+
+  private List<Field> resolveReferences(List<Field> requested) {
+    List<Field> fields = new ArrayList<>(requested);
+    for (int i = 0; i < fields.size(); i++) {
+      Value value = resolver.resolveReference(fields.get(i).getValue());
+      if (Values.isLiveReference(value)) {
+        fields.set(i, fields.get(i).toBuilder().setValue(value).build());
+      }
+    }
+    return fields;
+  }
+
+  void ensure(Ensure ensure, Writer writer) {
+    String name = ensure.getName();
+    NodeId requestedParent = NodeId.of(ensure.getParent());
+    NodeId parent = resolver.forward(requestedParent, Grants.Right.WRITE, name);
+    NodeId node = NodeId.ofEnsured(parent, name);
+    NodeHistory history = getEnsuredHistory(parent, name, node);
+    boolean isForwarded = !parent.equals(requestedParent);
+    if (history.isEmpty() || tree.findEnd(node, NodeHistory.LATEST) != null) {
+      TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ true);
+      if (isForwarded && slot.isPresent()) {
+        node = Objects.requireNonNull(slot.child());
+      } else {
+        checkDepth(parent);
+        requireFreeName(parent, name, node);
+        effects.open(node, history, Header.createLive(writer, parent, name));
+      }
+    }
+    if (isForwarded) {
+      forwardEnsuredId(requestedParent, name, node, writer);
+    }
+  }
+
+  /** Returns the history of the ID of an ensured child, and throws if another node has that ID. */
+  NodeHistory getEnsuredHistory(NodeId parent, String name, NodeId node) {
+    NodeHistory history = tree.getEnsuredHistory(parent, node);
+    Header position = history.findLastPosition();
+    if (position != null && !(position.parent().equals(parent) && position.name().equals(name))) {
+      throw Failure.createInvalid(
+          ErrorCode.MALFORMED, "derived node ID " + node + " is already in use");
+    }
+    return history;
+  }
+
+  /** The author goes on to use the ID that it derived itself, so that ID leads to {@code node}. */
+  private void forwardEnsuredId(NodeId requestedParent, String name, NodeId node, Writer writer) {
+    NodeId requested = NodeId.ofEnsured(requestedParent, name);
+    chain.addRedirect(requested, node);
+    NodeHistory history = tree.getHistory(requested);
+    if (history.isEmpty()) {
+      tree.confirmAbsent(requested);
+    }
+    Header last = history.findLastPosition();
+    if (last == null || !requested.equals(last.endedRoot()) || !node.equals(last.mergedInto())) {
+      effects.addForwarding(
+          requested, Header.createForwarding(writer, requested, requestedParent, name, node));
+    }
+  }
+
+  void move(Move move, Writer writer) {
+    NodeId node = NodeId.of(move.getNode());
+    effects.lockStructure(node);
+    Header header = resolver.requireLive(node, Grants.Right.WRITE);
+    NodeId parent =
+        resolver.forward(NodeId.of(move.getParent()), Grants.Right.WRITE, header.name());
+    boolean isInPlace = header.parent().equals(parent);
+    author.requireOverwritable(
+        Fact.ofParent(node),
+        header.parent().toBytes().equals(move.getObservedParent()),
+        isInPlace,
+        GuardFailure.POSITION_CHANGED);
+    if (!isInPlace) {
+      requireOutside(parent, node);
+      checkDepth(parent);
+      requireFreeName(parent, header.name(), node);
+    }
+    if (access.isLimitedToOwnWrites()) {
+      author.requireOwnWrites(List.of(Fact.ofParent(node)));
+    }
+    effects.replaceHeader(node, header.withPosition(writer, parent, header.name()));
+  }
+
+  void rename(Rename rename, Writer writer) {
+    NodeId node = NodeId.of(rename.getNode());
+    effects.lockStructure(node);
+    Header header = resolver.requireLive(node, Grants.Right.WRITE);
+    boolean hasName = header.name().equals(rename.getName());
+    if (!hasName) {
+      authorizeNewName(node, header, rename.getName());
+    }
+    author.requireOverwritable(
+        Fact.ofName(node),
+        rename.hasObservedName() && rename.getObservedName().equals(header.name()),
+        hasName,
+        GuardFailure.POSITION_CHANGED);
+    if (!hasName) {
+      requireFreeName(header.parent(), rename.getName(), node);
+    }
+    if (access.isLimitedToOwnWrites()) {
+      author.requireOwnWrites(List.of(Fact.ofName(node)));
+    }
+    effects.replaceHeader(node, header.withPosition(writer, header.parent(), rename.getName()));
+  }
+
+  /** The new path needs a grant too, under the current parent or the one at the base. */
+  private void authorizeNewName(NodeId node, Header header, String name) {
+    NodeHistory history = tree.getHistory(node);
+    Header atBase =
+        Objects.requireNonNullElse(history.getAt(chain.getBase()), history.headers().getFirst());
+    if (!access.allows(atBase.parent(), name, Grants.Right.WRITE)) {
+      resolver.findEnd(header.parent(), Grants.Right.WRITE, name);
+    }
+  }
+
+  /** Throws if {@code candidate} is {@code node} or lies below it. */
+  void requireOutside(NodeId candidate, NodeId node) {
+    List<Fact> path = new ArrayList<>();
+    for (NodeId current = candidate;
+        !current.equals(node);
+        current = tree.getHeader(current).parent()) {
+      if (current.isRoot()) {
+        return;
+      }
+      path.add(Fact.ofParent(current));
+    }
+    throw new FailedGuard(
+        GuardFailure.CYCLE, "node " + candidate + " is in the subtree of " + node, path);
+  }
+
+  /** Throws if a child of {@code parent} has {@code name}, which {@code claimant} is to take. */
+  private void requireFreeName(NodeId parent, String name, NodeId claimant) {
+    TreeFacts.Slot slot =
+        name.isEmpty() ? TreeFacts.Slot.UNUSED : tree.getSlot(parent, name, /* isTaking= */ true);
+    if (slot.isPresent()) {
+      NodeId holder = Objects.requireNonNull(slot.child());
+      // This waits for a holder that its shard has yet to create.
+      tree.getHeader(holder);
+      List<Fact> facts = new ArrayList<>(Fact.listPosition(holder));
+      facts.add(Fact.ofParent(claimant));
+      facts.add(Fact.ofName(claimant));
+      throw new FailedGuard(
+          GuardFailure.NAME_TAKEN, "name \"" + name + "\" is taken under node " + parent, facts);
+    }
+  }
+
+  /** Bounds the walks of {@link Ancestry}, which stay within one partition. */
+  void checkDepth(NodeId parent) {
+    int depth = 0;
+    for (NodeId current = parent;
+        current != null && !current.isRoot();
+        current = Ancestry.getLocalParent(current, tree.getHeader(current))) {
+      if (++depth >= Limits.MAX_DEPTH) {
+        throw Failure.createInvalid(
+            ErrorCode.LIMIT_EXCEEDED,
+            "a child of node " + parent + " would be deeper than " + Limits.MAX_DEPTH + " levels");
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.tree.Ancestry;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.FieldVersion;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.Writer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tree at one position in commit order: the committed state, with the effects of the operations
+ * that were evaluated so far. Every answer stays true until the commit ends. A method that lacks
+ * its answer records what it needs, and throws {@link MissingFact}.
+ */
+public interface TreeFacts extends Ancestry {
+
+  /**
+   * The child that has a name, or lost it last.
+   *
+   * @param child null if none has had it in the parent's current validity interval
+   */
+  record Slot(@Nullable NodeId child, boolean isPresent) {
+    public static final Slot UNUSED = new Slot(null, false);
+  }
+
+  /**
+   * The children of a live node.
+   *
+   * @param changed at least those, present or former, whose edge was written after a timestamp
+   */
+  record Children(Collection<NodeId> live, Collection<NodeId> changed) {}
+
+  /** An operation wrote a live reference into {@code source}, which may no longer hold it. */
+  record Reference(NodeId target, NodeId source, Writer writer) {}
+
+  /**
+   * The part of a live subtree that changed after a timestamp.
+   *
+   * @param fieldsByNode at least the nodes and fields that were written since, and their ancestors
+   * @param partitionTops the root, and each node whose parent is in another partition
+   * @param references at least those to a node of the subtree that were written since
+   */
+  record Subtree(
+      Map<NodeId, Set<String>> fieldsByNode,
+      List<NodeId> partitionTops,
+      List<Reference> references) {}
+
+  /** Returns the latest header of a node that another node or a slot refers to. */
+  Header getHeader(NodeId node);
+
+  /** Asks for all missing histories of {@code nodes} at once. */
+  void requireHistories(Collection<NodeId> nodes);
+
+  /** Returns only once it is final that {@code node}, whose history is empty, has never existed. */
+  void confirmAbsent(NodeId node);
+
+  /** Returns the history of the ID that an ensure under the live {@code parent} derives. */
+  NodeHistory getEnsuredHistory(NodeId parent, NodeId node);
+
+  /** Returns whether the ID of a node that is to be inserted belongs to another node. */
+  boolean isIdTaken(NodeId node);
+
+  /** {@code isTaking} is true if the caller takes the name when it is free. */
+  Slot getSlot(NodeId parent, String name, boolean isTaking);
+
+  /** Returns the value of a field of a live node. */
+  Value getValue(Cell cell);
+
+  /**
+   * Returns the version that is {@code age} writes before the newest one, over all validity
+   * intervals of the node, or null if there is none. The value that the insert gave is the oldest.
+   */
+  @Nullable FieldVersion findVersion(Cell cell, int age);
+
+  /** Returns the newest version at or below {@code timestamp}, which precedes this commit. */
+  @Nullable FieldVersion findVersionAt(Cell cell, long timestamp);
+
+  /** Returns the names of all fields that the node has ever had. */
+  Set<String> listFieldNames(NodeId node);
+
+  /** Returns at least the references to {@code target} that were written after {@code since}. */
+  List<Reference> listReferences(NodeId target, long since);
+
+  Children getChildren(NodeId parent, long since);
+
+  /** Throws {@code LIMIT_EXCEEDED} if the result is too large for one commit. */
+  Subtree getSubtree(NodeId root, long since);
+
+  /** A version at or below this timestamp can lack the one before it. */
+  long getHorizon();
+}
