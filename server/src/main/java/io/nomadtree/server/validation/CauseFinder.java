@@ -44,7 +44,10 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         failed.ownOperation == null
             ? searchFacts(failed, involvedNodes)
             : searchOwnOperations(failed.guard, List.of(failed.ownOperation));
-    if (cause == null && chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null) {
+    if (cause == null
+        && chain.findLastDivergent(
+                own -> own.isMergeWithChildren() || (chain.isCurrent(own) && own.isForwarded()))
+            != null) {
       cause = searchBehindMerge(failed.guard, expansions);
     }
     return cause != null
@@ -160,8 +163,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
   }
 
   /**
-   * Step 4. The view and the server can have expanded an own merge differently, so the cause is
-   * whatever made their trees differ.
+   * Step 4. The view and the server can have expanded an own merge differently, or sent an earlier
+   * operation to different nodes, so the cause is whatever made their trees differ.
    */
   private @Nullable Failure searchBehindMerge(
       GuardFailure guard, List<EndingGuards.Expansion> expansions) {
