@@ -59,6 +59,19 @@ class RetryConsentTest extends DeviceTestBase {
   }
 
   @Test
+  void retryIsNoConsentForARedirectedEdit() {
+    Retry retry =
+        createRetry(
+            tx -> tx.set(ACME, "phone", "mine"),
+            GuardFailure.VALUE_CHANGED,
+            createNode(EAST, NodeId.ROOT, "east", Map.of("phone", "other")));
+
+    assertThat(device.previewRetry(retry.redirect(ACME, EAST)))
+        .map(conflict -> conflict.current().value().getText())
+        .containsExactly("other");
+  }
+
+  @Test
   void consentCoversOnlyWhatWasShown() {
     Retry retry =
         createRetry(

@@ -159,8 +159,11 @@ public final class Replayer {
           && !Resolutions.isBaseLost(verdict);
     }
 
+    /** A redirected edit is another one than the refusal named. */
     private boolean isNamedEdit(int index, ReplayTrial.Comparison comparison) {
+      Operation operation = original.getOperations(index);
       return isNamed(index, comparison)
+          && mapNodes(operation).equals(operation)
           && verdict.getStatus() == VerdictStatus.REFUSED
           && (comparison.failure() == GuardFailure.VALUE_CHANGED
               || comparison.failure() == GuardFailure.POSITION_CHANGED);

@@ -8,12 +8,15 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -68,6 +71,9 @@ final class SmallHistory {
 
   private static final List<Action> ACTIONS = listActions();
 
+  /** Beginnings of histories that end in a rejected operation. Most histories have one. */
+  private static final Set<List<Object>> REJECTED_PREFIXES = ConcurrentHashMap.newKeySet();
+
   /** An operation on nodes of the tree. */
   private record Action(
       String description,
@@ -78,6 +84,7 @@ final class SmallHistory {
   private final NodeId[] nodes = new NodeId[CREATED_NODE + 1];
   private final String schedule;
   private SimulatedFleet fleet;
+  private int lastActionIndex;
 
   /** Selects the history with {@code index}, from 0 to below {@link #countHistories}. */
   SmallHistory(long index) {
@@ -99,7 +106,7 @@ final class SmallHistory {
 
   /** Returns null if the history is impossible, because an SDK rejects one of its operations. */
   RunResult run() {
-    if (actions.getFirst().needsCreatedNode) {
+    if (REJECTED_PREFIXES.contains(getPrefix(0)) || REJECTED_PREFIXES.contains(getPrefix(1))) {
       return null;
     }
     Simulation simulation = new Simulation(1);
@@ -158,20 +165,24 @@ final class SmallHistory {
           .transact(
               transaction -> indexes.chars().forEach(digit -> addAction(transaction, digit - '0')));
       return true;
-    } catch (NomadtreeException | MissingNodeException _) {
+    } catch (NomadtreeException _) {
+      if (lastActionIndex < 2) {
+        REJECTED_PREFIXES.add(getPrefix(lastActionIndex));
+      }
       return false;
     }
   }
 
   private void addAction(TransactionBuilder transaction, int index) {
+    lastActionIndex = index;
     if (actions.get(index).needsCreatedNode && nodes[CREATED_NODE] == null) {
-      throw new MissingNodeException();
+      throw new NomadtreeException(ErrorCode.NOT_FOUND, "no operation has created a node yet");
     }
     actions.get(index).body.accept(transaction, nodes);
   }
 
-  private static final class MissingNodeException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
+  private List<Object> getPrefix(int lastIndex) {
+    return List.of(schedule, actions.subList(0, Math.min(lastIndex + 1, actions.size())));
   }
 
   private static long countHistories(String schedule) {

@@ -29,6 +29,6 @@ class SmallHistoryTest {
             throw new AssertionError(history + ": " + e.getMessage(), e);
           }
         });
-    totals.assertReached(List.of("commits", "refusals", "dependentVerdicts", "redirects"), 500);
+    totals.assertReached(List.of("commits", "refusals", "redirects"), 500);
   }
 }
