@@ -12,6 +12,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -29,6 +30,7 @@ class AutomaticRetryTest extends DeviceTestBase {
   private static final NodeId LOST_ACCOUNT = TestFrames.createId(20);
 
   private final List<Transaction> retries = new ArrayList<>();
+  private GuardFailure guardFailure = GuardFailure.VALUE_CHANGED;
   private long timestamp = BASE;
 
   @BeforeEach
@@ -64,6 +66,17 @@ class AutomaticRetryTest extends DeviceTestBase {
     syncAndDecide(true, createNode(LOST_ACCOUNT, WEST, "dora", Map.of()));
 
     assertThat(device.getRefusals()).isEmpty();
+  }
+
+  @Test
+  void doublesTheIntervalsWhileAGrantIsMissing() {
+    guardFailure = GuardFailure.GUARD_FAILURE_UNSPECIFIED;
+    loseBase(tx -> tx.insert(ACME, "4711", Map.of()));
+    for (int syncCount = 0; syncCount < 100; syncCount++) {
+      syncAndDecide(false);
+    }
+
+    assertThat(retries).hasSizeBetween(8, 12);
   }
 
   @Test
@@ -130,6 +143,7 @@ class AutomaticRetryTest extends DeviceTestBase {
   private Verdict.Builder createInvalid(TransactionId id, ErrorCode code) {
     return createCommit(id, ++timestamp)
         .setStatus(VerdictStatus.INVALID)
+        .setGuardFailure(guardFailure)
         .setError(ErrorDetail.newBuilder().setCode(code));
   }
 

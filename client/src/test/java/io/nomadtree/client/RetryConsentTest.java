@@ -72,6 +72,14 @@ class RetryConsentTest extends DeviceTestBase {
   }
 
   @Test
+  void rejectsARedirectThatMakesAnOperationMalformed() {
+    Retry retry = createRetry(tx -> tx.delete(ACME), GuardFailure.UNSEEN_CHANGE);
+
+    assertThatThrownBy(() -> device.previewRetry(retry.redirect(ACME, NodeId.ROOT)))
+        .hasMessageContaining("the root cannot be deleted");
+  }
+
+  @Test
   void consentCoversOnlyWhatWasShown() {
     Retry retry =
         createRetry(

@@ -8,6 +8,7 @@ import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ import java.util.Set;
 /**
  * Retries the work that failed with {@code BASE_LOST}, since another device's resend can supply
  * what it needs. The retries consent to nothing. Work whose replay fails on the view costs no
- * attempt. Work that names a node which the view lacks can only be tried on the server, so its
- * intervals double. All times are the server's.
+ * attempt. Work that lacks a grant, or names a node which the view lacks, can only be tried on the
+ * server, so its intervals double. All times are the server's.
  */
 final class AutomaticRetries {
   private static final int MAX_ATTEMPT_COUNT = 64;
@@ -80,7 +81,10 @@ final class AutomaticRetries {
         !recentIds.contains(latest.transaction().getId())
             && (attempts.size() < UNDELAYED_ATTEMPT_COUNT
                 || watermark - latestTimestamp >= latestTimestamp - getTimestamp(attempts.get(0)));
-    if (!hasDelayElapsed && !carriesAllNodes(latest.transaction(), draft.getView())) {
+    boolean canViewDecide =
+        Outbox.getVerdict(latest).getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED
+            && carriesAllNodes(latest.transaction(), draft.getView());
+    if (!hasDelayElapsed && !canViewDecide) {
       return false;
     }
     draft.copyMetadata(latest.transaction());

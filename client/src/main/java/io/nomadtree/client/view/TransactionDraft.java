@@ -110,6 +110,7 @@ public final class TransactionDraft implements Replayer.Draft {
 
   @Override
   public Replayer.@Nullable Failure findFailure(Operation operation) {
+    checkFormat(operation);
     try {
       view.guards.checkOperation(operation);
       return null;

@@ -24,6 +24,7 @@ import io.nomadtree.simulator.checker.CheckResult;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.assertj.core.api.ObjectAssert;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -158,11 +159,11 @@ abstract class ScriptedTestBase {
   }
 
   void assertCommitted(TransactionId id) {
-    assertThat(getVerdict(id)).returns(VerdictStatus.COMMITTED, Verdict::getStatus);
+    assertThatVerdict(id).returns(VerdictStatus.COMMITTED, Verdict::getStatus);
   }
 
   void assertRefused(TransactionId id, GuardFailure guard, TransactionId conflict) {
-    assertThat(getVerdict(id))
+    assertThatVerdict(id)
         .returns(VerdictStatus.REFUSED, Verdict::getStatus)
         .returns(guard, Verdict::getGuardFailure)
         .returns(conflict, verdict -> verdict.getConflict().getTransaction())
@@ -170,13 +171,17 @@ abstract class ScriptedTestBase {
   }
 
   void assertDepends(TransactionId id, TransactionId predecessor) {
-    assertThat(getVerdict(id)).returns(predecessor, Verdict::getDependsOn);
+    assertThatVerdict(id).returns(predecessor, Verdict::getDependsOn);
   }
 
   void assertInvalid(TransactionId id, ErrorCode code) {
-    assertThat(getVerdict(id))
+    assertThatVerdict(id)
         .returns(code, verdict -> verdict.getError().getCode())
         .returns(false, Verdict::hasDependsOn);
+  }
+
+  private ObjectAssert<Verdict> assertThatVerdict(TransactionId id) {
+    return assertThat(getVerdict(id)).as(() -> HistoryPrinter.formatHistory(fleet.getEvents()));
   }
 
   /** Plans the retry of one of the rep's refusals. */
