@@ -21,6 +21,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void validationKnowsNeitherTheCommitProtocolNorTheNetwork() {
+    noClasses()
+        .that()
+        .resideInAPackage("..validation..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("..commit..", "..rpc..", "..replication..")
+        .check(CLASSES);
+  }
+
+  @Test
   void protocolClassesGetTimeAndThreadsFromTheirEnvironment() {
     noClasses()
         .that()
