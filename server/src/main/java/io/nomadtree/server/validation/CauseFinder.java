@@ -4,6 +4,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
@@ -76,6 +77,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             (fact, version) ->
                 changedFacts.contains(fact)
                     ? failed.isAdverse.test(version.before().get(), version.after())
+                        || hasOwnExtremum(fact)
                     : Values.isAbsent(version.after()) && !history.isLive(fact.node()),
             ownWriters::add);
     if (cause != null) {
@@ -130,6 +132,15 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     }
     FactHistory.Version cause = (differing.isEmpty() ? writes : differing).getFirst().version;
     return createRefusal(guard, cause.writer(), cause.subject());
+  }
+
+  /** Behind an own max or min, a write in either direction can move the result toward a bound. */
+  private boolean hasOwnExtremum(Fact field) {
+    return chain.findLastCommitted(
+            field,
+            chain.getEffectiveBase(),
+            own -> own.getKind() == OperationKind.MAX || own.getKind() == OperationKind.MIN)
+        != null;
   }
 
   /** Steps 2 and 3, for operations that are ordered newest first. */
