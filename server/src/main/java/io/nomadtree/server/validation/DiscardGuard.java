@@ -122,7 +122,7 @@ record DiscardGuard(
     MissingFact.forEach(
         facts,
         fact -> {
-          if (!author.isUnchanged(fact, chain.getBase())) {
+          if (!author.isUnchanged(fact, chain.getEffectiveBase())) {
             changed.add(fact);
           }
         });
