@@ -1,8 +1,8 @@
 /**
  * Retries the work that failed with `BASE_LOST`, since another device's resend can supply what it
  * needs. The retries consent to nothing. Work whose replay fails on the view costs no attempt. Work
- * that names a node which the view lacks can only be tried on the server, so its intervals double.
- * All times are the server's.
+ * that lacks a grant, or names a node which the view lacks, can only be tried on the server, so its
+ * intervals double. All times are the server's.
  */
 import { NomadtreeError } from "../model/errors.js";
 import { parseKey, type NodeId, type TransactionId } from "../model/ids.js";
@@ -19,6 +19,7 @@ const UNDELAYED_ATTEMPT_COUNT = 8;
 /** One piece of work, from its first verdict with `BASE_LOST` on. */
 interface LostWork {
   readonly latestAttempt: Transaction;
+  readonly hasFailedGuard: boolean;
   readonly attemptCount: number;
   readonly lossTimestamp: bigint;
   readonly latestTimestamp: bigint;
@@ -33,6 +34,7 @@ export function listLostWork(outbox: Outbox, watermark: bigint): LostWork[] {
       const latestTimestamp = parseKey(verdict.timestamp);
       workById.set(getFirstAttempt(transaction), {
         latestAttempt: transaction,
+        hasFailedGuard: verdict.guardFailure !== "GUARD_FAILURE_UNSPECIFIED",
         attemptCount: (earlier?.attemptCount ?? 0) + 1,
         lossTimestamp: earlier?.lossTimestamp ?? latestTimestamp,
         latestTimestamp,
@@ -51,7 +53,7 @@ export function listLostWork(outbox: Outbox, watermark: bigint): LostWork[] {
  */
 export function addAutomaticRetry(
   batch: TransactionBatch,
-  { latestAttempt, attemptCount, lossTimestamp, latestTimestamp }: LostWork,
+  { latestAttempt, hasFailedGuard, attemptCount, lossTimestamp, latestTimestamp }: LostWork,
   recentIds: ReadonlySet<TransactionId>,
 ): void {
   try {
@@ -61,7 +63,8 @@ export function addAutomaticRetry(
         !recentIds.has(latestAttempt.id) &&
         (attemptCount < UNDELAYED_ATTEMPT_COUNT || elapsed >= latestTimestamp - lossTimestamp);
       return (
-        (hasDelayElapsed || carriesAllNodes(draft.view.overlay, latestAttempt)) &&
+        (hasDelayElapsed ||
+          (hasFailedGuard && carriesAllNodes(draft.view.overlay, latestAttempt))) &&
         new Replayer().replayUnchanged(latestAttempt, draft).length === 0
       );
     });

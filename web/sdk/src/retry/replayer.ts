@@ -1,8 +1,10 @@
 /** Makes a failed transaction again, as the Java SDK's `Replayer`. */
+import { dequal } from "dequal";
 import { checkFormat, GuardError } from "../model/errors.js";
 import { drawAddedId, isEnsured, type NodeId } from "../model/ids.js";
 import { hashValue } from "../model/observed-hash.js";
-import { findCreatedNode, mapNodes, type Operation } from "../model/operation.js";
+import { checkOperationFormat } from "../model/operation-format.js";
+import { findCreatedNode, listNodes, mapNodes, type Operation } from "../model/operation.js";
 import {
   getFirstAttempt,
   isBaseLost,
@@ -121,8 +123,11 @@ class Attempt {
     } else if (comparison) {
       const consentToken = this.#createConsentToken(operationIndex, operation);
       const isNamed = this.#isNamed(operationIndex, comparison);
+      const original = this.plan.transaction.operations[operationIndex];
+      // A redirected edit is another one than the refusal named.
       const isNamedEdit =
         isNamed &&
+        dequal(original && listNodes(original), listNodes(operation)) &&
         this.plan.verdict?.status === "refused" &&
         (comparison.failure === "VALUE_CHANGED" || comparison.failure === "POSITION_CHANGED");
       if (isNamedEdit || this.plan.consent?.includes(consentToken)) {
@@ -130,9 +135,7 @@ class Attempt {
         return;
       }
       // A replay that the server has failed depends on more than the view displays.
-      const hasFailedReplay =
-        isNamed && this.plan.transaction.operations[operationIndex]?.isReplayed;
-      if (!comparison.passes || hasFailedReplay) {
+      if (!comparison.passes || (isNamed && original?.isReplayed)) {
         addConflict(comparison, comparison.current, consentToken);
       }
     }
@@ -140,6 +143,7 @@ class Attempt {
   }
 
   #findGuardError(operation: Operation): GuardError | undefined {
+    checkOperationFormat(operation, this.draft.insertedIds);
     try {
       this.draft.view.guards.checkOperation(operation);
       return undefined;

@@ -45,9 +45,8 @@ export class TransactionDraft {
     return this.#addOperation(observeOperation(overlay, pinned));
   }
 
-  /** Adds an operation of an earlier attempt as it is, whatever its guard. */
+  /** Adds a well-formed operation of an earlier attempt as it is, whatever its guard. */
   appendReplayed(operation: Operation): NodeId | undefined {
-    checkOperationFormat(operation, this.insertedIds);
     return this.#addOperation(operation);
   }
 
