@@ -6,7 +6,6 @@ import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.TransactionId;
@@ -22,12 +21,11 @@ class FieldScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesNoPredecessorThatOnlyMovedTowardBound() {
+  void dependsOnFailedAddToUncarriedCounter() {
     rep.getDevice().subscribe("/west");
     sync(rep);
-    queueRefused(tx -> tx.add(bolt, "stock", -1));
-    assertInvalid(
-        queue(tx -> tx.add(bolt, "stock", -11, Bounds.atLeast(0))), ErrorCode.GUARD_FALSE_AT_BASE);
+    TransactionId failed = queueRefused(tx -> tx.add(bolt, "stock", -1));
+    assertDepends(queue(tx -> tx.add(bolt, "stock", -11, Bounds.atLeast(0))), failed);
   }
 
   @Test
@@ -104,17 +102,17 @@ class FieldScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void needsNoFailedWriteThatItsOwnTransactionDeleted() {
+  void dependsOnFailedWriteThatItsOwnTransactionDeleted() {
     NodeId totals = shareEnsured(acme, "totals");
     rep.getDevice().subscribe("/east");
     sync(rep);
-    queueRefused(
-        tx -> {
-          tx.max(totals, "count", 27);
-          tx.delete(totals);
-        });
-    assertInvalid(
-        queue(tx -> tx.add(totals, "count", -2, Bounds.atLeast(0))), ErrorCode.GUARD_FALSE_AT_BASE);
+    TransactionId failed =
+        queueRefused(
+            tx -> {
+              tx.max(totals, "count", 27);
+              tx.delete(totals);
+            });
+    assertDepends(queue(tx -> tx.add(totals, "count", -2, Bounds.atLeast(0))), failed);
   }
 
   @Test
@@ -122,16 +120,6 @@ class FieldScriptTest extends ScriptedTestBase {
     TransactionId addition = queueRefused(tx -> tx.add(acme, "credit", 2));
     queue(tx -> tx.min(acme, "credit", 28));
     assertDepends(queue(tx -> tx.add(acme, "credit", 1, Bounds.atMost(25))), addition);
-  }
-
-  @Test
-  void namesMergeThatChangedOutcomeOfOtherwiseInSameTransaction() {
-    share(tx -> tx.set(bolt, "stock", 1));
-    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
-    assertRefused(
-        queue(tx -> tx.readValidated(orderLine(tx, "stock", 5), "status")),
-        GuardFailure.PREDICATE_FALSE,
-        merge);
   }
 
   @Test
@@ -149,45 +137,25 @@ class FieldScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void dependsOnFailedAddAfterUnpredictedFallbackOnUncarriedCounter() {
+  void namesUnseenSaleBeforeFailedAddOnUncarriedCounter() {
     rep.getDevice().subscribe("/east");
     sync(rep);
-    commit(office, tx -> tx.add(acme, "stock", -8));
-    queue(tx -> orderLine(tx, "stock", 6));
-    TransactionId refill =
-        queue(
-            tx -> {
-              tx.add(acme, "stock", 3);
-              tx.expectEquals(acme, "phone", "2");
-            });
-    assertDepends(queue(tx -> tx.add(acme, "stock", -12, Bounds.atLeast(0))), refill);
-  }
-
-  @Test
-  void namesUnseenWriteThatTriggeredOtherwiseInSameTransaction() {
     TransactionId sale = commit(office, tx -> tx.add(acme, "stock", -8));
+    queue(tx -> orderLine(tx, "stock", 6));
+
+    queue(
+        tx -> {
+          tx.add(acme, "stock", 3);
+          tx.expectEquals(acme, "phone", "2");
+        });
     assertRefused(
-        queue(tx -> tx.readValidated(orderLine(tx, "stock", 5), "status")),
-        GuardFailure.PREDICATE_FALSE,
+        queue(tx -> tx.add(acme, "stock", -12, Bounds.atLeast(0))),
+        GuardFailure.BOUND_BROKEN,
         sale);
   }
 
   @Test
-  void namesWriteThatLetOwnAddOfSameTransactionPass() {
-    TransactionId delivery = commit(office, tx -> tx.add(acme, "stock", 2));
-
-    assertRefused(
-        queue(
-            tx -> {
-              orderLine(tx, "stock", 12);
-              tx.add(acme, "stock", -4, Bounds.atLeast(0));
-            }),
-        GuardFailure.BOUND_BROKEN,
-        delivery);
-  }
-
-  @Test
-  void namesWriteThatBrokeReadAboveInheritedBaseBeforeOwnAdd() {
+  void namesWriteThatBrokeReadBehindSaveDuringSyncBeforeOwnAdd() {
     commit(office, tx -> tx.add(acme, "stock", -3));
     queueDuringSync(tx -> tx.set(acme, "phone", "2"));
     queue(tx -> tx.add(acme, "stock", -2));
@@ -203,7 +171,7 @@ class FieldScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesWriteThatRestoredValueAtInheritedBase() {
+  void namesWriteThatRestoredValueAtPredecessorsBase() {
     commit(office, tx -> tx.add(acme, "stock", -2));
     queueDuringSync(tx -> tx.set(acme, "phone", "2"));
     TransactionId read =
@@ -219,18 +187,18 @@ class FieldScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void needsNoFailedWriteIfOwnTransactionGaveFieldTheWrongType() {
+  void dependsOnFailedWriteToUncarriedFieldOfWrongType() {
     rep.getDevice().subscribe("/east");
     sync(rep);
-    queueRefused(tx -> orderLine(tx, "credit", 1));
+    TransactionId failed = queueRefused(tx -> orderLine(tx, "credit", 1));
 
-    assertInvalid(
+    assertDepends(
         queue(
             tx -> {
               tx.min(acme, "credit", "none");
               tx.add(acme, "credit", 1);
             }),
-        ErrorCode.GUARD_FALSE_AT_BASE);
+        failed);
   }
 
   /**
@@ -243,32 +211,18 @@ class FieldScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesOwnMispredictedAddAndNotUnseenWriteThatRestoredKnownValue() {
+  void namesNewestUnseenWriteBeforeOwnMispredictedAdd() {
     commit(office, tx -> tx.add(acme, "stock", 2));
     commit(office, tx -> tx.add(acme, "stock", -2));
-    commit(office, tx -> tx.add(acme, "stock", 5));
-    TransactionId sale =
-        queue(
-            tx -> {
-              NodeId line = tx.insert(acme, "", Map.of());
-              tx.add(acme, "stock", -11, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
-            });
-    assertRefused(queue(tx -> tx.readValidated(acme, "stock")), GuardFailure.PREDICATE_FALSE, sale);
-  }
+    TransactionId delivery = commit(office, tx -> tx.add(acme, "stock", 5));
 
-  @Test
-  void namesWriteThatDecidedOtherwiseAlthoughTransactionOverwroteFieldSince() {
-    TransactionId count = commit(office, tx -> tx.set(acme, "stock", 0));
-    TransactionId order =
-        queue(
-            tx -> {
-              NodeId line = tx.insert(acme, "", Map.of());
-              tx.expectWithin(
-                  acme, "stock", Bounds.atLeast(7), Fallback.set(line, "backorder", true));
-              tx.max(acme, "stock", 50);
-              tx.readValidated(line, "backorder");
-            });
-    assertRefused(order, GuardFailure.PREDICATE_FALSE, count);
+    queue(
+        tx -> {
+          NodeId line = tx.insert(acme, "", Map.of());
+          tx.add(acme, "stock", -11, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+        });
+    assertRefused(
+        queue(tx -> tx.readValidated(acme, "stock")), GuardFailure.PREDICATE_FALSE, delivery);
   }
 
   @Test
@@ -279,40 +233,5 @@ class FieldScriptTest extends ScriptedTestBase {
     queue(tx -> tx.min(acme, "count", 26));
     assertRefused(
         queue(tx -> tx.add(acme, "count", -6, Bounds.atLeast(0))), GuardFailure.BOUND_BROKEN, add);
-  }
-
-  @Test
-  void failsWithSaleThatMadeEarlierSaleOfTransactionRunItsOtherwise() {
-    commit(office, tx -> tx.add(acme, "stock", 1));
-    TransactionId failed = queueRefused(tx -> tx.add(acme, "stock", -4));
-    assertDepends(
-        queue(
-            tx -> {
-              NodeId line = tx.insert(acme, "", Map.of());
-              tx.add(acme, "stock", -7, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
-              tx.add(acme, "stock", -5, Bounds.atLeast(0));
-            }),
-        failed);
-  }
-
-  @Test
-  void namesOwnOtherwiseThatDecidedAnotherOne() {
-    commit(office, tx -> tx.add(acme, "stock", -10));
-    NodeId[] line = new NodeId[1];
-    TransactionId sale =
-        queue(
-            tx -> {
-              line[0] = tx.insert(acme, "", Map.of());
-              tx.add(
-                  acme, "stock", -1, Bounds.atLeast(0), Fallback.set(line[0], "backorder", true));
-            });
-    TransactionId delivery =
-        queue(
-            tx -> {
-              NodeId note = tx.insert(acme, "", Map.of());
-              tx.expectEquals(line[0], "backorder", null, Fallback.set(note, "held", true));
-              tx.readValidated(note, "held");
-            });
-    assertRefused(delivery, GuardFailure.PREDICATE_FALSE, sale);
   }
 }

@@ -36,12 +36,12 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void mergeWithChildrenIsRefusedByUnseenDeleteOfCopiedTarget() {
+  void mergeWithChildrenCommitsAfterUnseenDeleteOfCopiedTarget() {
     NodeId terms = shareEnsured(acme, "terms");
     NodeId target = shareEnsured(bolt, "old");
     share(tx -> tx.repoint(terms, "old", NodeReference.live(target)));
-    TransactionId delete = commit(office, tx -> tx.delete(target));
-    assertRefused(queue(tx -> tx.mergeWithChildren(acme, bolt)), GuardFailure.NODE_ENDED, delete);
+    commit(office, tx -> tx.delete(target));
+    assertCommitted(queue(tx -> tx.mergeWithChildren(acme, bolt)));
   }
 
   @Test
@@ -57,25 +57,25 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void needsNoFailedEnsureAtTheTargetOfAKnownMerge() {
+  void forwardedEnsureTakesTheInsertedHolderOfItsName() {
     share(tx -> tx.insert(bolt, "orders", Map.of()));
     share(tx -> tx.merge(acme, bolt));
     rep.getDevice().subscribe("/west");
     sync(rep);
     queue(tx -> tx.ensure(bolt, "orders"));
-    assertInvalid(queue(tx -> tx.ensure(acme, "orders")), ErrorCode.GUARD_FALSE_AT_BASE);
+    assertCommitted(queue(tx -> tx.ensure(acme, "orders")));
   }
 
   @Test
-  void forgetsForwardedIdOnceOwnEnsureIsNotForwarded() {
+  void namesMergeOfEnsuredAncestorBeforeFailedReopening() {
     NodeId orders = shareEnsured(acme, "orders");
     NodeId open = NodeId.ofEnsured(orders, "open");
-    commit(office, tx -> tx.merge(orders, bolt));
+    TransactionId merge = commit(office, tx -> tx.merge(orders, bolt));
     queue(tx -> tx.ensure(orders, "open"));
     queue(tx -> tx.ensure(tx.ensure(acme, "orders"), "open"));
     queue(tx -> tx.delete(open));
-    TransactionId reopening = queueRefused(tx -> tx.ensure(orders, "open"));
-    assertDepends(queue(tx -> tx.ensure(open, "today")), reopening);
+    queueRefused(tx -> tx.ensure(orders, "open"));
+    assertRefused(queue(tx -> tx.ensure(open, "today")), GuardFailure.NODE_ENDED, merge);
   }
 
   @Test
@@ -148,9 +148,9 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void commitsMergeOfDeletedNode() {
-    commit(office, tx -> tx.delete(acme));
-    assertCommitted(queue(tx -> tx.merge(acme, bolt)));
+  void refusesMergeOfDeletedNode() {
+    TransactionId delete = commit(office, tx -> tx.delete(acme));
+    assertRefused(queue(tx -> tx.merge(acme, bolt)), GuardFailure.NODE_ENDED, delete);
   }
 
   @Test
@@ -194,32 +194,34 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesNoMergeWhoseForwardedAddOnlyHelped() {
+  void namesMergeThatForwardedAddToUncarriedCounter() {
     rep.getDevice().subscribe("/west");
     sync(rep);
-    commit(office, tx -> tx.merge(acme, bolt));
+    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
     queue(tx -> tx.add(acme, "stock", 2));
-    assertInvalid(
-        queue(tx -> tx.add(bolt, "stock", -20, Bounds.atLeast(0))), ErrorCode.GUARD_FALSE_AT_BASE);
+    assertRefused(
+        queue(tx -> tx.add(bolt, "stock", -20, Bounds.atLeast(0))),
+        GuardFailure.BOUND_BROKEN,
+        merge);
   }
 
   @Test
-  void namesNoMergeThatForwardedOnlyReferenceOfClaimant() {
+  void namesMergeThatForwardedReferenceOfClaimant() {
     rep.getDevice().subscribe("/west");
     sync(rep);
-    commit(office, tx -> tx.merge(contact, bolt));
+    TransactionId merge = commit(office, tx -> tx.merge(contact, bolt));
     TransactionId id =
         queue(
             tx ->
                 tx.rename(tx.insert(east, "", Map.of("see", NodeReference.live(contact))), "bolt"));
-    assertInvalid(id, ErrorCode.GUARD_FALSE_AT_BASE);
+    assertRefused(id, GuardFailure.NAME_TAKEN, merge);
   }
 
   @Test
-  void namesNoMergeWhoseRedirectOwnMoveReplaced() {
+  void refusesMoveOfOwnInsertThatWasForwarded() {
     rep.getDevice().subscribe("/west");
     sync(rep);
-    commit(office, tx -> tx.merge(contact, acme));
+    TransactionId merge = commit(office, tx -> tx.merge(contact, acme));
     TransactionId id =
         queue(
             tx -> {
@@ -227,23 +229,26 @@ class MergeScriptTest extends ScriptedTestBase {
               tx.move(order, east);
               tx.rename(order, "bolt");
             });
-    assertInvalid(id, ErrorCode.GUARD_FALSE_AT_BASE);
+    assertRefused(id, GuardFailure.POSITION_CHANGED, merge);
   }
 
   @Test
-  void dependsOnFailedEnsureThatWasToReopenMergedParent() {
+  void namesOwnMergeThatForwardedEnsureAfterFailedReopening() {
     NodeId orders = shareEnsured(acme, "orders");
-    queue(tx -> tx.merge(orders, bolt));
-    TransactionId reopening = queueRefused(tx -> tx.ensure(acme, "orders"));
-    assertDepends(queue(tx -> tx.set(tx.ensure(orders, "year"), "note", "a")), reopening);
+    TransactionId merge = queue(tx -> tx.merge(orders, bolt));
+    queueRefused(tx -> tx.ensure(acme, "orders"));
+    assertRefused(
+        queue(tx -> tx.set(tx.ensure(orders, "year"), "note", "a")),
+        GuardFailure.NODE_ENDED,
+        merge);
   }
 
   @Test
-  void commitsMergeOfDuplicatesWhoseAncestorWasDeleted() {
+  void refusesMergeOfDuplicatesWhoseAncestorWasDeleted() {
     share(tx -> tx.move(bolt, west));
-    commit(office, tx -> tx.delete(west));
+    TransactionId delete = commit(office, tx -> tx.delete(west));
 
-    assertCommitted(queue(tx -> tx.merge(acme, bolt)));
+    assertRefused(queue(tx -> tx.merge(acme, bolt)), GuardFailure.NODE_ENDED, delete);
   }
 
   @Test
@@ -289,13 +294,12 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesMergeThatForwardedOwnAddBesideFailedOne() {
-    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
+  void dependsOnFailedAddThatIsNewerThanForwardedOne() {
+    commit(office, tx -> tx.merge(acme, bolt));
     queue(tx -> tx.add(acme, "stock", -9));
-    queueRefused(tx -> tx.add(bolt, "stock", -2));
+    TransactionId failed = queueRefused(tx -> tx.add(bolt, "stock", -2));
 
-    assertRefused(
-        queue(tx -> tx.readValidated(bolt, "stock")), GuardFailure.PREDICATE_FALSE, merge);
+    assertDepends(queue(tx -> tx.readValidated(bolt, "stock")), failed);
   }
 
   @Test
@@ -332,27 +336,27 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesEnsureThatReopenedNodeOfMergeIntoDeletedTarget() {
+  void rejectsMergeOfReopenedNodeIntoTargetThatEndedBeforeBase() {
     NodeId orders = shareEnsured(acme, "orders");
     share(
         tx -> {
           tx.delete(orders);
           tx.delete(bolt);
         });
-    TransactionId reopening = commit(office, tx -> tx.ensure(acme, "orders"));
+    commit(office, tx -> tx.ensure(acme, "orders"));
 
-    assertRefused(queue(tx -> tx.merge(orders, bolt)), GuardFailure.UNSEEN_CHANGE, reopening);
+    assertInvalid(queue(tx -> tx.merge(orders, bolt)), ErrorCode.GUARD_FALSE_AT_BASE);
   }
 
   @Test
-  void namesNoMergeThatForwardedEarlierMoveOfClaimant() {
+  void refusesMoveOfUncarriedNodeAfterForwardedMove() {
     share(tx -> tx.insert(west, "contact", Map.of()));
     rep.getDevice().subscribe("/east");
     sync(rep);
-    commit(office, tx -> tx.merge(bolt, east));
+    TransactionId merge = commit(office, tx -> tx.merge(bolt, east));
     queue(tx -> tx.move(contact, bolt));
 
-    assertInvalid(queue(tx -> tx.move(contact, west)), ErrorCode.GUARD_FALSE_AT_BASE);
+    assertRefused(queue(tx -> tx.move(contact, west)), GuardFailure.POSITION_CHANGED, merge);
   }
 
   @Test
@@ -420,7 +424,7 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesMergeOfOwnReferenceThatOverwroteForwardedAdd() {
+  void refusesRepointOverOwnForwardedAdd() {
     commit(office, tx -> tx.merge(west, east));
     TransactionId merge = commit(office, tx -> tx.merge(bolt, NodeId.ROOT));
     queue(tx -> tx.add(west, "count", 3));
@@ -431,7 +435,7 @@ class MergeScriptTest extends ScriptedTestBase {
               tx.repoint(east, "count", new NodeReference(bolt, false));
               tx.readValidated(east, "count");
             });
-    assertRefused(read, GuardFailure.PREDICATE_FALSE, merge);
+    assertRefused(read, GuardFailure.VALUE_CHANGED, merge);
   }
 
   @Test
@@ -473,40 +477,25 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void forwardsByPathAfterTargetOfOwnForwardedEnsureWasReplaced() {
+  void refusesWorkOnForwardedEnsureWhoseTargetWasDeleted() {
     NodeId orders = shareEnsured(acme, "orders");
-    commit(office, tx -> tx.merge(acme, bolt));
+    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
     queue(tx -> tx.ensure(acme, "orders"));
     upload(rep);
     sync(office);
     commit(office, tx -> tx.delete(NodeId.ofEnsured(bolt, "orders")));
     commit(office, tx -> tx.insert(bolt, "orders", Map.of()));
-    assertCommitted(queue(tx -> tx.insert(orders, "4711", Map.of())));
+    assertRefused(queue(tx -> tx.insert(orders, "4711", Map.of())), GuardFailure.NODE_ENDED, merge);
   }
 
   @Test
-  void namesEnsureThatReopenedNodeOfMergeWithMissingTarget() {
+  void rejectsMergeOfReopenedNodeIntoMissingTarget() {
     NodeId orders = shareEnsured(acme, "orders");
     share(tx -> tx.delete(orders));
-    TransactionId ensure = commit(office, tx -> tx.ensure(acme, "orders"));
-    assertRefused(
+    commit(office, tx -> tx.ensure(acme, "orders"));
+    assertInvalid(
         queue(tx -> tx.merge(orders, NodeId.ofEnsured(bolt, "orders"))),
-        GuardFailure.UNSEEN_CHANGE,
-        ensure);
-  }
-
-  @Test
-  void namesMergeOfEarlierAddThatDecidedOtherwise() {
-    TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
-    TransactionId order =
-        queue(
-            tx -> {
-              tx.add(acme, "stock", -9);
-              NodeId line = tx.insert(east, "", Map.of());
-              tx.add(bolt, "stock", -2, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
-              tx.readValidated(line, "backorder");
-            });
-    assertRefused(order, GuardFailure.PREDICATE_FALSE, merge);
+        ErrorCode.GUARD_FALSE_AT_BASE);
   }
 
   @Test

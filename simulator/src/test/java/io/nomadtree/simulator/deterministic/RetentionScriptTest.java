@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class RetentionScriptTest extends ScriptedTestBase {
   @Test
   void keepsPinThroughClockJumpBeyondItsLifetime() {
-    TransactionId edit = queueOverChangedBackValue();
+    TransactionId edit = queueOverRepeatedValue();
     simulation.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(200).toMillis()));
     runWhileOfficeWorks(20);
     assertCommitted(edit);
@@ -24,10 +24,20 @@ class RetentionScriptTest extends ScriptedTestBase {
   @Test
   void keepsPayloadWhenPinEndedAndHistoryCannotDecide() {
     rep.getMonitor().allowPinLoss();
-    TransactionId edit = queueOverChangedBackValue();
+    TransactionId edit = queueOverRepeatedValue();
     runWhileOfficeWorks(80);
     assertInvalid(edit, ErrorCode.HISTORY_PRUNED);
     assertThat(rep.getDevice().getRefusals()).hasSize(1);
+  }
+
+  @Test
+  void commitsEditOfObservedValueAfterThePinEnded() {
+    rep.getMonitor().allowPinLoss();
+    TransactionId edit = queue(tx -> tx.set(acme, "phone", "4"));
+    commit(office, tx -> tx.set(acme, "phone", "3"));
+    commit(office, tx -> tx.set(acme, "phone", "1"));
+    runWhileOfficeWorks(80);
+    assertCommitted(edit);
   }
 
   @Test
@@ -42,13 +52,13 @@ class RetentionScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void reportsPrunedHistoryWhenForwardedEnsureIsPruned() {
+  void followsForwardedEnsureAfterThePinEnded() {
     rep.getMonitor().allowPinLoss();
     commit(office, tx -> tx.merge(acme, bolt));
     queue(tx -> tx.ensure(acme, "totals"));
     TransactionId add = queueDuringSync(tx -> tx.add(NodeId.ofEnsured(acme, "totals"), "count", 1));
     runWhileOfficeWorks(80);
-    assertInvalid(add, ErrorCode.HISTORY_PRUNED);
+    assertCommitted(add);
   }
 
   @Test
@@ -99,12 +109,13 @@ class RetentionScriptTest extends ScriptedTestBase {
     return new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1));
   }
 
-  /** Only the version at the rep's base shows that its edit may commit. */
-  private TransactionId queueOverChangedBackValue() {
-    share(tx -> tx.set(acme, "phone", "2"));
-    commit(office, tx -> tx.set(acme, "phone", "3"));
-    commit(office, tx -> tx.set(acme, "phone", "2"));
-    return queue(tx -> tx.set(acme, "phone", "4"));
+  /** The edit observes nothing, so only the version at the rep's base shows that it may commit. */
+  private TransactionId queueOverRepeatedValue() {
+    share(tx -> tx.set(acme, "stock", 2));
+    commit(office, tx -> tx.max(acme, "stock", 1));
+    TransactionId edit = queue(tx -> tx.set(acme, "stock", 4));
+    rep.removeUnsentObservations();
+    return edit;
   }
 
   private void runWhileOfficeWorks(int durationSeconds) {

@@ -158,12 +158,12 @@ class SubtreeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesNoFailedDeleteOfClaimantForTakenName() {
+  void dependsOnFailedDeleteOfClaimantOfTakenName() {
     rep.getDevice().subscribe("/east");
     sync(rep);
     share(tx -> tx.insert(acme, "note", Map.of()));
-    queueRefused(tx -> tx.delete(contact));
-    assertInvalid(queue(tx -> tx.rename(contact, "note")), ErrorCode.GUARD_FALSE_AT_BASE);
+    TransactionId failed = queueRefused(tx -> tx.delete(contact));
+    assertDepends(queue(tx -> tx.rename(contact, "note")), failed);
   }
 
   @Test
@@ -197,15 +197,15 @@ class SubtreeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void needsNoFailedDeleteOfFormerHolderOfNameThatOwnCommitTook() {
+  void namesOwnRenameThatTookUncarriedName() {
     NodeId cole = insertOnShard(1, west);
     rep.getDevice().subscribe("/east");
     sync(rep);
     commit(office, tx -> tx.rename(acme, "north"));
     queueRefused(tx -> tx.delete(acme));
-    queue(tx -> tx.rename(cole, "acme"));
+    TransactionId rename = queue(tx -> tx.rename(cole, "acme"));
 
-    assertInvalid(queue(tx -> tx.insert(west, "acme", Map.of())), ErrorCode.GUARD_FALSE_AT_BASE);
+    assertRefused(queue(tx -> tx.insert(west, "acme", Map.of())), GuardFailure.NAME_TAKEN, rename);
   }
 
   @Test
@@ -218,14 +218,14 @@ class SubtreeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void failsNameWithDeleteThatHidItsHolderBeforeOwnMove() {
+  void namesOwnMoveOfHolderThatFailedDeleteHid() {
     queueRefused(tx -> tx.move(contact, east));
     rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
-    TransactionId delete = queue(tx -> tx.delete(acme));
-    queue(tx -> tx.move(contact, bolt));
+    queue(tx -> tx.delete(acme));
+    TransactionId move = queue(tx -> tx.move(contact, bolt));
     fleet.awaitSyncs(List.of(rep));
     commit(office, tx -> tx.set(acme, "phone", "2"));
-    assertDepends(queue(tx -> tx.insert(bolt, "contact", Map.of())), delete);
+    assertRefused(queue(tx -> tx.insert(bolt, "contact", Map.of())), GuardFailure.NAME_TAKEN, move);
   }
 
   @Test
