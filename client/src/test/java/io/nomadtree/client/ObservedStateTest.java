@@ -123,6 +123,7 @@ class ObservedStateTest extends DeviceTestBase {
             (tx, line) -> tx.set(line, "status", "confirmed"),
             (tx, line) -> tx.readValidated(STOCK, "available"),
             (tx, line) -> tx.add(STOCK, "available", -1, Bounds.atLeast(0)),
+            (tx, line) -> tx.max(line, "status", "open"),
             (tx, line) -> tx.delete(WEST),
             (tx, line) -> tx.mergeWithChildren(ACME, EAST));
     for (BiConsumer<TransactionBuilder, NodeId> operation : rejected) {

@@ -17,6 +17,9 @@ import java.util.Set;
 public final class FallbackRestriction {
   private final Map<NodeId, Set<String>> fieldsByNode = new HashMap<>();
 
+  /** The subset that fallbacks set. Unlike a counter, these take no relative write either. */
+  private final Set<Map.Entry<NodeId, String>> fallbackFields = new HashSet<>();
+
   /** Records an operation that the transaction has accepted. */
   public void recordOperation(Operation operation) {
     FieldOperation field = FieldRules.getFieldOperation(operation);
@@ -28,6 +31,7 @@ public final class FallbackRestriction {
     }
     for (SetField set : field.otherwise()) {
       addField(NodeId.of(set.getNode()), set.getField());
+      fallbackFields.add(Map.entry(NodeId.of(set.getNode()), set.getField()));
     }
   }
 
@@ -43,6 +47,10 @@ public final class FallbackRestriction {
           && dependsOnValue(operation)
           && fieldsByNode.getOrDefault(node, Set.of()).contains(field.field())) {
         throw createViolation(node, field.field(), "overwrite it, or guard it without otherwise");
+      }
+      if (FieldRules.isRelative(field.kind())
+          && fallbackFields.contains(Map.entry(node, field.field()))) {
+        throw createViolation(node, field.field(), "apply add, max or min to it");
       }
     } else if (operation.hasDelete()) {
       checkEnding(NodeId.of(operation.getDelete().getNode()), tree);
