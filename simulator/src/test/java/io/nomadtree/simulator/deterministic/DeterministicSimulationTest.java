@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 class DeterministicSimulationTest {
   private static final int SEED_COUNT = 300;
   private static final int CONFLICT_SEED_COUNT = 300;
+  private static final int RESEND_SEED_COUNT = 50;
   private static final int RESTORE_SEED_COUNT = 20;
 
   /** A change that stops the seeds from reaching one of these would leave the test vacuous. */
@@ -90,6 +91,12 @@ class DeterministicSimulationTest {
   void decidesEveryTransactionOnceThroughRepeatedRestores() {
     Seeds.runEach(RESTORE_SEED_COUNT, seed -> totals.addRun(RestoreScenario.run(seed)));
     totals.assertReached(List.of("restores", "verdictsBASE_LOST"), RESTORE_SEED_COUNT);
+  }
+
+  @Test
+  void rebuildsTheTreeAfterARestoreWithoutAPerson() {
+    Seeds.runEach(RESEND_SEED_COUNT, seed -> totals.addRun(ResendScenario.run(seed)));
+    totals.assertReached(List.of("automaticRetries", "committedRetries"), RESEND_SEED_COUNT);
   }
 
   @Test
