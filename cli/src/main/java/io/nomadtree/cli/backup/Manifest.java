@@ -32,8 +32,8 @@ record Manifest(
     int epoch,
     List<Origin> origins,
     List<PageFile> files) {
-  /** Version 2 adds packed blocks to the records of version 1. */
-  static final int FORMAT_VERSION = 2;
+  /** Version 2 adds packed blocks, and version 3 the headers of server-side merges and retries. */
+  static final int FORMAT_VERSION = 3;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";

@@ -61,9 +61,9 @@ class DamagedBackupTest {
 
   @Test
   void refusesNewerFormat() throws IOException {
-    Files.writeString(manifest, "{\"formatVersion\": 3, \"volumes\": []}");
+    Files.writeString(manifest, "{\"formatVersion\": 4, \"volumes\": []}");
 
-    verifyBackup().assertFailure(1, "has format version 3; this release reads versions 1 to 2");
+    verifyBackup().assertFailure(1, "has format version 4; this release reads versions 1 to 3");
   }
 
   private CommandResult verifyBackup() {

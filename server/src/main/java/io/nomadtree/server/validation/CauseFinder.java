@@ -166,7 +166,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
   /** Returns the newest merge that forwarded {@code own}, if a refusal can name it. */
   private @Nullable Header findForwardingMerge(OwnOperation own) {
     return own.listForwardedNodes().stream()
-        .map(node -> history.getEnding(node, own.getWriter()))
+        .map(node -> history.findEnding(node, own.getWriter()))
+        .filter(Objects::nonNull)
         .max(Comparator.comparing(Header::writer, Writer.ORDER))
         .filter(end -> end.writer().timestamp() > chain.getEffectiveBase())
         .filter(end -> end.writer().timestamp() < chain.getCurrent().timestamp)

@@ -87,13 +87,16 @@ final class FactHistory {
     return last != null && !last.isTombstone() && last.parent().equals(parent);
   }
 
-  /** Returns the delete or merge because of which an ID was not live directly before a write. */
-  Header getEnding(NodeId node, Writer later) {
+  /**
+   * Returns the delete or merge because of which an ID was not live directly before a write. It is
+   * null for an ID that was forwarded before data format 4, which stored nothing under it.
+   */
+  @Nullable Header findEnding(NodeId node, Writer later) {
     int index = later.operationIndex() - 1;
     Header forwarding = tree.getHistory(node).findForwardingAt(later.timestamp(), index);
     return forwarding != null
-        ? getEnding(forwarding.parent(), forwarding.writer())
-        : Objects.requireNonNull(tree.findEnd(node, later.timestamp(), index));
+        ? findEnding(forwarding.parent(), forwarding.writer())
+        : tree.findEnd(node, later.timestamp(), index);
   }
 
   /** Returns {@code node}, and for as long as an ID derives from its parent's, that parent. */
@@ -154,7 +157,7 @@ final class FactHistory {
     }
     if (fact.kind() == Fact.Kind.EXISTENCE) {
       for (Header forwarding : tree.getHistory(node).forwardings()) {
-        Header end = getEnding(forwarding.parent(), forwarding.writer());
+        Header end = Objects.requireNonNull(findEnding(forwarding.parent(), forwarding.writer()));
         versions.add(
             new Version(end.writer(), end.getEndedRoot(), () -> TRUE, Values.ABSENT, false));
       }

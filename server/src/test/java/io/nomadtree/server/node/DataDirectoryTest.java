@@ -41,10 +41,10 @@ class DataDirectoryTest {
 
   @Test
   void rejectsLaterFormat() throws IOException {
-    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":4,\"zone\":\"a\"}");
+    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":5,\"zone\":\"a\"}");
 
     assertThatThrownBy(() -> openAndClose(layout, 1))
-        .hasMessageContainingAll("format version 4", "versions 1 to 3");
+        .hasMessageContainingAll("format version 5", "versions 1 to 4");
   }
 
   @Test
