@@ -66,27 +66,27 @@ class FieldScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesOwnMispredictedAddAndNoEarlierChangeOfType() {
+  void namesUnseenChangeOfTypeBeforeOwnMispredictedAdd() {
     commit(office, tx -> tx.set(acme, "credit", "none"));
-    commit(office, tx -> tx.set(acme, "credit", null));
+    TransactionId removal = commit(office, tx -> tx.set(acme, "credit", null));
     commit(office, tx -> tx.add(acme, "credit", 5));
     queue(tx -> tx.add(acme, "credit", 4));
-    TransactionId order = queue(tx -> orderLine(tx, "credit", 7));
+    queue(tx -> orderLine(tx, "credit", 7));
     assertRefused(
         queue(tx -> tx.add(acme, "credit", -4, Bounds.atLeast(0))),
         GuardFailure.BOUND_BROKEN,
-        order);
+        removal);
   }
 
   @Test
-  void namesOwnMispredictedAddThatDecidedOwnMin() {
-    commit(office, tx -> tx.add(acme, "credit", 6));
-    TransactionId order = queue(tx -> orderLine(tx, "credit", 1));
+  void namesUnseenWriteThatDecidedOwnAddAndMin() {
+    TransactionId payment = commit(office, tx -> tx.add(acme, "credit", 6));
+    queue(tx -> orderLine(tx, "credit", 1));
     queue(tx -> tx.min(acme, "credit", 25));
     assertRefused(
         queue(tx -> tx.expectWithin(acme, "credit", Bounds.atLeast(16))),
         GuardFailure.PREDICATE_FALSE,
-        order);
+        payment);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
@@ -65,7 +66,14 @@ final class ResendScenario {
     RunResult result = scenario.fleet.finishRun();
 
     assertThat(scenario.devices)
-        .allSatisfy(device -> assertThat(device.getDevice().getRefusals()).isEmpty());
+        .flatMap(device -> device.getDevice().getRefusals())
+        .map(
+            refusal ->
+                refusal.getVerdict().getError().getCode()
+                    + " "
+                    + TransactionIds.format(refusal.getTransaction().getId()))
+        .as(() -> HistoryPrinter.formatHistory(result.events()))
+        .isEmpty();
     assertThat(scenario.listTree()).containsExactlyInAnyOrderElementsOf(expectedTree);
     return result;
   }
