@@ -36,3 +36,8 @@ time arbitrarily old on an idle cluster. A sync that changes nothing is logged i
 
 Playwright needs its own build of WebKit, so the test speaks WebDriver to Debian's WebKitGTK 2.50.
 Its first run showed that the app did not start without `navigator.storage`.
+
+## Retired stores
+
+The console first took a null `pinTime` to mean retired. A test then failed once: a store that syncs
+before its shard's first commit has pin 0. The listing now has `retired` for each store.

@@ -41,7 +41,7 @@ export interface Device {
   subject: string;
   revoked: boolean;
   lastSyncTime: string | null;
-  stores: { pinTime: string | null }[];
+  stores: { retired: boolean; pinTime: string | null }[];
 }
 
 export interface DevicePage {

@@ -4,7 +4,13 @@ import { Device, MemoryStorage, ROOT_ID } from "@nomadtree/sdk";
 import type { BrowserContext, Locator, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, inject, onTestFinished, test } from "vitest";
 import { launchChromium, saveScreenshots } from "../../test-support/chromium.js";
-import { createTemporaryDirectory, issueToken, runCommand } from "../../test-support/cluster.js";
+import {
+  createTemporaryDirectory,
+  deleteCluster,
+  issueToken,
+  runCommand,
+  startCluster,
+} from "../../test-support/cluster.js";
 import { NodeProxy } from "../../test-support/node-proxy.js";
 import { formatTime } from "../src/format.js";
 
@@ -270,6 +276,19 @@ test("reports a frozen node while its request is still open, and recovers", asyn
   proxy.setState("online");
   await tab.getByText("Healthy").waitFor({ timeout: 0 });
   await tab.close();
+});
+
+test("shows a store as active if its pin precedes the first commit", async () => {
+  const emptyCluster = await startCluster("--nodes", "1", "--shards", "1");
+  onTestFinished(() => deleteCluster(emptyCluster));
+  const device = await Device.open(new MemoryStorage(), emptyCluster);
+  await device.sync({ timeoutMillis: Infinity });
+  await device.close();
+  await page.goto(`${emptyCluster.urls[0]}/#token=${emptyCluster.token}`);
+  const row = await findDeviceRow("admin");
+  await expectText(row, "active");
+  await row.getByRole("button", { name: "Retire" }).click();
+  await expectText(row, "no pin, can write");
 });
 
 test("no revocation locks an administrator out", async () => {

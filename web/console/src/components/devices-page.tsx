@@ -90,7 +90,8 @@ function DeviceRow(props: {
 }) {
   const { subject, revoked, lastSyncTime, stores } = props.device;
   const pinMillis = stores.flatMap(({ pinTime }) => (pinTime === null ? [] : Date.parse(pinTime)));
-  const actionNames: ActionName[] = pinMillis.length > 0 ? ["Retire"] : [];
+  const hasPin = stores.some(({ retired }) => !retired);
+  const actionNames: ActionName[] = hasPin ? ["Retire"] : [];
   actionNames.push(revoked ? "Reinstate" : "Revoke");
   return (
     <tr>
@@ -98,7 +99,7 @@ function DeviceRow(props: {
       <td>
         {revoked ? (
           <Badge tone="bad">revoked</Badge>
-        ) : pinMillis.length > 0 ? (
+        ) : hasPin ? (
           <Badge tone="good">active</Badge>
         ) : (
           <Badge tone="warning">no pin, can write</Badge>

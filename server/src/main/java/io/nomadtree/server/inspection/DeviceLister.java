@@ -59,9 +59,7 @@ public final class DeviceLister {
         if (range.contains(homeKey)) {
           DeviceEntry.Builder entry =
               entries.computeIfAbsent(ShardKeys.getSubject(key), DeviceLister::createEntry);
-          DeviceRecord record = cursor.parseValue(DeviceRecord.parser());
-          long pin = isRetired(record) ? 0 : record.getPin();
-          entry.putStores(homeKey, record.toBuilder().clearGrants().setPin(pin).build());
+          entry.putStores(homeKey, removeGrants(cursor.parseValue(DeviceRecord.parser())));
           if (entry.getStoresCount() == 2 * MAX_STORES_PER_SUBJECT) {
             removeOldStores(entry);
           }
@@ -84,6 +82,15 @@ public final class DeviceLister {
       }
     }
     return list.build();
+  }
+
+  /** Keeps what {@link #isRetired} reads. A retired store gets pin 0, as its own has ended. */
+  private static DeviceRecord removeGrants(DeviceRecord record) {
+    return record.toBuilder()
+        .setPin(isRetired(record) ? 0 : record.getPin())
+        .clearGrants()
+        .addGrants(record.getGrantsList().getLast().toBuilder().clearGrants())
+        .build();
   }
 
   private static DeviceEntry.Builder createEntry(String subject) {

@@ -69,6 +69,7 @@ final class DeviceListing {
             stores
                 .addObject()
                 .put("homeKey", HexFormat.of().toHexDigits(homeKey))
+                .put("retired", DeviceLister.isRetired(record))
                 .put("pin", Timestamps.format(record.getPin()))
                 .put("pinTime", cluster.formatTime(record.getPin()))
                 .put("lastSyncTime", cluster.formatTime(DeviceLister.getLastSync(record))));
