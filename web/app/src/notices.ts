@@ -1,6 +1,5 @@
 /** Outcomes that differ from what the rep sent. Each is kept until the rep acknowledges it. */
 import {
-  toDate,
   type CommittedVerdict,
   type Device,
   type Resolution,
@@ -34,7 +33,7 @@ export function recordNotices(device: Device, repName: string): void {
   const recordResolution = (transaction: Transaction, { resolvedBy, dismissed }: Resolution) => {
     // Only the resolution of the original decides the work. That of a failed retry does not.
     if (resolvedBy.author !== repName && listEarlierIds(transaction).length === 0) {
-      const cause = `${resolvedBy.author ?? "the office"} on ${formatTime(toDate(resolvedBy.commitTimestamp))}`;
+      const cause = `${resolvedBy.author ?? "the office"} on ${formatTime(device.toDate(resolvedBy.commitTimestamp))}`;
       if (dismissed) {
         addNotice(transaction, "dismissed", `This was dismissed by ${cause}. It was not applied.`);
       } else {

@@ -1,3 +1,4 @@
+import type { TimeCorrections } from "@nomadtree/sdk/generated/nomadtree/v1/time_pb";
 import { type Timestamp, toDate, toTimestamp } from "@nomadtree/sdk/model/ids";
 
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, {
@@ -15,10 +16,19 @@ const COUNT_FORMAT = new Intl.NumberFormat("en", {
   notation: "compact",
 });
 
-/** Returns the wall-clock part of a timestamp, which as a string is hexadecimal. */
+let timeCorrections: TimeCorrections | undefined;
+
+/** Applies to all later dates, unless a higher version is known. */
+export function updateTimeCorrections(reported: TimeCorrections | undefined): void {
+  if (reported && reported.version > (timeCorrections?.version ?? 0n)) {
+    timeCorrections = reported;
+  }
+}
+
+/** Returns the date of a timestamp, which as a string is hexadecimal. */
 export function toUnixMillis(timestamp: string | bigint): number {
   const digits = typeof timestamp === "string" ? (timestamp as Timestamp) : toTimestamp(timestamp);
-  return toDate(digits).getTime();
+  return toDate(digits, timeCorrections).getTime();
 }
 
 export function formatTime(unixMillis: number): string {

@@ -13,6 +13,7 @@ import {
 } from "@nomadtree/sdk/generated/nomadtree/v1/overview_pb";
 import { useEffect, useState } from "preact/hooks";
 import { createNoAnswerError, requestText } from "./api.js";
+import { updateTimeCorrections } from "./format.js";
 
 export const HISTORY_SECONDS = 900;
 
@@ -56,6 +57,7 @@ export function useOverview(): { overview?: Overview; error?: unknown } {
         const seconds = Math.min(HISTORY_SECONDS, Math.abs(elapsedSeconds) + OVERLAP_SECONDS);
         const text = await requestText("/v1/cluster/overview", { seconds });
         const reply = fromJsonString(OverviewResponseSchema, text, { ignoreUnknownFields: true });
+        reply.statuses.forEach((status) => updateTimeCorrections(status.timeCorrections));
         overview = createOverview(reply, overview?.samples ?? []);
         successMillis = Date.now();
         setState({ overview });

@@ -2,6 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { SubscriptionSchema } from "./generated/nomadtree/v1/tree_pb.js";
 import {
   parseTransactionId,
+  toDate,
   toTimestamp,
   type Timestamp,
   type TransactionId,
@@ -123,6 +124,11 @@ export class Device {
   /** Returns the timestamp of the replica, which is `ZERO_TIMESTAMP` before the first sync. */
   getWatermark(): Timestamp {
     return toTimestamp(this.#local.store.state.watermark);
+  }
+
+  /** Returns the date of a timestamp, with the cluster's corrections as of the last download. */
+  toDate(timestamp: Timestamp): Date {
+    return toDate(timestamp, this.#local.store.state.timeCorrections);
   }
 
   /** Returns the transactions that have no verdict, in queue order. */

@@ -7,7 +7,6 @@ export {
   parseTimestamp,
   parseTransactionId,
   ROOT_ID,
-  toDate,
   ZERO_TIMESTAMP,
   type NodeId,
   type Placement,

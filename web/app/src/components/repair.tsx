@@ -1,6 +1,5 @@
 /** Says in plain words why work was refused, and offers the matching way to send it again. */
 import {
-  toDate,
   type Add,
   type Amendments,
   type FieldWrite,
@@ -27,10 +26,11 @@ interface RepairProps extends CardProps {
 }
 
 export function Repair({ accounts, ...card }: CardProps & { accounts: Account[] }) {
+  const { device } = useSession();
   const { transaction, verdict } = card.failure;
   const cause =
     verdict.status === "refused"
-      ? `by ${verdict.conflict.author ?? "someone else"} on ${formatTime(toDate(verdict.conflict.commitTimestamp))}`
+      ? `by ${verdict.conflict.author ?? "someone else"} on ${formatTime(device.toDate(verdict.conflict.commitTimestamp))}`
       : "by the office";
   const props = { ...card, cause };
   const work = describeWork(transaction);

@@ -1,5 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import type { TimeCorrections } from "../generated/nomadtree/v1/time_pb.js";
 import { checkFormat } from "./errors.js";
 
 declare const brand: unique symbol;
@@ -59,9 +60,18 @@ export function toTimestamp(value: bigint): Timestamp {
   return formatKey(value) as Timestamp;
 }
 
-/** Returns the approximate wall-clock time of `timestamp`. */
-export function toDate(timestamp: Timestamp): Date {
-  return new Date(Number(parseKey(timestamp) >> MILLIS_SHIFT) + EPOCH_MILLIS);
+/** Returns the date of `timestamp` in a cluster that has `timeCorrections`. */
+export function toDate(timestamp: Timestamp, timeCorrections: TimeCorrections | undefined): Date {
+  const value = parseKey(timestamp);
+  let millis = (value >> MILLIS_SHIFT) + BigInt(EPOCH_MILLIS);
+  for (const { firstTimestamp, unixMillis, scaleShift } of timeCorrections?.corrections ?? []) {
+    if (value >= firstTimestamp) {
+      millis = unixMillis + ((value - firstTimestamp) >> (MILLIS_SHIFT - BigInt(scaleShift)));
+    } else if (millis > unixMillis) {
+      millis = unixMillis;
+    }
+  }
+  return new Date(Number(millis));
 }
 
 /** Returns the difference between two timestamps that are `millis` apart. */

@@ -52,6 +52,7 @@ export function advanceState(
     epoch,
     cursor,
     scope,
+    timeCorrections: end.timeCorrections,
     resumeToken: new Uint8Array(),
     coveredSequence: outbox.getCoveredSequence(watermark),
     epochOrigins: [...state.epochOrigins, ...newOrigins],

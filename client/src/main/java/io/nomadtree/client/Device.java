@@ -16,6 +16,7 @@ import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -23,6 +24,7 @@ import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -137,6 +139,12 @@ public final class Device implements AutoCloseable {
   /** Returns the timestamp of the replica, or 0 before the first sync. */
   public long getWatermark() {
     return local.getState().getWatermark();
+  }
+
+  /** Returns the date of a timestamp, with the cluster's corrections as of the last download. */
+  public Instant toInstant(long timestamp) {
+    return Instant.ofEpochMilli(
+        new Timeline(local.getState().getTimeCorrections()).toUnixMillis(timestamp));
   }
 
   /** Returns the transactions that have no verdict, in queue order. */

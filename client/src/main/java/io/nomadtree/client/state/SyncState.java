@@ -186,6 +186,7 @@ public final class SyncState {
         .setCursor(end.getCursor())
         .clearScope()
         .addAllScope(end.getScopeList())
+        .setTimeCorrections(end.getTimeCorrections())
         .clearResumeToken()
         .setCoveredSequence(outbox.getCoveredSequence(end.getWatermark()))
         .setServerEpoch(needsResend ? end.getEpoch() : state.getServerEpoch())

@@ -5,6 +5,7 @@ import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Subscription;
@@ -360,6 +361,10 @@ public final class Download {
             .setWatermark(watermark)
             .setCursor(services.signer().sign(TokenSigner.Purpose.CURSOR, createCursor()))
             .addAllScope(subscriptions);
+    Timeline timeline = services.clock().getTime().getTimeline();
+    if (timeline.getVersion() > 0) {
+      end.setTimeCorrections(timeline.toMessage());
+    }
     return flush(SyncFrame.newBuilder().setEnd(end), sink);
   }
 

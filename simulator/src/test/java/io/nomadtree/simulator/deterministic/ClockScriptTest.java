@@ -121,6 +121,9 @@ class ClockScriptTest extends ScriptedTestBase {
     commitStock();
     assertAllDated(commits.subList(1, commits.size()));
 
+    assertThat(rep.getDevice().toInstant(commits.getLast().timestamp).toEpochMilli())
+        .isEqualTo(getTime(1).getDateMillis(commits.getLast().timestamp));
+
     Timeline timeline = getTime(1).getTimeline();
     long laterMillis = getTrueMillis() + 29 * 365 * DAY_MILLIS;
     assertThat(timeline.toUnixMillis(timeline.toTimestamp(laterMillis))).isEqualTo(laterMillis);

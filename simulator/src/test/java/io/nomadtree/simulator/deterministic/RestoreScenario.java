@@ -7,6 +7,7 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
@@ -64,7 +65,8 @@ final class RestoreScenario {
       Epochs epochs,
       List<BackupPage> pages,
       List<Node> tree,
-      List<Verdict> verdicts) {}
+      List<Verdict> verdicts,
+      Timeline timeline) {}
 
   private final Random random;
   private final RandomTransactions transactions;
@@ -147,6 +149,12 @@ final class RestoreScenario {
     restore(restored);
     assertThat(readTree(WHOLE_TREE)).isEqualTo(restored.tree);
     assertThat(listVerdicts(Long.MAX_VALUE)).isEqualTo(restored.verdicts);
+    simulation.runFor(1000);
+    assertThat(
+            call(node -> CompletableFuture.completedFuture(node.getTime().getTimeline()))
+                .toMessage()
+                .getCorrectionsList())
+        .containsAll(restored.timeline.toMessage().getCorrectionsList());
     if (drains) {
       work(random.nextInt(10));
       drainAndCheck(failedIds);
@@ -186,8 +194,12 @@ final class RestoreScenario {
               ReadBackupPage.newBuilder().setSection(section).setTimestamp(timestamp), pages);
       work(3);
     }
+    Timeline timeline =
+        call(node -> CompletableFuture.completedFuture(node.getTime().getTimeline()));
+    readSection(ReadBackupPage.newBuilder().setSection(BackupSection.SETTINGS), pages);
     List<Node> tree = readTree(WHOLE_TREE.toBuilder().setTimestamp(timestamp).build());
-    return new Backup(timestamp, horizon, new Epochs(state), pages, tree, listVerdicts(timestamp));
+    return new Backup(
+        timestamp, horizon, new Epochs(state), pages, tree, listVerdicts(timestamp), timeline);
   }
 
   /** Returns the highest horizon. Each shard's section fits in one page. */
