@@ -6,6 +6,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.nomadtree.server.runtime.Environment;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,16 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     slices().matching("io.nomadtree.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void onlyTheClusterTimeReadsTheWallClock() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..server.time..")
+        .should()
+        .callMethod(Environment.class, "getWallClockMillis")
+        .check(CLASSES);
   }
 
   @Test

@@ -100,7 +100,7 @@ public final class Coordinator {
                               request,
                               leadership.getState(),
                               ancestors,
-                              leadership.getEnvironment().getWallClockMillis())),
+                              leadership.getTime().getCurrentTimestamp())),
                       result),
               result);
           return result;

@@ -39,13 +39,13 @@ record UploadContext(
     TransactionStore transactions,
     AncestorCache ancestors,
     Epochs epochs,
-    long wallClockMillis) {
+    long currentTimestamp) {
 
   /** A sync that changes nothing else is logged only if the recorded one is this old. */
   private static final long SYNC_TIME_RESOLUTION = Timestamps.fromDurationMillis(10_000);
 
   static UploadContext load(
-      UploadRequest request, ShardState state, AncestorCache ancestors, long wallClockMillis) {
+      UploadRequest request, ShardState state, AncestorCache ancestors, long currentTimestamp) {
     state.getEpochs().checkSyncEpoch(request.getEpoch());
     byte[] key = ShardKeys.getDeviceKey(request.getSubject(), request.getHomeKey());
     DeviceRecord device = Messages.load(DeviceRecord.parser(), state.getStore(), key);
@@ -60,7 +60,7 @@ record UploadContext(
         new TransactionStore(state.getStore()),
         ancestors,
         state.getEpochs().withOrigins(request.getEpochOriginsList()),
-        wallClockMillis);
+        currentTimestamp);
   }
 
   TransactionId createId(long nonce) {
@@ -141,11 +141,10 @@ record UploadContext(
     if (hasChanged) {
       updated.setUpdatedAt(clock);
     }
-    long now = Timestamps.fromUnixMillis(wallClockMillis);
     if (hasChanged
         || hasNewTransactions
-        || Math.abs(now - updated.getSyncedAt()) >= SYNC_TIME_RESOLUTION) {
-      updated.setSyncedAt(now);
+        || Math.abs(currentTimestamp - updated.getSyncedAt()) >= SYNC_TIME_RESOLUTION) {
+      updated.setSyncedAt(currentTimestamp);
     }
     return Objects.equals(updated.build(), device) ? null : updated.build();
   }

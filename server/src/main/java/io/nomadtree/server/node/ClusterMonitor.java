@@ -100,7 +100,8 @@ final class ClusterMonitor implements Transport.Receiver {
 
   private void sampleTraffic(ApiMetrics metrics) {
     history.addTotals(getUnixSecond(), metrics.readTotals());
-    scheduler.schedule(() -> sampleTraffic(metrics), 1000 - System.currentTimeMillis() % 1000);
+    scheduler.schedule(
+        () -> sampleTraffic(metrics), 1000 - core.getTime().estimateUnixMillis() % 1000);
   }
 
   private CompletableFuture<OverviewResponse> getOverview(
@@ -184,7 +185,7 @@ final class ClusterMonitor implements Transport.Receiver {
     transport.send(nodeId, Transport.Channel.MONITORING, message.build().toByteString());
   }
 
-  private static int getUnixSecond() {
-    return (int) (System.currentTimeMillis() / 1000);
+  private int getUnixSecond() {
+    return (int) (core.getTime().estimateUnixMillis() / 1000);
   }
 }
