@@ -39,7 +39,7 @@ final class ClusterMonitor implements Transport.Receiver {
   /** Some nodes may not have sampled the newest second yet, so it is withheld. */
   private static final int WITHHELD_SECONDS = 1;
 
-  private static final class Call {
+  private final class Call {
     final CompletableFuture<OverviewResponse> result = new CompletableFuture<>();
     final Set<Integer> pendingNodeIds = new HashSet<>();
     final Map<Integer, OverviewResponse> replies = new TreeMap<>();
