@@ -6,6 +6,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.nomadtree.server.runtime.Environment;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,16 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("..commit..", "..rpc..", "..replication..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheClusterTimeReadsTheWallClock() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..server.time..")
+        .should()
+        .callMethod(Environment.class, "getWallClockMillis")
         .check(CLASSES);
   }
 

@@ -58,7 +58,7 @@ class DataDirectoryTest {
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class).formatVersion()).isEqualTo(1);
     openAndClose(layout, 1);
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class))
-        .isEqualTo(new DataDirectory.Identity(3, owner));
+        .isEqualTo(new DataDirectory.Identity(4, owner));
   }
 
   @Test

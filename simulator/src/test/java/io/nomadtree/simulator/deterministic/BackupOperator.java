@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
@@ -145,6 +146,10 @@ final class BackupOperator {
    * Repeats {@code request} on random nodes, which can fail meanwhile, until one succeeds. Faults
    * can deny a shard its majority for good, so they end after many attempts.
    */
+  Timeline readTimeline() {
+    return call(node -> CompletableFuture.completedFuture(node.getTime().getTimeline()));
+  }
+
   private <T> T call(Function<NodeCore, CompletableFuture<T>> request) {
     for (int attempt = 0; attempt < 2 * MAX_ATTEMPTS_WITH_FAULTS; attempt++) {
       if (attempt == MAX_ATTEMPTS_WITH_FAULTS) {

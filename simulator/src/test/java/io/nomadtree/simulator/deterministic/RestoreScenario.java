@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.sync.SyncSession;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
@@ -36,7 +37,8 @@ final class RestoreScenario {
       ReadRequest.newBuilder().setPath("/").setMaxNodeCount(100_000).build();
 
   /** A backup, with the tree and verdicts that its cluster had at the timestamp. */
-  private record Backup(BackupOperator.Backup content, List<Node> tree, List<Verdict> verdicts) {}
+  private record Backup(
+      BackupOperator.Backup content, List<Node> tree, List<Verdict> verdicts, Timeline timeline) {}
 
   private final Random random;
   private final RandomTransactions transactions;
@@ -128,6 +130,9 @@ final class RestoreScenario {
     fleet.switchCluster(simulation, cluster);
     assertThat(backupOperator.readTree(WHOLE_TREE)).isEqualTo(restored.tree);
     assertThat(backupOperator.listVerdicts(Long.MAX_VALUE)).isEqualTo(restored.verdicts);
+    simulation.runFor(1000);
+    assertThat(backupOperator.readTimeline().toMessage().getCorrectionsList())
+        .containsAll(restored.timeline.toMessage().getCorrectionsList());
     if (drains) {
       work(random.nextInt(10));
       drainAndCheck(failedIds);
@@ -149,11 +154,13 @@ final class RestoreScenario {
   }
 
   private Backup createBackup() {
+    Timeline timeline = backupOperator.readTimeline();
     BackupOperator.Backup content = backupOperator.createBackup(this::startCommits, () -> work(3));
     return new Backup(
         content,
         backupOperator.readTree(WHOLE_TREE.toBuilder().setTimestamp(content.timestamp()).build()),
-        backupOperator.listVerdicts(content.timestamp()));
+        backupOperator.listVerdicts(content.timestamp()),
+        timeline);
   }
 
   /** Commits are then in progress at the timestamp, and no read of the tree has waited for them. */
