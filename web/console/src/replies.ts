@@ -58,6 +58,7 @@ export interface Operation {
   node?: string;
   parent?: string;
   into?: string;
+  withChildren?: boolean;
   field?: string;
   fields?: Record<string, Value>;
   value?: Value;
@@ -75,7 +76,7 @@ export interface Verdict {
   operationIndex?: number;
   guardFailure?: string;
   dependsOn?: string | null;
-  error?: { message: string };
+  error?: { code: string; message: string };
   conflict?: {
     transaction: string;
     operationIndex: number;
@@ -101,7 +102,33 @@ export interface InboxPage {
   nextAfter: string | null;
 }
 
+export interface RetryConflict {
+  transaction: string;
+  operationIndex: number;
+  message: string;
+  allowsConsent: boolean;
+  value?: Value;
+  parentPath?: string | null;
+  name?: string | null;
+  children?: string[];
+  discardCount?: number;
+  discards?: {
+    id: string;
+    path: string | null;
+    losesPosition: boolean;
+    fields: Record<string, Value>;
+  }[];
+}
+
+export interface BaseLostReply {
+  verdicts: Verdict[];
+  remaining: string[];
+  nextAfter: string | null;
+}
+
 export interface ResolutionReply {
+  base?: string;
+  conflicts?: RetryConflict[];
   verdicts: Verdict[];
   resolution: { dismissed: boolean; resolvedBy: { author: string | null } } | null;
 }

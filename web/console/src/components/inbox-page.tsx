@@ -1,11 +1,12 @@
 import { requestJson } from "../api.js";
 import { explainFailure } from "../explanations.js";
 import { useAction, useListing, type Notice } from "../hooks.js";
-import type { InboxPage as InboxReply, ResolutionReply } from "../replies.js";
+import type { BaseLostReply, InboxPage as InboxReply, ResolutionReply } from "../replies.js";
 import { NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
-import { RefusalCard } from "./refusal-card.js";
+import { RefusalCard, type Resolver } from "./refusal-card.js";
 
 const PAGE_SIZE = 20;
+const BASE_LOST_PAGE_SIZE = 200;
 
 export function InboxPage() {
   const { data, error, isLoading, isEmpty, reload, startSearch, paging } = useListing<InboxReply>(
@@ -14,8 +15,13 @@ export function InboxPage() {
     ({ transactions }) => transactions.length,
   );
   const { runAction, isRunning, notice } = useAction(reload);
-  const resolveRefusal = (action: "retry" | "dismiss", request: object) =>
-    runAction(async () => describeResolution(await requestJson(`/v1/inbox/${action}`, request)));
+  const resolveRefusal: Resolver = (action, request, onReply) =>
+    runAction(async () => {
+      const reply = await requestJson<ResolutionReply>(`/v1/inbox/${action}`, request);
+      onReply?.(reply);
+      return describeResolution(reply);
+    });
+  const hasLostBase = data?.transactions.some(({ verdict }) => verdict.error?.code === "BASE_LOST");
   return (
     <>
       <div class="page-heading">
@@ -30,6 +36,11 @@ export function InboxPage() {
       <ReplyState data={data} error={error} />
       {isEmpty && <p class="card empty">No unresolved transaction was found.</p>}
       <fieldset class="stack" disabled={isRunning || isLoading}>
+        {hasLostBase === true && (
+          <button onClick={() => runAction(retryBaseLost)}>
+            Retry all work that a restore left waiting
+          </button>
+        )}
         {data?.transactions.map((refusal) => (
           <RefusalCard key={refusal.transaction} refusal={refusal} onResolve={resolveRefusal} />
         ))}
@@ -39,7 +50,22 @@ export function InboxPage() {
   );
 }
 
-function describeResolution({ verdicts, resolution }: ResolutionReply): Notice {
+async function retryBaseLost(): Promise<Notice> {
+  let committedCount = 0;
+  let remainingCount = 0;
+  let after: string | null | undefined;
+  while (after !== null) {
+    const request = { after, limit: BASE_LOST_PAGE_SIZE };
+    const page = await requestJson<BaseLostReply>("/v1/inbox/retry-base-lost", request);
+    committedCount += page.verdicts.length;
+    remainingCount += page.remaining.length;
+    after = page.nextAfter;
+  }
+  const text = `Committed: ${committedCount}. Still waiting: ${remainingCount}.`;
+  return { text, isError: remainingCount > 0 };
+}
+
+function describeResolution({ verdicts, resolution, conflicts = [] }: ResolutionReply): Notice {
   const outcome = resolution?.dismissed ? "dismissed" : "retried";
   if (resolution && verdicts[0]?.status !== "committed") {
     const author = resolution.resolvedBy.author ?? "Someone else";
@@ -49,6 +75,12 @@ function describeResolution({ verdicts, resolution }: ResolutionReply): Notice {
   if (failure) {
     const subject = resolution ? "The retry committed, but a dependent transaction" : "The request";
     return { text: `${subject} failed. ${explainFailure(failure)}`, isError: true };
+  }
+  if (conflicts.length > 0) {
+    const text = resolution
+      ? "The retry committed, but a dependent transaction has conflicts, and stays in the inbox."
+      : "Nothing was applied. The card lists the conflicts of the retry.";
+    return { text, isError: true };
   }
   const text = resolution?.dismissed ? "The transaction is dismissed." : "The retry committed.";
   return { text, isError: false };

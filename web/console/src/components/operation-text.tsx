@@ -9,7 +9,7 @@ export function OperationText({ operation }: { operation: Operation }) {
   return (
     <div class="operation">
       <p>
-        <b>{op}</b>{" "}
+        <b>{operation.withChildren === true ? "mergeWithChildren" : op}</b>{" "}
         {linkedId === undefined ? (
           <code>{subject}</code>
         ) : (

@@ -1,23 +1,48 @@
 import { useState } from "preact/hooks";
 import { explainFailure } from "../explanations.js";
-import type { Operation, Refusal, Verdict } from "../replies.js";
+import type { Operation, Refusal, ResolutionReply, Verdict } from "../replies.js";
 import { Badge, NodeLink, Timestamp } from "./controls.js";
 import { OperationText } from "./operation-text.js";
+import { RetryConflicts } from "./retry-conflicts.js";
 
 const OPERATIONS_PER_PAGE = 100;
 
-/** A failed transaction beside the operation that it conflicts with. */
-export function RefusalCard(props: {
-  refusal: Refusal;
-  onResolve: (action: "retry" | "dismiss", request: object) => void;
-}) {
-  const { refusal, onResolve } = props;
+export type Resolver = (
+  action: "retry" | "dismiss",
+  request: object,
+  onReply?: (reply: ResolutionReply) => void,
+) => void;
+
+/** The newest attempt of failed work, beside the operation that it conflicts with. */
+export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolve: Resolver }) {
   const { transaction, author, metadata, verdict, operations } = refusal;
   const [skip, setSkip] = useState<number[]>([]);
   const [replacement, setReplacement] = useState("");
+  const [trial, setTrial] = useState<ResolutionReply>();
+  const [consent, setConsent] = useState<number[]>([]);
   const failed = operations.find(({ operationIndex }) => operationIndex === verdict.operationIndex);
   const endedNode = findEndedNode(verdict, failed);
   const redirects = endedNode !== null && replacement !== "" ? { [endedNode]: replacement } : {};
+  const conflicts = trial?.conflicts?.filter((each) => each.transaction === transaction) ?? [];
+
+  // A consent covers only the snapshot that the card shows, and only with the same amendments.
+  const retry = () =>
+    onResolve(
+      "retry",
+      { transaction, skip, redirects, ...(consent.length > 0 && { consent, base: trial?.base }) },
+      (reply) => {
+        setTrial(reply);
+        setConsent([]);
+      },
+    );
+  const clearTrial = () => {
+    setTrial(undefined);
+    setConsent([]);
+  };
+  const changeSkip = (indexes: number[]) => {
+    setSkip(indexes);
+    clearTrial();
+  };
   return (
     <article class="card refusal">
       <header>
@@ -37,14 +62,17 @@ export function RefusalCard(props: {
         </section>
         <Conflict refusal={refusal} />
       </div>
-      {operations.length > 1 && <OperationList refusal={refusal} skip={skip} onSkip={setSkip} />}
+      {operations.length > 1 && <OperationList refusal={refusal} skip={skip} onSkip={changeSkip} />}
+      {conflicts.length > 0 && (
+        <RetryConflicts conflicts={conflicts} operations={operations} consent={consent} onConsent={setConsent} />
+      )}
       <footer>
         {endedNode !== null && (
           <label>
             Instead of <NodeLink id={endedNode}>the deleted node</NodeLink>, use
             <input
               placeholder="Path or node ID"
-              onInput={(event) => setReplacement(event.currentTarget.value.trim())}
+              onInput={(event) => { setReplacement(event.currentTarget.value.trim()); clearTrial(); }}
             />
           </label>
         )}
@@ -58,9 +86,10 @@ export function RefusalCard(props: {
         </button>
         <button
           class="primary"
+          disabled={conflicts.some((each) => each.allowsConsent && !consent.includes(each.operationIndex))}
           onClick={() =>
             confirm("Apply this transaction, and those that depend on it, to the current tree?") &&
-            onResolve("retry", { transaction, skip, redirects })
+            retry()
           }
         >
           Retry{skip.length > 0 && ` without ${skip.length} of its operations`}

@@ -17,8 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The rules for retrying and dismissing failed transactions, shared by devices and the server. */
 public final class Resolutions {
@@ -30,6 +28,11 @@ public final class Resolutions {
   /** Returns the ID that all attempts of the work of {@code attempt} share. */
   public static TransactionId getFirstAttempt(Transaction attempt) {
     return attempt.hasFirstAttempt() ? attempt.getFirstAttempt() : attempt.getId();
+  }
+
+  /** Returns the newest attempt of an entry of the server's inbox. */
+  public static TransactionRecord getLatestAttempt(TransactionRecord entry) {
+    return entry.hasLatestAttempt() ? entry.getLatestAttempt() : entry;
   }
 
   /** Returns whether a restore lost the state that the failed transaction was made on. */
@@ -111,37 +114,5 @@ public final class Resolutions {
       firstAttempts.put(record.getTransaction().getId(), getFirstAttempt(record.getTransaction()));
     }
     return firstAttempts;
-  }
-
-  /** Throws {@code MALFORMED} unless a retry may replace or skip the operation at {@code index}. */
-  public static void checkAmendable(Transaction original, int index) {
-    if (index < 0 || index >= original.getOperationsCount()) {
-      throw new NomadtreeException(
-          ErrorCode.MALFORMED,
-          "operation index " + index + " is outside 0.." + (original.getOperationsCount() - 1));
-    }
-    if (original.getOperations(index).hasResolve()) {
-      throw new NomadtreeException(
-          ErrorCode.MALFORMED,
-          "operation " + index + " is a resolve, which keeps the original from committing twice");
-    }
-  }
-
-  /**
-   * Returns an appender for the copy of an operation. It replaces the keys of {@code newIds} with
-   * their values, and adds the first node that it creates as the new ID of {@code formerId}.
-   */
-  public static Function<Operation, @Nullable NodeId> createMappingAppender(
-      Function<Operation, @Nullable NodeId> appender,
-      Map<NodeId, NodeId> newIds,
-      @Nullable NodeId formerId) {
-    return operation -> {
-      NodeId newId =
-          appender.apply(Operations.mapNodes(operation, id -> newIds.getOrDefault(id, id)));
-      if (formerId != null && newId != null) {
-        newIds.putIfAbsent(formerId, newId);
-      }
-      return newId;
-    };
   }
 }

@@ -25,11 +25,6 @@ record DeviceOperationSink(TransactionBuilder transaction) implements OperationS
   }
 
   @Override
-  public void appendMergeWithChildren(NodeId node, NodeId into) {
-    transaction.mergeWithChildren(node, into);
-  }
-
-  @Override
   public long nextRandomLong() {
     return ThreadLocalRandom.current().nextLong();
   }

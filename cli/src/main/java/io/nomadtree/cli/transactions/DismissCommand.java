@@ -1,15 +1,18 @@
 package io.nomadtree.cli.transactions;
 
-import io.nomadtree.client.Device;
-import io.nomadtree.client.state.SavedTransaction;
-import io.nomadtree.protocol.TransactionRecord;
-import java.util.List;
+import io.nomadtree.server.json.Json;
+import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "dismiss", description = "Resolve a refusal without applying it.")
+@SuppressWarnings("NullAway.Init")
 final class DismissCommand extends ResolvingCommand {
+  @Parameters(paramLabel = "ID", description = "The refused or invalid transaction.")
+  private String id;
+
   @Override
-  List<SavedTransaction> resolveRefusal(TransactionRecord refusal, Device device) {
-    return List.of(device.dismiss(refusal.getTransaction().getId(), List.of(refusal)));
+  boolean resolveFailures() throws IOException, InterruptedException {
+    return areAllCommitted(postAction("dismiss", Json.createObject().put("transaction", id)));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.device.EndpointConnection;
 import io.nomadtree.client.ServerClient;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
@@ -77,7 +78,8 @@ abstract class ListingCommand implements Callable<Integer> {
     // JSON is UTF-8 whatever the locale.
     PrintWriter output =
         printsJson ? new PrintWriter(System.out, true, UTF_8) : spec.commandLine().getOut();
-    for (TransactionRecord record : page.getRecordsList()) {
+    for (TransactionRecord entry : page.getRecordsList()) {
+      TransactionRecord record = Resolutions.getLatestAttempt(entry);
       output.println(
           printsJson
               ? Json.format(TransactionJson.formatRecord(record))

@@ -1,113 +1,90 @@
 package io.nomadtree.cli.transactions;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.device.EndpointConnection;
-import io.nomadtree.client.Device;
+import io.nomadtree.cli.office.JsonClient;
 import io.nomadtree.client.ServerClient;
-import io.nomadtree.client.connection.ClientOptions;
-import io.nomadtree.client.state.SavedTransaction;
-import io.nomadtree.client.store.DeviceState;
-import io.nomadtree.client.store.MemoryStore;
-import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
-import io.nomadtree.protocol.ReadRequest;
-import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionRecord;
-import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
-import java.time.Duration;
-import java.util.List;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /**
- * A command that resolves one refusal through a temporary device. The device downloads nothing, so
- * it leaves no pin behind. Running the command again is safe, because one resolution at most
- * commits. The exit code is 0 only if everything committed.
+ * A command that resolves failed transactions through the inbox's API. Running it again is safe,
+ * because one resolution at most commits. The exit code is 0 only if everything committed.
  */
 @SuppressWarnings("NullAway.Init")
 abstract class ResolvingCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
-  @Spec private CommandSpec spec;
+  @Spec CommandSpec spec;
   @Mixin private ConnectionOptions connection;
 
-  @Parameters(paramLabel = "ID", description = "The refused or invalid transaction.")
-  private String id;
+  private JsonClient client;
+  private ServerClient server;
+  private VerdictExplainer explainer;
 
-  /** Queues the transactions that resolve {@code refusal}. */
-  abstract List<SavedTransaction> resolveRefusal(TransactionRecord refusal, Device device);
+  /** Returns whether nothing is left unresolved. */
+  abstract boolean resolveFailures() throws IOException, InterruptedException;
 
   @Override
-  public Integer call() {
-    ClientOptions options = EndpointConnection.createClientOptions(connection);
-    try (ServerClient server = new ServerClient(options)) {
-      TransactionRecord refusal = findRefusal(server);
-      try (Device device = Device.open(createStore(server), options)) {
-        List<SavedTransaction> saved = resolveRefusal(refusal, device);
-        return reportResult(saved, device.upload(TIMEOUT), new VerdictExplainer(server));
-      }
+  public Integer call() throws IOException, InterruptedException {
+    client = new JsonClient(connection.resolve());
+    try (ServerClient opened =
+        new ServerClient(EndpointConnection.createClientOptions(connection))) {
+      server = opened;
+      explainer = new VerdictExplainer(server);
+      return resolveFailures() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
 
-  private TransactionRecord findRefusal(ServerClient server) {
-    List<TransactionRecord> records =
-        server.findTransactions(
-            FindTransactionsRequest.newBuilder().setTransaction(TransactionIds.parse(id)).build());
-    if (records.isEmpty()) {
-      throw new NomadtreeException(ErrorCode.NOT_FOUND, "transaction " + id + " has no verdict");
+  final PrintWriter getOutput() {
+    return spec.commandLine().getOut();
+  }
+
+  /** Posts {@code request} to {@code /v1/inbox/ACTION}, and explains the verdicts of the reply. */
+  final JsonNode postAction(String action, ObjectNode request)
+      throws IOException, InterruptedException {
+    JsonNode reply = client.post("/v1/inbox/" + action, request);
+    for (JsonNode verdict : reply.get("verdicts")) {
+      getOutput().println(explainer.explain(loadRecord(verdict.get("transaction").textValue())));
     }
-    TransactionRecord record = records.getFirst();
-    if (record.hasResolution()) {
+    if (reply.get("verdicts").isEmpty() && reply.hasNonNull("resolution")) {
+      String id = request.get("transaction").textValue();
       throw new NomadtreeException(
           ErrorCode.NOT_FOUND,
-          "transaction "
-              + id
-              + " is already resolved. "
-              + new VerdictExplainer(server).explainResolution(record));
+          "transaction %s is already resolved. %s"
+              .formatted(id, explainer.explainResolution(loadFirstAttempt(id))));
     }
-    return record;
+    return reply;
   }
 
-  /** Returns an empty store whose base is the current snapshot. */
-  private static MemoryStore createStore(ServerClient server) {
-    ReadResponse root = server.readPage(ReadRequest.newBuilder().setPath("/").setDepth(0).build());
-    MemoryStore store = new MemoryStore();
-    store.writeEntries(
-        DeviceState.newBuilder()
-            .setWatermark(root.getTimestamp())
-            .setEpoch(root.getEpoch())
-            .build(),
-        List.of());
-    return store;
+  static boolean areAllCommitted(JsonNode reply) {
+    return reply
+        .get("verdicts")
+        .valueStream()
+        .allMatch(verdict -> verdict.get("status").textValue().equals("committed"));
   }
 
-  private int reportResult(
-      List<SavedTransaction> saved, SyncResult result, VerdictExplainer explainer) {
-    boolean areAllCommitted = true;
-    for (int index = 0; index < result.verdicts().size(); index++) {
-      Verdict verdict = result.verdicts().get(index);
-      areAllCommitted &= verdict.getStatus() == VerdictStatus.COMMITTED;
-      TransactionRecord record =
-          TransactionRecord.newBuilder()
-              .setTransaction(saved.get(index).transaction())
-              .setVerdict(verdict)
-              .build();
-      spec.commandLine().getOut().println(explainer.explain(record));
-    }
-    if (result.pendingCount() > 0) {
-      throw new NomadtreeException(
-          ErrorCode.UNAVAILABLE,
-          "%d of %d transactions got no verdict (%s); 'transactions inbox' shows what is unresolved"
-              .formatted(result.pendingCount(), saved.size(), result.lastFailure()));
-    }
-    return areAllCommitted ? ExitCode.OK : ExitCode.SOFTWARE;
+  private TransactionRecord loadFirstAttempt(String id) {
+    TransactionRecord record = loadRecord(id);
+    return record.getTransaction().hasFirstAttempt()
+        ? loadRecord(TransactionIds.format(record.getTransaction().getFirstAttempt()))
+        : record;
+  }
+
+  private TransactionRecord loadRecord(String id) {
+    return server
+        .findTransactions(
+            FindTransactionsRequest.newBuilder().setTransaction(TransactionIds.parse(id)).build())
+        .getFirst();
   }
 }

@@ -1,23 +1,28 @@
 package io.nomadtree.cli.transactions;
 
-import io.nomadtree.client.Device;
-import io.nomadtree.client.Retry;
-import io.nomadtree.client.ServerClient;
-import io.nomadtree.client.state.SavedTransaction;
-import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.FindTransactionsRequest;
-import io.nomadtree.protocol.TransactionRecord;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.server.json.Json;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "retry",
-    description = "Make a refused transaction and its dependents again, on the current tree.")
+    description =
+        "Replay a refused transaction and its dependents, unless they overwrite unseen data.")
+@SuppressWarnings("NullAway.Init")
 final class RetryCommand extends ResolvingCommand {
+  @Parameters(paramLabel = "ID", description = "The refused or invalid transaction.")
+  private String id;
+
   @Option(
       names = "--redirect",
       paramLabel = "FROM=TO",
@@ -32,24 +37,39 @@ final class RetryCommand extends ResolvingCommand {
       description = "Leave out these operations of the transaction, counted from 0.")
   private List<Integer> skippedIndexes = new ArrayList<>();
 
-  @Override
-  List<SavedTransaction> resolveRefusal(TransactionRecord refusal, Device device) {
-    ServerClient server = device.getServer();
-    List<TransactionRecord> refusals =
-        server.findTransactions(
-            FindTransactionsRequest.newBuilder()
-                .setAuthor(refusal.getAuthor())
-                .setUnresolvedOnly(true)
-                .setAfterTimestamp(refusal.getVerdict().getTimestamp() - 1)
-                .build());
-    Retry retry = Retry.of(refusal.getTransaction().getId(), refusals);
-    redirects.forEach(
-        (from, to) -> retry.redirect(resolveNode(from, server), resolveNode(to, server)));
-    skippedIndexes.forEach(retry::skipOperation);
-    return device.retry(retry);
-  }
+  @Option(
+      names = "--consent",
+      paramLabel = "INDEX",
+      split = ",",
+      description = "Let these operations overwrite or discard what was listed. Needs --base.")
+  private List<Integer> consentedIndexes = new ArrayList<>();
 
-  private static NodeId resolveNode(String node, ServerClient server) {
-    return node.startsWith("/") ? server.resolvePath(node) : NodeId.parse(node);
+  @Option(
+      names = "--base",
+      paramLabel = "TIMESTAMP",
+      description = "The snapshot for which the command listed the conflicts.")
+  private @Nullable String base;
+
+  @Option(names = "--dry-run", description = "Only list the conflicts.")
+  private boolean isDryRun;
+
+  @Override
+  boolean resolveFailures() throws IOException, InterruptedException {
+    if (base == null && !consentedIndexes.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(), "--consent needs the --base that was printed with the conflicts");
+    }
+    ObjectNode request =
+        Json.createObject().put("transaction", id).put("base", base).put("dryRun", isDryRun);
+    redirects.forEach(request.putObject("redirects")::put);
+    skippedIndexes.forEach(request.putArray("skip")::add);
+    consentedIndexes.forEach(request.putArray("consent")::add);
+    JsonNode reply = postAction("retry", request);
+
+    ConflictExplainer.explainConflicts(reply).forEach(getOutput()::println);
+    if (isDryRun && reply.get("conflicts").isEmpty()) {
+      getOutput().println("The retry has no conflict.");
+    }
+    return reply.get("conflicts").isEmpty() && areAllCommitted(reply);
   }
 }

@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "transactions",
     description = "Find transactions, explain their verdicts, and resolve refusals.",
-    subcommands = {FindCommand.class, InboxCommand.class, RetryCommand.class, DismissCommand.class})
+    subcommands = {
+      FindCommand.class,
+      InboxCommand.class,
+      RetryCommand.class,
+      RetryBaseLostCommand.class,
+      DismissCommand.class
+    })
 public final class TransactionsCommand {}

@@ -36,6 +36,13 @@ final class VerdictExplainer {
   /** Returns a heading and indented sentences. Control characters in users' text are replaced. */
   String explain(TransactionRecord record) {
     List<String> lines = new ArrayList<>(List.of(formatHeading(record)));
+    if (record.getTransaction().hasFirstAttempt()) {
+      lines.add(
+          "It is a retry of transaction %s%s."
+              .formatted(
+                  TransactionIds.format(record.getTransaction().getFirstAttempt()),
+                  record.getFirstAuthor().isEmpty() ? "" : ", from " + record.getFirstAuthor()));
+    }
     if (record.getVerdict().getStatus() == VerdictStatus.COMMITTED) {
       explainCommit(record, lines);
     } else {
@@ -171,8 +178,9 @@ final class VerdictExplainer {
       case EXPECT_CHILDREN ->
           "expectChildren of " + describeNode(record, operation.getExpectChildren().getNode());
       case MERGE ->
-          "merge %s into %s"
+          "%s %s into %s"
               .formatted(
+                  operation.getMerge().getWithChildren() ? "mergeWithChildren" : "merge",
                   describeNode(record, operation.getMerge().getNode()),
                   describeNode(record, operation.getMerge().getInto()));
       case RESOLVE -> "resolve " + TransactionIds.format(operation.getResolve().getTransaction());

@@ -39,7 +39,7 @@ class LocalViewAgreementTest extends ClusterTestBase {
           "{'op':'expectChildren','node':'%1$s'}",
           "{'op':'delete','node':'%2$s'}",
           "{'op':'merge','node':'%2$s','into':'%1$s'}",
-          "{'op':'merge','node':'%2$s','into':'%1$s','moveChildren':true}");
+          "{'op':'merge','node':'%2$s','into':'%1$s','withChildren':true}");
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 18, 20})

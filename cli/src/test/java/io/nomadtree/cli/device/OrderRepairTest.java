@@ -49,8 +49,8 @@ class OrderRepairTest extends ClusterTestBase {
     rep.sync();
     placeOrder("~/west/bolt", "first");
     placeOrder("~/west/bolt", "second");
-    office.transact("{'op':'merge','node':'~/west/bolt','into':'~/west/acme','moveChildren':true}");
-    office.commit("{'op':'merge','node':'~/west/acme','into':'~/east','moveChildren':true}");
+    office.transact("{'op':'merge','node':'~/west/bolt','into':'~/west/acme','withChildren':true}");
+    office.commit("{'op':'merge','node':'~/west/acme','into':'~/east','withChildren':true}");
 
     assertThat(rep.syncCommit().get("redirects").findValuesAsText("to"))
         .contains(rep.getId("~/east"));

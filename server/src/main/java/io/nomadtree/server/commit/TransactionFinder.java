@@ -1,9 +1,13 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -33,13 +37,14 @@ public final class TransactionFinder {
     TransactionStore transactions = new TransactionStore(store);
     if (request.hasTransaction()) {
       StoredTransaction stored = transactions.loadTransaction(request.getTransaction());
-      TransactionRecord record = stored == null ? null : loadMatch(transactions, stored, request);
+      TransactionRecord record =
+          stored == null ? null : loadMatch(store, transactions, stored, request);
       return (record == null ? response : response.addRecords(record)).build();
     }
     long byteCount = 0;
     try (var cursor = new VerdictCursor(store, selectIndex(request), request.getAfterTimestamp())) {
       for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
-        TransactionRecord record = loadMatch(transactions, stored, request);
+        TransactionRecord record = loadMatch(store, transactions, stored, request);
         if (record != null && range.contains(stored.getVerdict().getTransaction().getHomeKey())) {
           if (response.getRecordsCount() == request.getMaxRecordCount()
               || byteCount > MAX_PAGE_BYTES) {
@@ -112,15 +117,20 @@ public final class TransactionFinder {
   }
 
   private static @Nullable TransactionRecord loadMatch(
-      TransactionStore transactions, StoredTransaction stored, FindTransactionsRequest request) {
+      KeyValueStore store,
+      TransactionStore transactions,
+      StoredTransaction stored,
+      FindTransactionsRequest request) {
     TransactionRecord.Builder record = createRecord(stored);
     Transaction transaction = record.getTransaction();
     Resolution resolution =
         stored.getVerdict().getStatus() == VerdictStatus.COMMITTED
             ? null
-            : transactions.loadResolution(transaction.getId());
+            : transactions.loadResolution(Resolutions.getFirstAttempt(transaction));
     boolean isUnresolved =
-        stored.getVerdict().getStatus() != VerdictStatus.COMMITTED && resolution == null;
+        stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
+            && !transaction.hasFirstAttempt()
+            && resolution == null;
     boolean isMatch =
         stored.getVerdict().getTimestamp() > request.getAfterTimestamp()
             && (request.getBusinessKey().isEmpty()
@@ -131,6 +141,37 @@ public final class TransactionFinder {
     if (!isMatch) {
       return null;
     }
+    if (request.getUnresolvedOnly()) {
+      addLatestAttempt(store, record);
+    }
     return (resolution == null ? record : record.setResolution(resolution)).build();
+  }
+
+  /**
+   * Any subject can upload a transaction that names a first attempt. That of another subject counts
+   * only if it got past its {@code resolve}, which needs the administrator role.
+   */
+  private static void addLatestAttempt(KeyValueStore store, TransactionRecord.Builder entry) {
+    TransactionId id = entry.getTransaction().getId();
+    byte[] prefix = ShardKeys.TransactionIndex.FAILED_RETRIES.getPrefix(TransactionIds.format(id));
+    StoredTransaction latest = null;
+    try (var cursor = new VerdictCursor(store, prefix, entry.getVerdict().getTimestamp())) {
+      for (StoredTransaction retry; (retry = cursor.readNext()) != null; ) {
+        Verdict verdict = retry.getVerdict();
+        boolean isPastResolve =
+            verdict.getOperationIndex() > 0
+                && verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED;
+        if (verdict.getTransaction().getHomeKey() == id.getHomeKey()
+            && (isPastResolve || retry.getAuthor().equals(entry.getAuthor()))) {
+          latest = retry;
+        }
+      }
+    }
+    if (latest != null) {
+      entry.setLatestAttempt(
+          createRecord(latest)
+              .setFirstAuthor(
+                  latest.getAuthor().equals(entry.getAuthor()) ? "" : entry.getAuthor()));
+    }
   }
 }

@@ -4,20 +4,25 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.DeviceQuery;
+import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.StoreQuery;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
+import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.HashSet;
 import java.util.List;
@@ -95,6 +100,23 @@ public final class InspectionService {
                 StoredTransaction stored =
                     new TransactionStore(store).loadTransaction(request.getTransaction());
                 return stored == null ? response : response.setTransaction(stored);
+              });
+      case FIRST_ATTEMPTS ->
+          readLatest(
+              store -> {
+                TransactionStore transactions = new TransactionStore(store);
+                for (TransactionId id : request.getFirstAttempts().getIdsList()) {
+                  response.getFirstAttemptsBuilder().addIds(transactions.loadFirstAttempt(id));
+                }
+                return response;
+              });
+      case STORE ->
+          readLatest(
+              store -> {
+                StoreQuery query = request.getStore();
+                byte[] key = ShardKeys.getDeviceKey(query.getSubject(), query.getHomeKey());
+                DeviceRecord device = Messages.load(DeviceRecord.parser(), store, key);
+                return device == null ? response : response.setStore(device);
               });
       case DEVICES ->
           readLatest(

@@ -64,13 +64,7 @@ public final class OperationParser {
   }
 
   private void appendOperation(Arguments json) {
-    Operation operation = parseOperation(json).build();
-    if (json.getFlag("moveChildren")) {
-      sink.appendMergeWithChildren(
-          NodeId.of(operation.getMerge().getNode()), NodeId.of(operation.getMerge().getInto()));
-      return;
-    }
-    NodeId createdNode = sink.appendOperation(operation);
+    NodeId createdNode = sink.appendOperation(parseOperation(json).build());
     if (createdNode != null
         && json.hasValue("as")
         && labels.putIfAbsent(json.getText("as"), createdNode) != null) {
@@ -119,9 +113,12 @@ public final class OperationParser {
         yield operation.setDelete(Delete.newBuilder().setNode(getNode(json, "node")));
       }
       case "merge" -> {
-        json.allowKeys("op", "node", "into", "moveChildren");
+        json.allowKeys("op", "node", "into", "withChildren");
         yield operation.setMerge(
-            Merge.newBuilder().setNode(getNode(json, "node")).setInto(getNode(json, "into")));
+            Merge.newBuilder()
+                .setNode(getNode(json, "node"))
+                .setInto(getNode(json, "into"))
+                .setWithChildren(json.getFlag("withChildren")));
       }
       default ->
           throw Arguments.createMalformed(

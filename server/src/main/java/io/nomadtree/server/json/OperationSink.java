@@ -15,9 +15,6 @@ public interface OperationSink {
   /** Adds {@code operation}, and returns the node that an insert or ensure yields. */
   @Nullable NodeId appendOperation(Operation operation);
 
-  /** Adds the moves that rescue the children of {@code node}, and then its merge. */
-  void appendMergeWithChildren(NodeId node, NodeId into);
-
   /** Returns the random bits of a new placement key. */
   long nextRandomLong();
 }

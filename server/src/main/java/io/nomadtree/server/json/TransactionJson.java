@@ -41,6 +41,9 @@ public final class TransactionJson {
     if (!record.getAuthor().isEmpty()) {
       json.put("author", record.getAuthor());
     }
+    if (!record.getFirstAuthor().isEmpty()) {
+      json.put("firstAuthor", record.getFirstAuthor());
+    }
     return record.hasResolution() ? json.set("resolution", formatResolution(record)) : json;
   }
 
@@ -72,6 +75,9 @@ public final class TransactionJson {
         Json.createObject()
             .put("transaction", TransactionIds.format(transaction.getId()))
             .put("base", formatTimestamp(transaction.getBase()));
+    if (transaction.hasFirstAttempt()) {
+      json.put("firstAttempt", TransactionIds.format(transaction.getFirstAttempt()));
+    }
     json.set("metadata", formatMetadata(transaction.getMetadata()));
     ArrayNode operations = json.putArray("operations");
     for (int index = 0; index < transaction.getOperationsCount(); index++) {
@@ -189,9 +195,13 @@ public final class TransactionJson {
       case DELETE -> json.put("node", formatNode(operation.getDelete().getNode()));
       case EXPECT -> addExpect(json, operation.getExpect());
       case EXPECT_CHILDREN -> json.put("node", formatNode(operation.getExpectChildren().getNode()));
-      case MERGE ->
-          json.put("node", formatNode(operation.getMerge().getNode()))
-              .put("into", formatNode(operation.getMerge().getInto()));
+      case MERGE -> {
+        json.put("node", formatNode(operation.getMerge().getNode()))
+            .put("into", formatNode(operation.getMerge().getInto()));
+        if (operation.getMerge().getWithChildren()) {
+          json.put("withChildren", true);
+        }
+      }
       case RESOLVE ->
           json.put("transaction", TransactionIds.format(operation.getResolve().getTransaction()))
               .put("dismissed", operation.getResolve().getDismissed());

@@ -49,6 +49,7 @@ public final class BackOffice {
         createEndpoint("GET /v1/transactions", TransactionListing::listTransactions),
         createEndpoint("GET /v1/inbox", TransactionListing::listInbox),
         createEndpoint("POST /v1/inbox/retry", InboxActions::retry),
+        createEndpoint("POST /v1/inbox/retry-base-lost", LostBaseRetry::retryPage),
         createEndpoint("POST /v1/inbox/dismiss", InboxActions::dismiss));
   }
 

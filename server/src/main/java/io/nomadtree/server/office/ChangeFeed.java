@@ -39,7 +39,11 @@ final class ChangeFeed {
 
   private ChangeFeed(ClusterAccess cluster, Arguments request) {
     this.cluster = cluster;
-    formatter = new EventFormatter(cluster, cluster.checkReadable(request.getText("path", "/")));
+    formatter =
+        new EventFormatter(
+            cluster,
+            cluster.checkReadable(request.getText("path", "/")),
+            /* expandsMerges= */ true);
     label = request.hasValue("label") ? request.getText("label") : null;
     maxCount = request.getLimit(DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT);
     position = findStart(cluster, request).timestamp();

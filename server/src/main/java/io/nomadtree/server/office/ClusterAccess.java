@@ -19,6 +19,7 @@ import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
@@ -68,6 +69,11 @@ record ClusterAccess(
     } catch (CompletionException e) {
       throw Futures.toError(e);
     }
+  }
+
+  ClusterAccess withPrincipal(Principal other) {
+    return new ClusterAccess(
+        service, reads, executor, other, memoryReserver, transactionLoadPermits);
   }
 
   /** Reserves heap for a reply that holds so many bytes of messages, and characters, in all. */
@@ -174,6 +180,17 @@ record ClusterAccess(
     InspectionResponse response =
         callOwner(id.getHomeKey(), InspectionRequest.newBuilder().setTransaction(id));
     return response.hasTransaction() ? response.getTransaction() : null;
+  }
+
+  /** Returns the first attempt of each of {@code ids}, which is itself unless it is a retry. */
+  Map<TransactionId, TransactionId> findFirstAttempts(Collection<TransactionId> ids) {
+    return callOwners(
+        ids,
+        id -> new NodeId(id.getHomeKey(), 0, 0),
+        shardIds ->
+            InspectionRequest.newBuilder()
+                .setFirstAttempts(TransactionIdList.newBuilder().addAllIds(shardIds)),
+        response -> response.getFirstAttempts().getIdsList());
   }
 
   InspectionResponse callOwner(long placementKey, InspectionRequest.Builder request) {

@@ -5,16 +5,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import io.nomadtree.core.AppliedOperation;
-import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolve;
-import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
@@ -24,6 +22,7 @@ import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
+import io.nomadtree.server.office.EffectLister.Effect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -41,11 +40,14 @@ import org.jspecify.annotations.Nullable;
  * root, an event shows only what was inside it at the event's timestamp.
  *
  * @param subtree the names of a path that the caller may read
+ * @param expandsMerges whether to list the steps of a mergeWithChildren, which needs its history
  */
-record EventFormatter(ClusterAccess cluster, List<String> subtree) {
+record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expandsMerges) {
 
   /** A page ends after the event with which its operations pass this length. */
   private static final int MAX_PAGE_CHARS = 32 << 20;
+
+  private static final int MAX_PAGE_EXPANDED_EFFECTS = 100_000;
 
   /**
    * The operations of one event.
@@ -53,9 +55,6 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
    * @param array their text, or else a lazy array if {@code charCount} is past the page's limit
    */
   private record OperationList(JsonNode array, long charCount, BitSet visibleIndexes) {}
-
-  private record Effect(
-      int index, Operation operation, @Nullable NodeId createdNode, boolean isFallback) {}
 
   /**
    * Passes each record that concerns the subtree, with its event, to {@code consumer}, until the
@@ -65,12 +64,14 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
       List<TransactionRecord> records, BiConsumer<TransactionRecord, ObjectNode> consumer) {
     long encodedBytes = records.stream().mapToLong(TransactionRecord::getSerializedSize).sum();
     cluster.reserveReplyMemory(encodedBytes, 0);
-    NodePositions positions = loadPositions(records);
+    List<List<Effect>> effects = listEffects(records);
+    NodePositions positions = loadPositions(records.subList(0, effects.size()), effects);
     long charCount = 0;
     int index = 0;
-    for (; index < records.size() && charCount < MAX_PAGE_CHARS; index++) {
+    for (; index < effects.size() && charCount < MAX_PAGE_CHARS; index++) {
       TransactionRecord record = records.get(index);
-      OperationList operations = formatOperations(record, positions, MAX_PAGE_CHARS - charCount);
+      OperationList operations =
+          formatOperations(record, effects.get(index), positions, MAX_PAGE_CHARS - charCount);
       charCount += operations.charCount;
       cluster.reserveReplyMemory(encodedBytes, Math.min(charCount, MAX_PAGE_CHARS));
       if (subtree.isEmpty()
@@ -82,14 +83,38 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
     return index;
   }
 
-  private NodePositions loadPositions(List<TransactionRecord> records) {
+  /** Returns the effects of each of the first records, until their merges fill the page. */
+  private List<List<Effect>> listEffects(List<TransactionRecord> records) {
+    List<List<Effect>> effects = new ArrayList<>();
+    long expandedCount = 0;
+    for (int i = 0; i < records.size() && expandedCount < MAX_PAGE_EXPANDED_EFFECTS; i++) {
+      TransactionRecord record = records.get(i);
+      if (!isCommitted(record)) {
+        effects.add(List.of());
+      } else if (expandsMerges && EffectLister.hasMergeWithChildren(record)) {
+        effects.add(EffectLister.listExpandedEffects(cluster, record));
+        expandedCount += effects.getLast().size();
+      } else {
+        effects.add(EffectLister.listEffects(record));
+      }
+    }
+    return effects;
+  }
+
+  private NodePositions loadPositions(List<TransactionRecord> records, List<List<Effect>> effects) {
     Set<NodeId> nodes = new HashSet<>();
     long timestamp = 0;
-    for (TransactionRecord record : records) {
+    for (int i = 0; i < records.size(); i++) {
+      TransactionRecord record = records.get(i);
       Transaction transaction = record.getTransaction();
       Verdict verdict = record.getVerdict();
       timestamp = Math.max(timestamp, verdict.getTimestamp());
-      for (int index = 0; index < transaction.getOperationsCount(); index++) {
+      for (Effect effect : effects.get(i)) {
+        OperationFormatter.addNodes(transaction.getId(), effect.operation(), nodes);
+      }
+      for (int index = 0;
+          !isCommitted(record) && index < transaction.getOperationsCount();
+          index++) {
         if (isWellFormed(record, index)) {
           OperationFormatter.addNodes(transaction.getId(), transaction.getOperations(index), nodes);
         }
@@ -104,10 +129,10 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
 
   /** Paths can make the text of one transaction a thousand times as large as the transaction. */
   private OperationList formatOperations(
-      TransactionRecord record, NodePositions positions, long maxCharCount) {
+      TransactionRecord record, List<Effect> effects, NodePositions positions, long maxCharCount) {
     StringJoiner text = new StringJoiner(",", "[", "]");
     BitSet visibleIndexes = new BitSet();
-    Iterator<ObjectNode> operations = iterateOperations(record, positions);
+    Iterator<ObjectNode> operations = iterateOperations(record, effects, positions);
     while (operations.hasNext() && (text.length() <= maxCharCount || !subtree.isEmpty())) {
       ObjectNode operation = operations.next();
       visibleIndexes.set(operation.get("operationIndex").intValue());
@@ -118,14 +143,14 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
     return new OperationList(
         text.length() <= maxCharCount
             ? new POJONode(new RawValue(text.toString()))
-            : Json.createLazyArray(iterateOperations(record, positions)),
+            : Json.createLazyArray(iterateOperations(record, effects, positions)),
         text.length(),
         visibleIndexes);
   }
 
   /** Returns the effects of a commit, or else the operations as they were uploaded. */
   private Iterator<ObjectNode> iterateOperations(
-      TransactionRecord record, NodePositions positions) {
+      TransactionRecord record, List<Effect> effects, NodePositions positions) {
     Transaction transaction = record.getTransaction();
     OperationFormatter formatter =
         new OperationFormatter(positions, record.getVerdict().getTimestamp() - 1, subtree);
@@ -135,7 +160,7 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
           .filter(Objects::nonNull)
           .iterator();
     }
-    return listEffects(record).stream()
+    return effects.stream()
         .map(effect -> formatEffect(effect, formatter))
         .filter(Objects::nonNull)
         .iterator();
@@ -156,33 +181,13 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
         : null;
   }
 
-  private static List<Effect> listEffects(TransactionRecord record) {
-    List<AppliedOperation> operations =
-        AppliedOperation.listOperations(record.getTransaction(), record.getVerdict());
-    List<Effect> effects = new ArrayList<>();
-    for (int index = 0; index < operations.size(); index++) {
-      AppliedOperation applied = operations.get(index);
-      Operation operation = applied.operation();
-      if (applied.isFallback()) {
-        for (SetField set :
-            Objects.requireNonNull(FieldRules.getFieldOperation(operation)).otherwise()) {
-          effects.add(new Effect(index, Operation.newBuilder().setSet(set).build(), null, true));
-        }
-      } else if (!operation.hasExpect()
-          && !operation.hasExpectChildren()
-          && !operation.hasResolve()) {
-        effects.add(new Effect(index, operation, applied.createdNode(), false));
-      }
-    }
-    return effects;
-  }
-
   private static @Nullable ObjectNode formatEffect(Effect effect, OperationFormatter formatter) {
-    ObjectNode json = formatter.formatOperation(effect.index, effect.operation, effect.createdNode);
+    ObjectNode json =
+        formatter.formatOperation(effect.index(), effect.operation(), effect.createdNode());
     if (json == null) {
       return null;
     }
-    return effect.isFallback
+    return effect.isFallback()
         ? json.put("fallback", true)
         : json.remove(List.of("min", "max", "otherwise"));
   }
@@ -195,7 +200,10 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
             .filter(Objects::nonNull)
             .map(stored -> TransactionFinder.createRecord(stored).build())
             .anyMatch(
-                failed -> iterateOperations(failed, loadPositions(List.of(failed))).hasNext());
+                failed ->
+                    iterateOperations(
+                            failed, List.of(), loadPositions(List.of(failed), List.of(List.of())))
+                        .hasNext());
   }
 
   private ObjectNode formatEvent(
@@ -209,10 +217,16 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
     ObjectNode event =
         Json.createObject()
             .put("transaction", TransactionIds.format(verdict.getTransaction()))
+            .put(
+                "firstAttempt",
+                TransactionIds.format(Resolutions.getFirstAttempt(record.getTransaction())))
             .put("status", verdictJson.get("status").textValue())
             .put("timestamp", Timestamps.format(verdict.getTimestamp()))
             .put("time", cluster.formatTime(verdict.getTimestamp()))
-            .put("author", record.getAuthor());
+            .put(
+                "author",
+                record.getFirstAuthor().isEmpty() ? record.getAuthor() : record.getFirstAuthor())
+            .put("uploader", record.getAuthor());
     event.set("metadata", TransactionJson.formatMetadata(record.getTransaction().getMetadata()));
     event.set("verdict", verdictJson);
     event.set("effects", isCommitted(record) ? operations.array : event.arrayNode());
@@ -257,7 +271,6 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree) {
   }
 
   private static boolean isWellFormed(TransactionRecord record, int index) {
-    return isCommitted(record)
-        || TransactionJson.findDefect(record.getTransaction(), index) == null;
+    return TransactionJson.findDefect(record.getTransaction(), index) == null;
   }
 }

@@ -23,13 +23,11 @@ import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.TransactionStore;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * One transaction in plain JSON. The subject and the idempotency key determine its ID, so the
@@ -92,8 +90,9 @@ final class OnlineTransaction {
 
   private Transaction translateRequest() {
     Metadata metadata = OperationParser.parseMetadata(request);
-    ServerDraft draft = new ServerDraft(cluster, id, cluster.getTimestamp(request, "base"));
-    draft.prefetchPaths(listReadablePaths());
+    SnapshotTree snapshot = new SnapshotTree(cluster, cluster.getTimestamp(request, "base"));
+    prefetchNodes(snapshot);
+    ServerDraft draft = new ServerDraft(cluster, id, new DraftTree(snapshot));
     new OperationParser(draft, new HashMap<>()).appendOperations(operations);
     Transaction transaction =
         draft
@@ -104,24 +103,29 @@ final class OnlineTransaction {
     return transaction;
   }
 
-  /** Leaves malformed paths to the parser, whose error names the operation. */
-  private Set<List<String>> listReadablePaths() {
+  private void prefetchNodes(SnapshotTree snapshot) {
+    List<String> selectors =
+        operations.stream()
+            .flatMap(
+                operation -> NODE_KEYS.stream().flatMap(key -> operation.findValues(key).stream()))
+            .map(JsonNode::asText)
+            .filter(selector -> !selector.startsWith("$"))
+            .distinct()
+            .toList();
     Predicate<List<String>> grants = cluster.getReadGrants();
-    return operations.stream()
-        .flatMap(operation -> NODE_KEYS.stream().flatMap(key -> operation.findValues(key).stream()))
-        .map(JsonNode::asText)
-        .filter(node -> node.startsWith("/"))
-        .distinct()
-        .flatMap(
-            path -> {
-              try {
-                return Stream.of(TreePaths.parse(path));
-              } catch (NomadtreeException _) {
-                return Stream.empty();
-              }
-            })
-        .filter(grants)
-        .collect(Collectors.toSet());
+    List<List<String>> paths = new ArrayList<>();
+    for (String selector : selectors) {
+      try {
+        if (selector.startsWith("/")) {
+          paths.add(TreePaths.parse(selector));
+        } else {
+          snapshot.expectNodes(List.of(NodeId.parse(selector)));
+        }
+      } catch (NomadtreeException _) {
+        // The parser reports it, with the index of the operation.
+      }
+    }
+    snapshot.prefetchPaths(paths.stream().filter(grants).toList());
   }
 
   private ObjectNode formatStored(StoredTransaction stored) {

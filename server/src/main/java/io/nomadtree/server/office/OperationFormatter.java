@@ -1,8 +1,6 @@
 package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
-import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Operation;
@@ -15,8 +13,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,12 +51,9 @@ final class OperationFormatter {
 
   /** Adds the nodes whose positions {@code operation} of {@code transaction} needs. */
   static void addNodes(TransactionId transaction, Operation operation, Set<NodeId> nodes) {
-    for (ByteString bytes : List.of(getNode(operation), getDestination(operation))) {
-      NodeId node = bytes.isEmpty() ? null : NodeId.of(bytes);
-      if (node != null && node.group() != transaction.getNonce()) {
-        nodes.add(node);
-      }
-    }
+    Stream.of(OperationNodes.findSubject(operation), OperationNodes.findDestination(operation))
+        .filter(node -> node != null && node.group() != transaction.getNonce())
+        .forEach(nodes::add);
   }
 
   /**
@@ -68,7 +65,7 @@ final class OperationFormatter {
     if (subtree.isEmpty() || !(operation.hasMove() || operation.hasRename())) {
       return formatOperation(index, operation, createdNode);
     }
-    NodeId node = NodeId.of(getNode(operation));
+    NodeId node = getSubject(operation);
     boolean wasVisible = findVisibleLocation(node) != null;
     ObjectNode json = formatOperation(index, operation, createdNode);
     newPositions.remove(node);
@@ -84,7 +81,7 @@ final class OperationFormatter {
     if (operation.hasResolve()) {
       return subtree.isEmpty() ? json.putNull("path") : null;
     }
-    NodeId node = createdNode != null ? createdNode : NodeId.of(getNode(operation));
+    NodeId node = createdNode != null ? createdNode : getSubject(operation);
     boolean changesPosition = operation.hasMove() || operation.hasRename();
     Location previous = changesPosition ? findVisibleLocation(node) : null;
     updatePosition(node, operation);
@@ -93,7 +90,7 @@ final class OperationFormatter {
     if (changesPosition) {
       json.put("previousPath", formatPath(previous));
     } else if (operation.hasMerge()) {
-      json.put("intoPath", formatPath(findVisibleLocation(NodeId.of(getDestination(operation)))));
+      json.put("intoPath", formatPath(findVisibleLocation(getDestination(operation))));
     }
     if (subtree.isEmpty()) {
       return json;
@@ -109,14 +106,10 @@ final class OperationFormatter {
     Position previous = findPosition(node);
     Position position =
         switch (operation.getKindCase()) {
-          case INSERT ->
-              new Position(NodeId.of(getDestination(operation)), operation.getInsert().getName());
-          case ENSURE ->
-              new Position(NodeId.of(getDestination(operation)), operation.getEnsure().getName());
+          case INSERT -> new Position(getDestination(operation), operation.getInsert().getName());
+          case ENSURE -> new Position(getDestination(operation), operation.getEnsure().getName());
           case MOVE ->
-              previous == null
-                  ? null
-                  : new Position(NodeId.of(getDestination(operation)), previous.name);
+              previous == null ? null : new Position(getDestination(operation), previous.name);
           case RENAME ->
               previous == null
                   ? null
@@ -169,26 +162,11 @@ final class OperationFormatter {
     return header == null ? position : new Position(header.parent(), header.name());
   }
 
-  /** Returns the existing node that {@code operation} acts on, or an empty string. */
-  private static ByteString getNode(Operation operation) {
-    FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
-    return switch (operation.getKindCase()) {
-      case MOVE -> operation.getMove().getNode();
-      case RENAME -> operation.getRename().getNode();
-      case DELETE -> operation.getDelete().getNode();
-      case EXPECT_CHILDREN -> operation.getExpectChildren().getNode();
-      case MERGE -> operation.getMerge().getNode();
-      default -> field == null ? ByteString.EMPTY : field.node();
-    };
+  private static NodeId getSubject(Operation operation) {
+    return Objects.requireNonNull(OperationNodes.findSubject(operation));
   }
 
-  private static ByteString getDestination(Operation operation) {
-    return switch (operation.getKindCase()) {
-      case INSERT -> operation.getInsert().getParent();
-      case ENSURE -> operation.getEnsure().getParent();
-      case MOVE -> operation.getMove().getParent();
-      case MERGE -> operation.getMerge().getInto();
-      default -> ByteString.EMPTY;
-    };
+  private static NodeId getDestination(Operation operation) {
+    return Objects.requireNonNull(OperationNodes.findDestination(operation));
   }
 }

@@ -1,97 +1,56 @@
 package io.nomadtree.server.office;
 
-import com.google.protobuf.ByteString;
+import io.nomadtree.core.FallbackRestriction;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.Replayer;
 import io.nomadtree.core.TransactionFormat;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.Rename;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
-import io.nomadtree.server.inspection.NodePath;
-import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.OperationSink;
-import io.nomadtree.server.proto.ChildQuery;
-import io.nomadtree.server.proto.InspectionRequest;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction that the server builds for a caller without a local view. A path is resolved in the
- * base snapshot with the transaction's earlier operations applied. Guards are left to the commit.
- * Not thread-safe.
+ * A transaction that the server builds for a caller without a local view. Paths are resolved, and
+ * operations observe, on the base snapshot with the earlier operations applied. Not thread-safe.
  */
-final class ServerDraft implements OperationSink {
+final class ServerDraft implements OperationSink, Replayer.Draft {
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int SLOTS_PER_BATCH = 2000;
 
-  /** The position of a named child. */
-  private record Slot(NodeId parent, String name) {}
-
-  private final ClusterAccess cluster;
   private final Grants grants;
+  private final DraftTree tree;
+  private final GuardTrial trial;
   private final Transaction.Builder transaction;
+  private final FallbackRestriction restriction = new FallbackRestriction();
 
-  /** The holders of slots at the base, as far as they have been read. Empty for none. */
-  private final Map<Slot, ByteString> baseChildren = new HashMap<>();
+  /** The nodes that the caller inserted, or reached by a path that it may read. */
+  private final Set<NodeId> readableNodes = new HashSet<>();
 
-  private final Map<Slot, NodeId> newChildren = new HashMap<>();
+  private boolean hasMerge;
 
-  /** The latest slot of each node that a path or an operation has named. */
-  private final Map<NodeId, Slot> slotsByNode = new HashMap<>();
-
-  /** The nodes at the end of resolved paths, which the caller may read, unlike their ancestors. */
-  private final Set<NodeId> resolvedNodes = new HashSet<>();
-
-  private final Set<NodeId> endedNodes = new HashSet<>();
-
-  /** The nodes whose validity interval this transaction opened, which have no base children. */
-  private final Set<NodeId> createdNodes = new HashSet<>();
-
-  ServerDraft(ClusterAccess cluster, TransactionId id, long base) {
-    this.cluster = cluster;
+  /** The draft's operations are applied to {@code tree}. */
+  ServerDraft(ClusterAccess cluster, TransactionId id, DraftTree tree) {
+    this.tree = tree;
     grants = Grants.of(cluster.principal());
+    trial = new GuardTrial(cluster, tree);
+    long base = tree.getSnapshot().getTimestamp();
     transaction = Transaction.newBuilder().setId(id).setBase(base);
     transaction.setEpoch(base == 0 ? 0 : cluster.getEpoch());
   }
 
   Transaction.Builder getTransaction() {
     return transaction;
-  }
-
-  /** Reads the base's nodes along {@code paths} in batches, one level of the tree at a time. */
-  void prefetchPaths(Collection<List<String>> paths) {
-    Map<NodeId, List<List<String>>> pathsByNode = Map.of(NodeId.ROOT, List.copyOf(paths));
-    for (int level = 0; !pathsByNode.isEmpty(); level++) {
-      Map<Slot, List<List<String>>> pathsBySlot = new HashMap<>();
-      for (Map.Entry<NodeId, List<List<String>>> entry : pathsByNode.entrySet()) {
-        for (List<String> names : entry.getValue()) {
-          if (level < names.size()) {
-            Slot slot = new Slot(entry.getKey(), names.get(level));
-            pathsBySlot.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(names);
-          }
-        }
-      }
-      pathsBySlot.keySet().stream()
-          .gather(Gatherers.windowFixed(SLOTS_PER_BATCH))
-          .forEach(this::readChildren);
-      Map<NodeId, List<List<String>>> pathsByChild = new HashMap<>();
-      pathsBySlot.forEach(
-          (slot, lists) -> findBaseChild(slot).ifPresent(child -> pathsByChild.put(child, lists)));
-      pathsByNode = pathsByChild;
-    }
   }
 
   @Override
@@ -102,46 +61,21 @@ final class ServerDraft implements OperationSink {
     }
     NodeId node = NodeId.ROOT;
     for (String name : names) {
-      node =
-          findChild(new Slot(node, selectChildName(node, name)))
-              .orElseThrow(() -> ClusterAccess.createNoPath(path));
+      NodeId child = tree.findChild(node, selectChildName(node, name));
+      if (child == null) {
+        throw ClusterAccess.createNoPath(path);
+      }
+      node = child;
     }
-    resolvedNodes.add(node);
+    if (!names.isEmpty()) {
+      readableNodes.add(node);
+    }
     return node;
   }
 
   @Override
   public String selectChildName(NodeId parent, String name) {
-    return NodeNames.selectSpelling(
-        name, spelling -> findChild(new Slot(parent, spelling)).isPresent());
-  }
-
-  @Override
-  public @Nullable NodeId appendOperation(Operation operation) {
-    int index = transaction.getOperationsCount();
-    transaction.addOperations(Operations.pinReferences(operation, transaction.getBase()));
-    TransactionFormat.checkOperation(transaction.getId(), transaction.getOperationsList(), index);
-    NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
-    if (createdNode != null) {
-      addCreatedNode(createdNode, operation);
-    } else if (operation.hasMove()) {
-      NodeId parent = NodeId.of(operation.getMove().getParent());
-      changeSlot(operation.getMove().getNode(), slot -> new Slot(parent, slot.name));
-    } else if (operation.hasRename()) {
-      Rename rename = operation.getRename();
-      changeSlot(rename.getNode(), slot -> new Slot(slot.parent, rename.getName()));
-    } else if (operation.hasDelete()) {
-      endedNodes.add(NodeId.of(operation.getDelete().getNode()));
-    } else if (operation.hasMerge()) {
-      endedNodes.add(NodeId.of(operation.getMerge().getNode()));
-    }
-    return createdNode;
-  }
-
-  @Override
-  public void appendMergeWithChildren(NodeId node, NodeId into) {
-    throw Arguments.createMalformed(
-        "\"moveChildren\" needs a device's local view; move the children with move operations");
+    return NodeNames.selectSpelling(name, spelling -> tree.findChild(parent, spelling) != null);
   }
 
   @Override
@@ -149,79 +83,93 @@ final class ServerDraft implements OperationSink {
     return RANDOM.nextLong();
   }
 
-  private void addCreatedNode(NodeId node, Operation operation) {
-    Slot slot =
-        operation.hasInsert()
-            ? new Slot(
-                NodeId.of(operation.getInsert().getParent()), operation.getInsert().getName())
-            : new Slot(
-                NodeId.of(operation.getEnsure().getParent()), operation.getEnsure().getName());
-    if (endedNodes.remove(node)) {
-      newChildren.keySet().removeIf(child -> child.parent.equals(node));
-      createdNodes.add(node);
-    } else if (operation.hasInsert() || createdNodes.contains(slot.parent)) {
-      createdNodes.add(node);
-    }
-    newChildren.put(slot, node);
-    slotsByNode.put(node, slot);
+  @Override
+  public Observations.View getView() {
+    return tree;
   }
 
-  /** Leaves an unreadable node where it is, so that moving it reveals no names below it. */
-  private void changeSlot(ByteString nodeBytes, UnaryOperator<Slot> change) {
-    NodeId node = NodeId.of(nodeBytes);
-    Slot previous = slotsByNode.get(node);
-    if (!resolvedNodes.contains(node) && !createdNodes.contains(node)) {
-      long base = transaction.getBase();
-      NodePath path = cluster.loadPositions(List.of(node), base).findPath(node, base);
-      if (path != null && !grants.getDescendant(path.getNames()).allows(Grants.Right.READ)) {
-        return;
+  @Override
+  public void setFirstAttempt(TransactionId id) {
+    transaction.setFirstAttempt(id);
+  }
+
+  @Override
+  public Replayer.@Nullable Failure findFailure(Operation operation) {
+    checkFormat(operation);
+    tree.prefetchDiscardedNodes(operation);
+    return trial.findFailure(operation);
+  }
+
+  @Override
+  public @Nullable NodeId append(Operation operation) {
+    return appendOperation(operation);
+  }
+
+  @Override
+  public @Nullable NodeId appendOperation(Operation requested) {
+    // A consented operation of a retry keeps its pinned timestamps.
+    Operation operation =
+        transaction.hasFirstAttempt()
+            ? requested
+            : Operations.pinReferences(requested, transaction.getBase());
+    checkFormat(operation);
+    NodeId createdNode =
+        Operations.findCreatedNode(
+            transaction.getId(), transaction.getOperationsCount(), operation);
+    if (isHiddenFromCaller(operation)) {
+      transaction.addOperations(operation);
+      return createdNode;
+    }
+
+    transaction.addOperations(operation.getIsReplayed() ? operation : observeOperation(operation));
+    tree.applyOperation(operation, createdNode);
+    restriction.recordOperation(operation);
+    hasMerge |= operation.hasMerge();
+    if (operation.hasInsert() && createdNode != null) {
+      readableNodes.add(createdNode);
+    }
+    return createdNode;
+  }
+
+  private void checkFormat(Operation operation) {
+    int index = transaction.getOperationsCount();
+    transaction.addOperations(operation);
+    TransactionFormat.checkOperation(transaction.getId(), transaction.getOperationsList(), index);
+    transaction.removeOperations(index);
+  }
+
+  private Operation observeOperation(Operation operation) {
+    for (NodeId node : hasMerge ? OperationNodes.listRequiredNodes(operation) : List.<NodeId>of()) {
+      if (tree.findEnding(node) == OperationKind.MERGE) {
+        throw new NomadtreeException(
+            ErrorCode.NOT_FOUND,
+            "an earlier merge of this transaction has ended node "
+                + node
+                + "; name the node that it was merged into");
       }
-      if (previous == null && path != null && path.parent() != null) {
-        previous = new Slot(path.parent().node(), path.name());
-      }
     }
-    if (previous != null) {
-      Slot slot = change.apply(previous);
-      newChildren.put(slot, node);
-      slotsByNode.put(node, slot);
-    }
+    restriction.checkOperation(operation, tree);
+    tree.prefetchDiscardedNodes(operation);
+    return Observations.observe(operation, tree);
   }
 
-  private Optional<NodeId> findChild(Slot slot) {
-    return Optional.ofNullable(newChildren.get(slot))
-        .filter(child -> holdsSlot(child, slot))
-        .or(
-            () ->
-                createdNodes.contains(slot.parent)
-                    ? Optional.empty()
-                    : findBaseChild(slot).filter(child -> holdsSlot(child, slot)));
-  }
-
-  private boolean holdsSlot(NodeId node, Slot slot) {
-    return !endedNodes.contains(node) && slotsByNode.computeIfAbsent(node, _ -> slot).equals(slot);
-  }
-
-  private Optional<NodeId> findBaseChild(Slot slot) {
-    if (!baseChildren.containsKey(slot)) {
-      readChildren(List.of(slot));
-    }
-    return Optional.ofNullable(baseChildren.get(slot))
-        .filter(child -> !child.isEmpty())
-        .map(NodeId::of);
-  }
-
-  private void readChildren(List<Slot> slots) {
-    baseChildren.putAll(
-        cluster.callOwners(
-            slots,
-            Slot::parent,
-            shardSlots -> {
-              ChildQuery.Builder query =
-                  ChildQuery.newBuilder().setTimestamp(transaction.getBase());
-              shardSlots.forEach(
-                  slot -> query.addParents(slot.parent.toBytes()).addNames(slot.name));
-              return InspectionRequest.newBuilder().setChildren(query);
-            },
-            response -> response.getChildren().getChildrenList()));
+  /**
+   * Returns whether {@code operation} is structural, on a node that the caller may not read. The
+   * view leaves such a node where it is, so that no path reveals the names below it.
+   */
+  private boolean isHiddenFromCaller(Operation operation) {
+    NodeId node = OperationNodes.findSubject(operation);
+    boolean isStructural =
+        operation.hasMove()
+            || operation.hasRename()
+            || operation.hasDelete()
+            || operation.hasMerge()
+            || operation.hasExpectChildren();
+    return node != null
+        && isStructural
+        && !grants.allows(Grants.Right.READ)
+        && !readableNodes.contains(node)
+        && !(tree.isLive(node)
+            && grants.getDescendant(tree.listPathNames(node)).allows(Grants.Right.READ));
   }
 }

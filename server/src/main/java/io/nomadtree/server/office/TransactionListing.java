@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.FindTransactionsRequest;
@@ -70,12 +71,16 @@ final class TransactionListing {
                 .setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
     cluster.reserveReplyMemory(page.getSerializedSize(), 0);
     List<Conflict> loaded = new ArrayList<>();
-    List<TransactionRecord> records = loadConflicts(cluster, page.getRecordsList(), loaded);
+    List<TransactionRecord> records =
+        loadConflicts(
+            cluster,
+            page.getRecordsList().stream().map(Resolutions::getLatestAttempt).toList(),
+            loaded);
     Map<CommittedOperation, ObjectNode> conflicts = formatConflicts(cluster, loaded);
     ObjectNode reply = Json.createObject();
     ArrayNode transactions = reply.putArray("transactions");
     int coveredCount =
-        new EventFormatter(cluster, List.of())
+        new EventFormatter(cluster, List.of(), /* expandsMerges= */ false)
             .formatEvents(
                 records,
                 (record, event) -> {
@@ -85,7 +90,7 @@ final class TransactionListing {
                 });
     long lastTimestamp =
         page.getHasMore() || coveredCount < page.getRecordsCount()
-            ? records.get(coveredCount - 1).getVerdict().getTimestamp()
+            ? page.getRecords(coveredCount - 1).getVerdict().getTimestamp()
             : 0;
     return reply.put("nextAfter", ValueJson.formatTimestamp(lastTimestamp));
   }

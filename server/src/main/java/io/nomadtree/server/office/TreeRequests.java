@@ -22,6 +22,7 @@ import io.nomadtree.server.proto.NodeChanges;
 import io.nomadtree.server.proto.StoredWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** The requests for a snapshot of a subtree, and for the history of a node. */
@@ -92,6 +93,9 @@ final class TreeRequests {
             .put("horizon", ValueJson.formatTimestamp(history.getHorizon()))
             .putNull("nextTo");
     ArrayNode versions = reply.putArray("versions");
+    Map<TransactionId, TransactionId> firstAttempts =
+        cluster.findFirstAttempts(
+            history.getChangesList().stream().map(change -> getId(change.getWriter())).toList());
     long earlier = 0;
     long pathCharCount = 0;
     for (NodeChange change : history.getChangesList()) {
@@ -102,7 +106,7 @@ final class TreeRequests {
       earlier = change.getWriter().getTimestamp() - 1;
       ObjectNode version = formatter.formatChange(node, change, earlier, earlier + 1);
       if (version != null) {
-        versions.add(formatWriter(cluster, change.getWriter()).setAll(version));
+        versions.add(formatWriter(cluster, change.getWriter(), firstAttempts).setAll(version));
         pathCharCount += ChangeFormatter.countPathChars(version);
       }
       if (formatter.findVisiblePath(node, earlier) == null) {
@@ -112,12 +116,18 @@ final class TreeRequests {
     return history.getHasMore() ? reply.put("nextTo", Timestamps.format(earlier)) : reply;
   }
 
-  private static ObjectNode formatWriter(ClusterAccess cluster, StoredWriter writer) {
-    TransactionId id = TransactionIds.create(writer.getHomeKey(), writer.getNonce());
+  private static TransactionId getId(StoredWriter writer) {
+    return TransactionIds.create(writer.getHomeKey(), writer.getNonce());
+  }
+
+  private static ObjectNode formatWriter(
+      ClusterAccess cluster, StoredWriter writer, Map<TransactionId, TransactionId> firstAttempts) {
+    TransactionId id = getId(writer);
     return Json.createObject()
         .put("timestamp", Timestamps.format(writer.getTimestamp()))
         .put("time", cluster.formatTime(writer.getTimestamp()))
         .put("transaction", TransactionIds.format(id))
+        .put("firstAttempt", TransactionIds.format(firstAttempts.getOrDefault(id, id)))
         .put("author", writer.getAuthor());
   }
 

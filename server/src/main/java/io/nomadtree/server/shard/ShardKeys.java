@@ -42,7 +42,9 @@ public final class ShardKeys {
     AUTHOR(1),
     BUSINESS_KEY(2),
     UNRESOLVED(3),
-    RECORDED_GRANTS(4);
+    RECORDED_GRANTS(4),
+    /** The term is the ID of the first attempt. */
+    FAILED_RETRIES(5);
 
     private final int code;
 

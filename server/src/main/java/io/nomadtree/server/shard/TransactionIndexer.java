@@ -1,8 +1,10 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Limits;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ShardWrites;
@@ -74,7 +76,13 @@ public final class TransactionIndexer {
       StoredTransaction stored,
       Transaction transaction,
       TransactionLocation location) {
-    ShardState.addPut(writes, ShardKeys.getTransactionKey(transaction.getId()), location);
+    TransactionId firstAttempt = transaction.getFirstAttempt();
+    ShardState.addPut(
+        writes,
+        ShardKeys.getTransactionKey(transaction.getId()),
+        transaction.hasFirstAttempt()
+            ? location.toBuilder().setFirstAttempt(firstAttempt).build()
+            : location);
     long timestamp = stored.getVerdict().getTimestamp();
     BiConsumer<ShardKeys.TransactionIndex, String> addIndexEntry =
         (index, term) -> ShardState.addPut(writes, index.getKey(term, timestamp), location);
@@ -82,7 +90,10 @@ public final class TransactionIndexer {
     if (!businessKey.isEmpty() && businessKey.length() <= Limits.MAX_METADATA_BYTES) {
       addIndexEntry.accept(ShardKeys.TransactionIndex.BUSINESS_KEY, businessKey);
     }
-    if (location.getFailureTimestamp() != 0) {
+    if (location.getFailureTimestamp() != 0 && transaction.hasFirstAttempt()) {
+      addIndexEntry.accept(
+          ShardKeys.TransactionIndex.FAILED_RETRIES, TransactionIds.format(firstAttempt));
+    } else if (location.getFailureTimestamp() != 0) {
       addIndexEntry.accept(ShardKeys.TransactionIndex.UNRESOLVED, "");
     }
     if (stored.getUsedRecordedGrants()) {

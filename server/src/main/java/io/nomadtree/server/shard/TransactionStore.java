@@ -108,6 +108,12 @@ public final class TransactionStore {
         : cachedChunk.getTransactionsList();
   }
 
+  /** Returns {@code id} itself unless it is that of a retry with a verdict. */
+  public TransactionId loadFirstAttempt(TransactionId id) {
+    TransactionLocation location = loadLocation(id);
+    return location != null && location.hasFirstAttempt() ? location.getFirstAttempt() : id;
+  }
+
   public @Nullable Resolution loadResolution(TransactionId id) {
     return Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
   }

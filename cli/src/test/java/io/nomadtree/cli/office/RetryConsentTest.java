@@ -1,0 +1,218 @@
+package io.nomadtree.cli.office;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.cli.CommandResult;
+import io.nomadtree.cli.device.ClusterTestBase;
+import io.nomadtree.client.Device;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A retry by the office overwrites or discards only what a person has seen. */
+class RetryConsentTest extends OfficeTestBase {
+  private static final String CONSENT = "{'transaction':'%s','consent':[%d],'base':'%s'}";
+
+  private Device rep;
+  private NodeId acme;
+  private NodeId duplicate;
+
+  @BeforeEach
+  void openRep() {
+    admin.commit(formatInsert("~/west", "duplicate", "{'balance':0}"));
+    rep = openDevice(west);
+    acme = NodeId.parse(admin.getId("~/west/acme"));
+    duplicate = NodeId.parse(admin.getId("~/west/duplicate"));
+  }
+
+  @Test
+  void keepsUnseenOrderOfRefusedMergeAndAsksBeforeDiscardingItsDebit() {
+    String merge = queue(tx -> tx.mergeWithChildren(duplicate, acme));
+    admin.commit(
+        "{'op':'ensure','parent':'~/west/duplicate','name':'orders','as':'orders'}",
+        formatInsert("$orders", "4711", "{'total':5}"),
+        "{'op':'add','node':'~/west/duplicate','field':'balance','delta':5}");
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode trial = retry(merge);
+
+    assertThat(trial.get("verdicts")).isEmpty();
+    assertThat(admin.summarize(trial.get("conflicts"), "/operationIndex", "/allowsConsent"))
+        .containsExactly("0 true");
+    assertThat(admin.summarize(trial.at("/conflicts/0/discards"), "/path", "/fields"))
+        .containsExactly("~/west/duplicate {'balance':5}");
+    assertThat(listInbox()).hasSize(1);
+
+    admin.commit(formatInsert("~/west/duplicate/orders", "4712", "{}"));
+    JsonNode result = admin.post("/v1/inbox/retry", CONSENT, merge, 0, getBase(trial));
+
+    assertThat(admin.summarize(result.get("verdicts"), "/status")).containsExactly("committed");
+    JsonNode orders = admin.get("/v1/tree?node=~/west/acme/orders").at("/node/children");
+    assertThat(admin.summarize(orders, "/name")).containsExactly("4711", "4712");
+    assertThat(listInbox()).isEmpty();
+  }
+
+  @Test
+  void listsUnseenOrderThatRetriedDeleteWouldDiscard() {
+    String delete = queue(tx -> tx.delete(duplicate));
+    admin.commit(formatInsert("~/west/duplicate", "4711", "{'total':5}"));
+    rep.sync(SYNC_TIMEOUT);
+
+    CommandResult result = runRetry(delete);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output())
+        .contains("Discards " + topPath + "/west/duplicate/4711 {\"total\":5}")
+        .containsPattern("--consent 0 --base [0-9a-f]{16}");
+    assertThat(admin.get("/v1/tree?node=~/west/duplicate/4711").hasNonNull("node")).isTrue();
+
+    String base = result.output().strip().replaceFirst("(?s).*--base ", "");
+    runRetry(delete, "--consent", "0", "--base", base).assertSuccess();
+    assertThat(admin.get("/v1/tree?node=~/west/duplicate").hasNonNull("node")).isFalse();
+  }
+
+  @Test
+  void overwritesOnlyTheValueThatRefusedTheEdit() {
+    String edit = refuseEdit();
+    JsonNode preview = admin.post("/v1/inbox/retry", "{'transaction':'%s','dryRun':true}", edit);
+    assertThat(admin.summarize(preview.get("conflicts"), "/value")).containsExactly("office");
+    admin.commit(formatSet("~/west/acme", "phone", "'newer'"));
+
+    assertThat(admin.summarize(retry(edit).get("conflicts"), "/path", "/value"))
+        .containsExactly("~/west/acme newer");
+    assertThat(getPhone()).isEqualTo("newer");
+
+    admin.commit(formatSet("~/west/acme", "phone", "'office'"));
+    assertThat(admin.summarize(retry(edit).get("verdicts"), "/status"))
+        .containsExactly("committed");
+    assertThat(getPhone()).isEqualTo("rep");
+  }
+
+  @Test
+  void keepsOneInboxEntryForAllAttemptsUntilOneCommits() {
+    String edit = refuseEdit();
+    String latest = edit;
+    for (String value : List.of("second", "third")) {
+      String base = getBase(admin.post("/v1/inbox/retry", "{'transaction':'%s','dryRun':true}", latest));
+      admin.commit(formatSet("~/west/acme", "phone", "'" + value + "'"));
+      int index = latest.equals(edit) ? 0 : 1;
+
+      // The consent covers its base, and no later change.
+      JsonNode verdict = admin.post("/v1/inbox/retry", CONSENT, latest, index, base).at("/verdicts/0");
+
+      assertThat(verdict.get("status").textValue()).isEqualTo("refused");
+      latest = verdict.get("transaction").textValue();
+      assertThat(
+              admin.summarize(
+                  listInbox(), "/transaction", "/firstAttempt", "/author", "/conflictOperation/value"))
+          .containsExactly(String.join(" ", latest, edit, testName + "west", value));
+    }
+
+    assertThat(admin.summarize(retry(latest).get("verdicts"), "/status"))
+        .containsExactly("committed");
+    assertThat(listInbox()).isEmpty();
+    assertThat(admin.get("/v1/inbox?businessKey=%s", testName).get("transactions")).isEmpty();
+  }
+
+  @Test
+  void dismissesAllAttemptsThroughAnyOfThem() {
+    String edit = refuseEdit();
+    String failedRetry =
+        admin.post("/v1/inbox/retry", CONSENT, edit, 0, start).at("/verdicts/0/transaction").textValue();
+
+    admin.post("/v1/inbox/dismiss", "{'transaction':'%s'}", failedRetry);
+
+    assertThat(admin.get("/v1/inbox?businessKey=%s", testName).get("transactions")).isEmpty();
+    assertThat(retry(edit).at("/resolution/dismissed").booleanValue()).isTrue();
+  }
+
+  @Test
+  void keepsNodeIdsAuthorAndFirstAttemptOfRetriedOrder() {
+    String order =
+        queue(
+            tx -> {
+              tx.insert(acme, "4711", Map.of());
+              tx.expectEquals(acme, "stock", 10);
+            });
+    admin.commit(formatSet("~/west/acme", "stock", 9));
+    rep.sync(SYNC_TIMEOUT);
+    String orderNode = listInbox().at("/0/operations/0/id").textValue();
+    assertThat(admin.summarize(retry(order).get("conflicts"), "/guardFailure", "/allowsConsent"))
+        .containsExactly("PREDICATE_FALSE false");
+
+    String commit =
+        admin
+            .post("/v1/inbox/retry", "{'transaction':'%s','skip':[1]}", order)
+            .at("/verdicts/0/transaction")
+            .textValue();
+
+    assertThat(admin.getId("~/west/acme/4711")).isEqualTo(orderNode);
+    String expected = String.join(" ", commit, order, testName + "west");
+    JsonNode events = west.get("/v1/feed?from=%s&path=~/west&label=work", start).get("events");
+    assertThat(admin.summarize(events, "/transaction", "/firstAttempt", "/author", "/uploader"))
+        .last()
+        .isEqualTo(expected + " admin");
+    JsonNode versions = west.get("/v1/history?node=~/west/acme/4711").get("versions");
+    assertThat(admin.summarize(versions, "/transaction", "/firstAttempt", "/author"))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void rejectsConsentWithoutBase() {
+    String edit = refuseEdit();
+
+    assertFails(
+        () -> admin.post("/v1/inbox/retry", "{'transaction':'%s','consent':[0]}", edit),
+        "MALFORMED",
+        "base");
+    assertFails(() -> admin.post("/v1/inbox/retry", CONSENT, edit, 0, "latest"), "MALFORMED");
+  }
+
+  private String queue(Consumer<TransactionBuilder> body) {
+    return TransactionIds.format(
+        rep.transact(body.andThen(tx -> tx.setMetadata("work", testName))).id());
+  }
+
+  private String refuseEdit() {
+    String edit = queue(tx -> tx.set(acme, "phone", "rep"));
+    admin.commit(formatSet("~/west/acme", "phone", "'office'"));
+    rep.sync(SYNC_TIMEOUT);
+    return edit;
+  }
+
+  private JsonNode retry(String transaction) {
+    return admin.post("/v1/inbox/retry", "{'transaction':'%s'}", transaction);
+  }
+
+  private JsonNode listInbox() {
+    return admin.get("/v1/inbox?author=%swest", testName).get("transactions");
+  }
+
+  private String getPhone() {
+    return admin.get("/v1/tree?node=~/west/acme").at("/node/fields/phone").textValue();
+  }
+
+  private static String getBase(JsonNode reply) {
+    return reply.get("base").textValue();
+  }
+
+  private static CommandResult runRetry(String transaction, String... options) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of(
+                    "transactions",
+                    "retry",
+                    transaction,
+                    "--cluster",
+                    ClusterTestBase.getSharedDirectory()),
+                Stream.of(options))
+            .toArray());
+  }
+}

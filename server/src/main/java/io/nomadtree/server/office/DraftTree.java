@@ -1,0 +1,307 @@
+package io.nomadtree.server.office;
+
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.FieldRules.FieldOperation;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Observations;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Merge;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.office.SnapshotTree.Slot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot with operations applied: the view of a caller that has no replica. It reads only what
+ * it is asked for, so inserts and additions read nothing. It forwards no operation, and skips one
+ * that it cannot apply. Not thread-safe.
+ */
+final class DraftTree implements Observations.View {
+  private record FieldWrite(OperationKind kind, String field, Value operand) {}
+
+  private final SnapshotTree snapshot;
+
+  /** Of the nodes that the operations have inserted, ensured, moved or renamed. */
+  private final Map<NodeId, Slot> slots = new HashMap<>();
+
+  /** The inverses of {@link #slots}, with stale entries. */
+  private final Map<Slot, NodeId> holders = new HashMap<>();
+
+  private final Map<NodeId, Set<NodeId>> attachedChildren = new HashMap<>();
+
+  /** The nodes whose validity interval an operation opened. They have nothing from the snapshot. */
+  private final Set<NodeId> createdNodes = new HashSet<>();
+
+  private final Set<NodeId> positionedNodes = new HashSet<>();
+
+  /** The top of each ended subtree, with DELETE or MERGE. */
+  private final Map<NodeId, OperationKind> endings = new HashMap<>();
+
+  private boolean hasEnding;
+
+  /** The writes that {@link #fields} does not have yet. */
+  private final Map<NodeId, List<FieldWrite>> deferredWrites = new HashMap<>();
+
+  private final Map<NodeId, Map<String, Value>> fields = new HashMap<>();
+
+  DraftTree(SnapshotTree snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  SnapshotTree getSnapshot() {
+    return snapshot;
+  }
+
+  /** Applies a well-formed {@code operation}, which yields {@code createdNode}. */
+  void applyOperation(Operation operation, @Nullable NodeId createdNode) {
+    switch (operation.getKindCase()) {
+      case INSERT -> applyInsert(operation.getInsert(), Objects.requireNonNull(createdNode));
+      case ENSURE ->
+          applyEnsure(
+              new Slot(
+                  NodeId.of(operation.getEnsure().getParent()), operation.getEnsure().getName()),
+              Objects.requireNonNull(createdNode));
+      case SET, REPOINT, ADD, MAX, MIN, EXPECT -> applyFieldOperation(operation);
+      case MOVE ->
+          applyMove(
+              NodeId.of(operation.getMove().getNode()), NodeId.of(operation.getMove().getParent()));
+      case RENAME -> {
+        NodeId node = NodeId.of(operation.getRename().getNode());
+        if (isLive(node)) {
+          setSlot(node, new Slot(getParent(node), operation.getRename().getName()));
+        }
+      }
+      case DELETE -> endSubtree(NodeId.of(operation.getDelete().getNode()), OperationKind.DELETE);
+      case MERGE -> applyMerge(operation.getMerge());
+      case EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> {}
+    }
+  }
+
+  /** Reads the subtree that {@code operation} discards, if any, in few requests. */
+  void prefetchDiscardedNodes(Operation operation) {
+    if (!operation.hasDelete()
+        && (!operation.hasMerge() || operation.getMerge().getWithChildren())) {
+      return;
+    }
+    NodeId top = Objects.requireNonNull(OperationNodes.findSubject(operation));
+    List<NodeId> nodes = new ArrayList<>(isLive(top) ? List.of(top) : List.of());
+    for (int i = 0; i < nodes.size(); i++) {
+      if (!createdNodes.contains(nodes.get(i))) {
+        snapshot.prefetchSubtree(nodes.get(i));
+      }
+      nodes.addAll(listChildren(nodes.get(i)));
+    }
+  }
+
+  /** Returns the kind of the applied operation that has ended {@code node}, or null. */
+  @Nullable OperationKind findEnding(NodeId node) {
+    NodeId current = node;
+    Slot slot;
+    while (hasEnding && (slot = findSlot(current)) != null) {
+      if (endings.containsKey(current)) {
+        return endings.get(current);
+      }
+      if (createdNodes.contains(slot.parent()) && !slots.containsKey(current)) {
+        // It belongs to the previous validity interval of an ensured node.
+        return OperationKind.DELETE;
+      }
+      current = slot.parent();
+    }
+    return null;
+  }
+
+  /** Returns whether {@code node} is {@code top} or one of its descendants. */
+  boolean isWithin(NodeId node, NodeId top) {
+    NodeId current = node;
+    Slot slot;
+    while (!current.equals(top) && (slot = findSlot(current)) != null) {
+      current = slot.parent();
+    }
+    return current.equals(top);
+  }
+
+  /** Returns the names from the root down to the live {@code node}. */
+  List<String> listPathNames(NodeId node) {
+    List<String> names = new ArrayList<>();
+    for (Slot slot = findSlot(node); slot != null; slot = findSlot(slot.parent())) {
+      names.add(slot.name());
+    }
+    return names.reversed();
+  }
+
+  @Override
+  public boolean isLive(NodeId node) {
+    return node.isRoot() || (findSlot(node) != null && findEnding(node) == null);
+  }
+
+  @Override
+  public NodeId getParent(NodeId node) {
+    Slot slot = findSlot(node);
+    return slot == null ? NodeId.ROOT : slot.parent();
+  }
+
+  @Override
+  public String getName(NodeId node) {
+    Slot slot = findSlot(node);
+    return slot == null ? "" : slot.name();
+  }
+
+  @Override
+  public Map<String, Value> getFields(NodeId node) {
+    return Map.copyOf(loadFields(node));
+  }
+
+  @Override
+  public @Nullable Value findValue(NodeId node, String field) {
+    return isLive(node) ? loadFields(node).getOrDefault(field, Values.ABSENT) : null;
+  }
+
+  @Override
+  public List<NodeId> listChildren(NodeId node) {
+    return Stream.concat(
+            createdNodes.contains(node) ? Stream.empty() : snapshot.listChildren(node).stream(),
+            attachedChildren.getOrDefault(node, Set.of()).stream())
+        .distinct()
+        .filter(child -> !endings.containsKey(child) && getParent(child).equals(node))
+        .toList();
+  }
+
+  @Override
+  public @Nullable NodeId findChild(NodeId parent, String name) {
+    Slot slot = new Slot(parent, name);
+    NodeId holder = holders.get(slot);
+    if (holder != null && holdsSlot(holder, slot)) {
+      return holder;
+    }
+    if (createdNodes.contains(parent) || (!parent.isRoot() && snapshot.findSlot(parent) == null)) {
+      return null;
+    }
+    return snapshot.findHolder(slot).filter(child -> holdsSlot(child, slot)).orElse(null);
+  }
+
+  @Override
+  public boolean isPositionedByAuthor(NodeId node) {
+    return positionedNodes.contains(node);
+  }
+
+  private boolean holdsSlot(NodeId node, Slot slot) {
+    return !endings.containsKey(node) && slot.equals(findSlot(node));
+  }
+
+  private @Nullable Slot findSlot(NodeId node) {
+    Slot slot = slots.get(node);
+    return slot != null ? slot : snapshot.findSlot(node);
+  }
+
+  private void setSlot(NodeId node, Slot slot) {
+    slots.put(node, slot);
+    holders.put(slot, node);
+    attachedChildren.computeIfAbsent(slot.parent(), _ -> new LinkedHashSet<>()).add(node);
+  }
+
+  private Map<String, Value> loadFields(NodeId node) {
+    Map<String, Value> values =
+        fields.computeIfAbsent(
+            node, _ -> createdNodes.contains(node) ? new HashMap<>() : snapshot.getFields(node));
+    for (FieldWrite write : deferredWrites.getOrDefault(node, List.of())) {
+      Value previous = values.getOrDefault(write.field, Values.ABSENT);
+      Value value = FieldRules.apply(write.kind, previous, write.operand);
+      values.compute(write.field, (_, _) -> Values.isAbsent(value) ? null : value);
+    }
+    deferredWrites.remove(node);
+    return values;
+  }
+
+  private void addWrite(NodeId node, OperationKind kind, String field, Value operand) {
+    deferredWrites
+        .computeIfAbsent(node, _ -> new ArrayList<>(2))
+        .add(new FieldWrite(kind, field, operand));
+  }
+
+  /** An earlier operation can have named {@code node} as a parent before it existed. */
+  private boolean closesCycle(NodeId node, NodeId parent) {
+    return parent.equals(node) || (attachedChildren.containsKey(node) && isWithin(parent, node));
+  }
+
+  private void applyInsert(Insert insert, NodeId node) {
+    NodeId parent = NodeId.of(insert.getParent());
+    if (closesCycle(node, parent) || (!insert.getId().isEmpty() && isWithin(parent, node))) {
+      return;
+    }
+    createdNodes.add(node);
+    positionedNodes.add(node);
+    setSlot(node, new Slot(parent, insert.getName()));
+    insert
+        .getFieldsList()
+        .forEach(field -> addWrite(node, OperationKind.SET, field.getName(), field.getValue()));
+  }
+
+  /** Whether the snapshot has the node matters only once its fields or children are read. */
+  private void applyEnsure(Slot slot, NodeId node) {
+    if (!isLive(slot.parent()) || closesCycle(node, slot.parent())) {
+      return;
+    }
+    if (endings.remove(node) != null
+        || (createdNodes.contains(slot.parent()) && !slots.containsKey(node))) {
+      for (NodeId child : attachedChildren.getOrDefault(node, Set.of())) {
+        if (getParent(child).equals(node)) {
+          endings.put(child, OperationKind.DELETE);
+        }
+      }
+      createdNodes.add(node);
+      fields.remove(node);
+      deferredWrites.remove(node);
+    }
+    positionedNodes.add(node);
+    setSlot(node, slot);
+  }
+
+  private void applyFieldOperation(Operation operation) {
+    FieldOperation write = Objects.requireNonNull(FieldRules.getFieldOperation(operation));
+    NodeId node = NodeId.of(write.node());
+    Value value = write.otherwise().isEmpty() ? null : findValue(node, write.field());
+    GuardFailure failure = value == null ? null : FieldRules.checkGuard(operation, value);
+    if (failure != null && FieldRules.allowsFallback(failure)) {
+      write
+          .otherwise()
+          .forEach(
+              set ->
+                  addWrite(
+                      NodeId.of(set.getNode()), OperationKind.SET, set.getField(), set.getValue()));
+    } else if (write.kind() != OperationKind.EXPECT) {
+      addWrite(node, write.kind(), write.field(), write.operand());
+    }
+  }
+
+  private void applyMove(NodeId node, NodeId parent) {
+    if (isLive(node) && !isWithin(parent, node)) {
+      positionedNodes.add(node);
+      setSlot(node, new Slot(parent, getName(node)));
+    }
+  }
+
+  private void applyMerge(Merge merge) {
+    if (merge.getWithChildren()) {
+      MergeExpansion.listSteps(this, merge)
+          .forEach(step -> applyOperation(step.operation(), step.createdNode()));
+    }
+    endSubtree(NodeId.of(merge.getNode()), OperationKind.MERGE);
+  }
+
+  private void endSubtree(NodeId top, OperationKind kind) {
+    endings.putIfAbsent(top, kind);
+    hasEnding = true;
+  }
+}

@@ -1,0 +1,131 @@
+package io.nomadtree.server.office;
+
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Replayer.Failure;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.inspection.NodePositions;
+import io.nomadtree.server.tree.Header;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the operations of a retry that fail whatever their author observed. It leaves forwarded
+ * work to the commit, so it never reports an operation that would hold. Not thread-safe.
+ */
+final class GuardTrial {
+  private final ClusterAccess cluster;
+  private final DraftTree tree;
+
+  /** The IDs of the ensures that a merge can forward, which the tree does not have. */
+  private final Set<NodeId> forwardedNodes = new HashSet<>();
+
+  GuardTrial(ClusterAccess cluster, DraftTree tree) {
+    this.cluster = cluster;
+    this.tree = tree;
+  }
+
+  /** Returns null if {@code operation} holds on the tree, or if only the commit can tell. */
+  @Nullable Failure findFailure(Operation operation) {
+    boolean isForwarded = false;
+    for (NodeId node : OperationNodes.listRequiredNodes(operation)) {
+      if (!tree.isLive(node)) {
+        Failure failure = checkEndedNode(operation, node);
+        if (failure != null) {
+          return failure;
+        }
+        isForwarded = true;
+      }
+    }
+    if (isForwarded && operation.hasEnsure()) {
+      forwardedNodes.add(
+          NodeId.ofEnsured(
+              NodeId.of(operation.getEnsure().getParent()), operation.getEnsure().getName()));
+    }
+    return isForwarded ? null : checkLiveNodes(operation);
+  }
+
+  private @Nullable Failure checkEndedNode(Operation operation, NodeId node) {
+    OperationKind ending = forwardedNodes.contains(node) ? OperationKind.MERGE : findEnding(node);
+    if (ending == null) {
+      return new Failure(GuardFailure.NODE_MISSING, "node " + node + " has never existed");
+    }
+    boolean isMerged = ending == OperationKind.MERGE;
+    return isMerged && OperationNodes.isForwardable(operation, node)
+        ? null
+        : new Failure(
+            GuardFailure.NODE_ENDED,
+            "node " + node + " has been " + (isMerged ? "merged" : "deleted"));
+  }
+
+  /** Returns DELETE or MERGE for a node that is not live, or null if it has never existed. */
+  private @Nullable OperationKind findEnding(NodeId node) {
+    OperationKind ending = tree.findEnding(node);
+    if (ending != null) {
+      return ending;
+    }
+    long timestamp = tree.getSnapshot().getTimestamp();
+    NodePositions positions = cluster.loadPositions(List.of(node), timestamp);
+    Header header = positions.findHeader(node, timestamp);
+    if (header == null) {
+      return null;
+    }
+    // Any merge above it counts: forwarding goes by names, and can find another node.
+    for (NodeId current = node; header != null && !current.isRoot(); ) {
+      if (header.mergedInto() != null) {
+        return OperationKind.MERGE;
+      }
+      current = header.parent();
+      header = positions.findHeader(current, timestamp);
+    }
+    return OperationKind.DELETE;
+  }
+
+  private @Nullable Failure checkLiveNodes(Operation operation) {
+    NodeId node = OperationNodes.findSubject(operation);
+    NodeId destination = OperationNodes.findDestination(operation);
+    if (node == null) {
+      return destination == null ? null : checkNewNode(operation, destination);
+    }
+    if (destination != null && tree.isWithin(destination, node)) {
+      return new Failure(GuardFailure.CYCLE, "node " + destination + " is below node " + node);
+    }
+    return switch (operation.getKindCase()) {
+      case MOVE -> checkName(Objects.requireNonNull(destination), tree.getName(node), node);
+      case RENAME -> checkName(tree.getParent(node), operation.getRename().getName(), node);
+      default -> checkField(operation, node);
+    };
+  }
+
+  private @Nullable Failure checkNewNode(Operation operation, NodeId parent) {
+    String name = operation.getEnsure().getName();
+    return operation.hasInsert()
+        ? checkName(parent, operation.getInsert().getName(), null)
+        : checkName(parent, name, NodeId.ofEnsured(parent, name));
+  }
+
+  private @Nullable Failure checkName(NodeId parent, String name, @Nullable NodeId claimant) {
+    NodeId holder = name.isEmpty() ? null : tree.findChild(parent, name);
+    return holder == null || holder.equals(claimant)
+        ? null
+        : new Failure(GuardFailure.NAME_TAKEN, "node " + holder + " has the name \"" + name + '"');
+  }
+
+  private @Nullable Failure checkField(Operation operation, NodeId node) {
+    FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
+    Value value = field == null ? null : tree.findValue(node, field.field());
+    GuardFailure failure = value == null ? null : FieldRules.checkGuard(operation, value);
+    if (field == null
+        || failure == null
+        || (FieldRules.allowsFallback(failure) && !field.otherwise().isEmpty())) {
+      return null;
+    }
+    return new Failure(failure, "the value of field \"" + field.field() + "\" fails its guard");
+  }
+}

@@ -1,0 +1,112 @@
+package io.nomadtree.server.office;
+
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Operations;
+import io.nomadtree.core.Replayer;
+import io.nomadtree.core.RetryConflict;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.Metadata;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.json.TransactionJson;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** The retries or dismissals of one request, each made on those before it. Not thread-safe. */
+final class RetryQueue {
+  static final SecureRandom RANDOM = new SecureRandom();
+
+  private static final int MAX_UPLOAD_ATTEMPTS = 5;
+  private static final long RESEND_DELAY_MILLIS = 500;
+
+  private final ClusterAccess cluster;
+  private final SnapshotTree snapshot;
+  private final long homeKey;
+  private final List<Transaction> transactions = new ArrayList<>();
+  private DraftTree tree;
+
+  RetryQueue(ClusterAccess cluster, SnapshotTree snapshot, long homeKey) {
+    this.cluster = cluster;
+    this.snapshot = snapshot;
+    this.homeKey = homeKey;
+    tree = new DraftTree(snapshot);
+  }
+
+  /** Queues what {@code replay} makes of {@code original}, unless it returns conflicts. */
+  List<RetryConflict> addRetry(
+      Transaction original, Function<Replayer.Draft, List<RetryConflict>> replay) {
+    for (int index = 0; index < original.getOperationsCount(); index++) {
+      if (TransactionJson.findDefect(original, index) == null) {
+        snapshot.expectNodes(OperationNodes.listRequiredNodes(original.getOperations(index)));
+      }
+    }
+    ServerDraft draft = createDraft();
+    List<RetryConflict> conflicts = replay.apply(draft);
+    if (conflicts.isEmpty()) {
+      addDraft(draft, original.getMetadata());
+    } else {
+      rebuildTree();
+    }
+    return conflicts;
+  }
+
+  void addOperation(Operation operation, Metadata metadata) {
+    ServerDraft draft = createDraft();
+    draft.appendOperation(operation);
+    addDraft(draft, metadata);
+  }
+
+  /** Resends after a transient failure, so that the dependents commit with what they need. */
+  List<Verdict> uploadTransactions(ClusterAccess uploader) {
+    for (int attempt = 1; !transactions.isEmpty(); attempt++) {
+      try {
+        return uploader.uploadTransactions(transactions);
+      } catch (NomadtreeException e) {
+        if (!e.isTransient() || attempt == MAX_UPLOAD_ATTEMPTS) {
+          throw e;
+        }
+        cluster.sleep(RESEND_DELAY_MILLIS);
+      }
+    }
+    return List.of();
+  }
+
+  private ServerDraft createDraft() {
+    return new ServerDraft(cluster, TransactionIds.create(homeKey, RANDOM.nextLong() | 1), tree);
+  }
+
+  /** An invalid original can have metadata past the limit, which its resolution must not repeat. */
+  private void addDraft(ServerDraft draft, Metadata original) {
+    Metadata metadata =
+        Metadata.newBuilder()
+            .setLabel(original.getLabel())
+            .setBusinessKey(original.getBusinessKey())
+            .build();
+    if (metadata.getSerializedSize() <= Limits.MAX_METADATA_BYTES) {
+      draft.getTransaction().setMetadata(metadata);
+    }
+    transactions.add(
+        draft
+            .getTransaction()
+            .setPredecessorNonce(
+                transactions.isEmpty() ? 0 : transactions.getLast().getId().getNonce())
+            .setPendingPredecessorCount(transactions.size())
+            .build());
+  }
+
+  /** Drops the effects of a draft that was discarded. */
+  private void rebuildTree() {
+    tree = new DraftTree(snapshot);
+    for (Transaction transaction : transactions) {
+      for (int index = 0; index < transaction.getOperationsCount(); index++) {
+        Operation operation = transaction.getOperations(index);
+        tree.applyOperation(
+            operation, Operations.findCreatedNode(transaction.getId(), index, operation));
+      }
+    }
+  }
+}

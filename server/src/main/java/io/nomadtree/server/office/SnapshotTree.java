@@ -1,0 +1,247 @@
+package io.nomadtree.server.office;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.json.NodeJson;
+import io.nomadtree.server.proto.ChildQuery;
+import io.nomadtree.server.proto.ComparisonQuery;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.NodeChange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live nodes of one snapshot, read on demand and cached. It checks no grants. Slots can be read
+ * below the retention horizon; anything else throws {@code HISTORY_PRUNED} there. Not thread-safe.
+ */
+final class SnapshotTree {
+  private static final int BATCH_SIZE = 2000;
+  private static final int MAX_SUBTREE_NODE_COUNT = 100_000;
+  private static final int MAX_SUBTREE_BYTES = 16 << 20;
+
+  /** The position of a child. The name of an unnamed one is empty. */
+  record Slot(NodeId parent, String name) {}
+
+  private final ClusterAccess cluster;
+  private final long timestamp;
+  private final Map<Slot, Optional<NodeId>> holders = new HashMap<>();
+  private final Map<NodeId, Slot> slots = new HashMap<>();
+
+  /** Empty for a node that is not live. */
+  private final Map<NodeId, Optional<Node>> nodes = new HashMap<>();
+
+  private final Map<NodeId, List<NodeId>> children = new HashMap<>();
+
+  /** The nodes that are read together with the next missing one. */
+  private final SequencedSet<NodeId> expectedNodes = new LinkedHashSet<>();
+
+  /** The names of the children listed last, which a merge then looks up under another parent. */
+  private Set<String> listedNames = Set.of();
+
+  private long byteCount;
+
+  SnapshotTree(ClusterAccess cluster, long timestamp) {
+    this.cluster = cluster;
+    this.timestamp = timestamp;
+  }
+
+  long getTimestamp() {
+    return timestamp;
+  }
+
+  /** Announces nodes that may be needed, so that one request reads many. It reads nothing. */
+  void expectNodes(Collection<NodeId> expected) {
+    expectedNodes.addAll(expected);
+  }
+
+  /**
+   * Reads the slots along {@code paths} in batches, one level at a time, and expects their ends.
+   */
+  void prefetchPaths(Collection<List<String>> paths) {
+    Map<NodeId, List<List<String>>> pathsByNode = Map.of(NodeId.ROOT, List.copyOf(paths));
+    for (int level = 0; !pathsByNode.isEmpty(); level++) {
+      Map<Slot, List<List<String>>> pathsBySlot = new HashMap<>();
+      for (Map.Entry<NodeId, List<List<String>>> entry : pathsByNode.entrySet()) {
+        for (List<String> names : entry.getValue()) {
+          if (level < names.size()) {
+            Slot slot = new Slot(entry.getKey(), names.get(level));
+            pathsBySlot.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(names);
+          } else {
+            expectedNodes.add(entry.getKey());
+          }
+        }
+      }
+      readHolders(pathsBySlot.keySet());
+      Map<NodeId, List<List<String>>> pathsByChild = new HashMap<>();
+      pathsBySlot.forEach(
+          (slot, lists) -> findHolder(slot).ifPresent(child -> pathsByChild.put(child, lists)));
+      pathsByNode = pathsByChild;
+    }
+  }
+
+  /** Returns the child in a named {@code slot}, whose parent is live. */
+  Optional<NodeId> findHolder(Slot slot) {
+    if (!holders.containsKey(slot)) {
+      Set<String> names = listedNames.contains(slot.name) ? listedNames : Set.of(slot.name);
+      readHolders(names.stream().map(name -> new Slot(slot.parent, name)).toList());
+    }
+    return holders.getOrDefault(slot, Optional.empty());
+  }
+
+  /** Returns null if {@code node} is the root, or is not live. */
+  @Nullable Slot findSlot(NodeId node) {
+    if (!slots.containsKey(node) && !node.isRoot()) {
+      loadNode(node);
+    }
+    return slots.get(node);
+  }
+
+  /** Returns a new map, which is empty if {@code node} is not live. */
+  Map<String, Value> getFields(NodeId node) {
+    return loadNode(node).map(NodeJson::getFields).map(HashMap::new).orElseGet(HashMap::new);
+  }
+
+  List<NodeId> listChildren(NodeId node) {
+    if (!children.containsKey(node)) {
+      readSubtree(node, /* isRecursive= */ false);
+    }
+    List<NodeId> listed = children.getOrDefault(node, List.of());
+    listedNames =
+        listed.stream()
+            .flatMap(child -> Optional.ofNullable(slots.get(child)).stream())
+            .map(Slot::name)
+            .filter(name -> !name.isEmpty())
+            .collect(Collectors.toSet());
+    return listed;
+  }
+
+  /**
+   * Reads the subtree of {@code node}, unless its children are known. Of a subtree past the limits
+   * it keeps a part, as a device with a partial replica does.
+   */
+  void prefetchSubtree(NodeId node) {
+    if (!children.containsKey(node)) {
+      readSubtree(node, /* isRecursive= */ true);
+    }
+  }
+
+  private Optional<Node> loadNode(NodeId node) {
+    if (!nodes.containsKey(node)) {
+      // A shard's answer can cover only a prefix of the batch.
+      expectedNodes.addFirst(node);
+      List<NodeId> batch = new ArrayList<>();
+      while (!expectedNodes.isEmpty() && batch.size() < BATCH_SIZE) {
+        NodeId expected = expectedNodes.removeFirst();
+        if (!nodes.containsKey(expected)) {
+          batch.add(expected);
+        }
+      }
+      readNodes(batch).forEach(this::addNodeOrAbsence);
+      batch.stream().filter(unread -> !nodes.containsKey(unread)).forEach(expectedNodes::add);
+      cluster.reserveReplyMemory(byteCount, 0);
+    }
+    return nodes.getOrDefault(node, Optional.empty());
+  }
+
+  private Map<NodeId, NodeChange> readNodes(List<NodeId> batch) {
+    return cluster.callOwners(
+        batch,
+        node -> node,
+        shardNodes -> {
+          ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setTo(timestamp);
+          shardNodes.forEach(node -> query.addNodes(node.toBytes()));
+          return InspectionRequest.newBuilder().setComparison(query);
+        },
+        response -> response.getNodeChanges().getChangesList());
+  }
+
+  private void addNodeOrAbsence(NodeId id, NodeChange change) {
+    if (change.hasAfter()) {
+      addNode(id, change.getAfter());
+    } else {
+      nodes.put(id, Optional.empty());
+    }
+  }
+
+  private void addNode(NodeId id, Node node) {
+    nodes.put(id, Optional.of(node));
+    byteCount += node.getSerializedSize();
+    if (!id.isRoot()) {
+      NodeId parent = NodeId.of(node.getParent());
+      slots.put(id, new Slot(parent, node.getName()));
+      if (!slots.containsKey(parent)) {
+        expectedNodes.add(parent);
+      }
+    }
+  }
+
+  private void readSubtree(NodeId top, boolean isRecursive) {
+    Principal reader = Principal.createAdministrator(cluster.principal().subject());
+    ReadRequest.Builder read =
+        ReadRequest.newBuilder()
+            .setNode(top.toBytes())
+            .setTimestamp(timestamp)
+            .setDepth(isRecursive ? -1 : 1);
+    Map<NodeId, List<NodeId>> listings = new HashMap<>(Map.of(top, new ArrayList<>()));
+    long maxByteCount = byteCount + MAX_SUBTREE_BYTES;
+    boolean isCut;
+    do {
+      ReadResponse page = ClusterAccess.await(cluster.service().read(reader, read.build()));
+      for (Node node : page.getNodesList()) {
+        NodeId id = NodeId.of(node.getId());
+        addNode(id, node);
+        if (!id.equals(top)) {
+          listings.computeIfAbsent(NodeId.of(node.getParent()), _ -> new ArrayList<>()).add(id);
+          if (isRecursive) {
+            listings.putIfAbsent(id, new ArrayList<>(0));
+          }
+        }
+      }
+      cluster.reserveReplyMemory(byteCount, 0);
+      read.setPageToken(page.getNextPageToken());
+      isCut =
+          isRecursive && (listings.size() >= MAX_SUBTREE_NODE_COUNT || byteCount >= maxByteCount);
+    } while (!read.getPageToken().isEmpty() && !isCut);
+    listings.forEach(children::putIfAbsent);
+  }
+
+  private void readHolders(Collection<Slot> requested) {
+    requested.stream()
+        .filter(slot -> !holders.containsKey(slot))
+        .gather(Gatherers.windowFixed(BATCH_SIZE))
+        .forEach(batch -> queryChildren(batch).forEach(this::addHolder));
+  }
+
+  private Map<Slot, ByteString> queryChildren(List<Slot> batch) {
+    return cluster.callOwners(
+        batch,
+        Slot::parent,
+        shardSlots -> {
+          ChildQuery.Builder query = ChildQuery.newBuilder().setTimestamp(timestamp);
+          shardSlots.forEach(slot -> query.addParents(slot.parent.toBytes()).addNames(slot.name));
+          return InspectionRequest.newBuilder().setChildren(query);
+        },
+        response -> response.getChildren().getChildrenList());
+  }
+
+  private void addHolder(Slot slot, ByteString child) {
+    Optional<NodeId> holder = child.isEmpty() ? Optional.empty() : Optional.of(NodeId.of(child));
+    holders.put(slot, holder);
+    holder.ifPresent(node -> slots.put(node, slot));
+  }
+}
