@@ -1,7 +1,9 @@
 package io.nomadtree.cli.office;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URLEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.Retry;
@@ -109,7 +111,7 @@ class InboxTest extends OfficeTestBase {
     List<String> subjects = new ArrayList<>();
 
     for (String after = ""; after != null; ) {
-      JsonNode page = admin.get("/v1/devices?limit=2&after=%s", after);
+      JsonNode page = admin.get("/v1/devices?limit=2&after=%s", URLEncoder.encode(after, UTF_8));
       subjects.addAll(admin.summarize(page.get("devices"), "/subject", "/revoked"));
       after = page.get("nextAfter").textValue();
     }
@@ -147,6 +149,7 @@ class InboxTest extends OfficeTestBase {
       assertFails(
           () -> west.post("/v1/" + path, "{'transaction':'%s'}", refusal), "NOT_AUTHORIZED");
     }
+    assertFails(() -> west.post("/v1/inbox/retry-base-lost", "{}"), "NOT_AUTHORIZED");
     for (String path : List.of("consumers/create", "consumers/delete")) {
       assertFails(() -> west.post("/v1/" + path, "{'name':'erp'}"), "NOT_AUTHORIZED");
     }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The first needs no locks on ancestors, and is the usual case.
  *
  * <p>A grant that the pin recorded and the token no longer has is <i>withdrawn</i>. At that base it
- * still authorizes operations that add data, and edits of the author's own pending nodes.
+ * still authorizes operations that add data, and edits of the author's own pending nodes. Work on
+ * those needs no grant at all: the one that allowed their creation can predate the base.
  */
 final class Authorizer implements AccessCheck {
 
@@ -118,7 +119,15 @@ final class Authorizer implements AccessCheck {
       return true;
     }
     // A merge can have forwarded the authorized insert of this transaction out of the grants.
-    return lockedCurrent.allows(node, childName, right) || isInsertedByCurrentTransaction(node);
+    if (lockedCurrent.allows(node, childName, right) || isInsertedByCurrentTransaction(node)) {
+      return true;
+    }
+    if (pinned.grants() == null || !isOwnPendingNode(node)) {
+      return false;
+    }
+    usedRecordedGrants = true;
+    isLimitedToOwnWrites |= right == Grants.Right.WRITE && node.equals(findEditedNode());
+    return true;
   }
 
   private boolean isAllowedByWithdrawnGrant(NodeId node, String childName, Grants.Right right) {
