@@ -121,7 +121,7 @@ class OrderRepairTest extends ClusterTestBase {
     assertThat(dismissal).contains(verdict.at("/conflict/transaction").asText());
     assertThat(rep.getChildNames("~/east")).isEmpty();
     assertThat(getRefusals().findValuesAsText("transaction"))
-        .contains(verdict.get("transaction").asText());
+        .doesNotContain(order, verdict.get("transaction").asText());
   }
 
   @Test

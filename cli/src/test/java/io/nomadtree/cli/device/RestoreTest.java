@@ -4,6 +4,7 @@ import static io.nomadtree.cli.device.ClusterTestBase.formatInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.protocol.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.cli.office.JsonClient;
@@ -50,7 +51,7 @@ class RestoreTest extends RestoreTestBase {
   }
 
   @Test
-  void resentWorkConflictsOnlyWithWhatItsAuthorHadNotSeen() throws IOException {
+  void resentWorkCommitsOnlyOverWhatItsAuthorHadSeen() throws IOException {
     Path backup = createBackup("backup");
     office.commit(formatSet("phone", "office"));
     String refused = rep.transact(formatSet("phone", "refused"), formatAdd(100));
@@ -66,30 +67,32 @@ class RestoreTest extends RestoreTestBase {
     String delete = getId(rep.commit("{'op':'delete','node':'/old'}"));
 
     restoreCluster(backup, LAYOUT);
-    String blocker = getId(openDevice("newcomer").commit(formatInsert("/", "bolt", "{}")));
+    openDevice("newcomer").commit(formatInsert("/", "bolt", "{}"));
     Map<String, JsonNode> verdicts = syncById(rep);
 
     // Without the office's lost edit, the refused transaction would commit beside its retry.
     assertThat(verdicts.get(refused).at("/error/code").asText()).isEqualTo("FAILED_BEFORE_RESTORE");
-    assertThat(List.of(retry, edit, secondEdit))
+    assertThat(List.of(edit, secondEdit))
         .allMatch(id -> getStatus(verdicts.get(id)).equals("committed"));
-    assertThat(rep.getField("/acme", "total")).isEqualTo("100");
-    assertThat(verdicts.get(move).at("/conflict/transaction").asText()).isEqualTo(blocker);
-    assertThat(verdicts.get(delete).get("dependsOn").asText()).isEqualTo(move);
+    assertThat(List.of(retry, move, delete))
+        .allMatch(id -> verdicts.get(id).at("/error/code").asText().equals("BASE_LOST"));
+    assertThat(rep.getField("/acme", "total")).isEqualTo("0");
     assertThat(rep.getChildNames("/old")).containsExactly("bolt");
+
+    // The retry overwrote the office's edit, so it commits once that is back.
+    office.syncCommit();
+    rep.syncCommit();
+    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"refused\"");
+    assertThat(rep.getField("/acme", "total")).isEqualTo("100");
     assertThat(rep.device().getRefusals())
         .extracting(RestoreTest::getRecordId)
         .containsExactly(move, delete);
-
-    // The base of the office's edit is in the backup, so the retry is new to it.
-    JsonNode lostEdit = office.sync().getLast();
-    assertThat(lostEdit.at("/conflict/transaction").asText()).isEqualTo(retry);
     assertThat(
             createServerClient()
                 .findTransactions(
                     FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build()))
         .extracting(RestoreTest::getRecordId)
-        .containsExactly(move, delete, getId(lostEdit));
+        .containsExactly(move, delete);
   }
 
   @Test
@@ -103,11 +106,12 @@ class RestoreTest extends RestoreTestBase {
 
     // The new cluster has never heard of the epoch that the rep comes from.
     restoreCluster(backup, LAYOUT);
-    String unseen = getId(openDevice("newcomer").commit(formatSet("phone", "3")));
+    openDevice("newcomer").commit(formatSet("phone", "3"));
     Map<String, JsonNode> verdicts = syncById(rep);
 
     assertThat(getStatus(verdicts.get(edit))).isEqualTo("committed");
-    assertThat(verdicts.get(overwrite).at("/conflict/transaction").asText()).isEqualTo(unseen);
+    assertThat(verdicts.get(overwrite).at("/error/code").asText()).isEqualTo("BASE_LOST");
+    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"3\"");
 
     // The first cluster's clock could have been years ahead.
     Transaction.Builder fromFuture =
@@ -117,8 +121,7 @@ class RestoreTest extends RestoreTestBase {
             .clearPendingPredecessorCount()
             .setEpoch(1)
             .setBase(Long.MAX_VALUE / 2);
-    assertThat(uploadTransaction(fromFuture).getConflict().getTransaction())
-        .isEqualTo(TransactionIds.parse(unseen));
+    assertThat(uploadTransaction(fromFuture).getError().getCode()).isEqualTo(ErrorCode.BASE_LOST);
   }
 
   @Test

@@ -85,7 +85,12 @@ abstract class RestoreTestBase {
 
   /** Returns a synced device that carries and may write the whole tree. */
   JsonDevice openDevice(String subject) {
-    Principal principal = new Principal(subject, false, List.of(), List.of("/"), List.of());
+    return openDevice(subject, "/");
+  }
+
+  /** Returns a synced device that carries and may write the subtree at {@code path}. */
+  JsonDevice openDevice(String subject, String path) {
+    Principal principal = new Principal(subject, false, List.of(), List.of(path), List.of());
     JsonDevice device =
         new JsonDevice(Device.open(directory.resolve(subject), createOptions(principal)), "");
     devices.add(device);
