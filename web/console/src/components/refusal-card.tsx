@@ -64,7 +64,12 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
       </div>
       {operations.length > 1 && <OperationList refusal={refusal} skip={skip} onSkip={changeSkip} />}
       {conflicts.length > 0 && (
-        <RetryConflicts conflicts={conflicts} operations={operations} consent={consent} onConsent={setConsent} />
+        <RetryConflicts
+          conflicts={conflicts}
+          operations={operations}
+          consent={consent}
+          onConsent={setConsent}
+        />
       )}
       <footer>
         {endedNode !== null && (
@@ -72,7 +77,10 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
             Instead of <NodeLink id={endedNode}>the deleted node</NodeLink>, use
             <input
               placeholder="Path or node ID"
-              onInput={(event) => { setReplacement(event.currentTarget.value.trim()); clearTrial(); }}
+              onInput={(event) => {
+                setReplacement(event.currentTarget.value.trim());
+                clearTrial();
+              }}
             />
           </label>
         )}
@@ -86,7 +94,9 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
         </button>
         <button
           class="primary"
-          disabled={conflicts.some((each) => each.allowsConsent && !consent.includes(each.operationIndex))}
+          disabled={conflicts.some(
+            (each) => each.allowsConsent && !consent.includes(each.operationIndex),
+          )}
           onClick={() =>
             confirm("Apply this transaction, and those that depend on it, to the current tree?") &&
             retry()

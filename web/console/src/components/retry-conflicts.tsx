@@ -72,7 +72,9 @@ function CurrentData({ conflict }: { conflict: RetryConflict }) {
         </p>
       ))}
       {discardCount > discards.length && (
-        <p>It discards at least {(discardCount - discards.length).toLocaleString("en")} more nodes.</p>
+        <p>
+          It discards at least {(discardCount - discards.length).toLocaleString("en")} more nodes.
+        </p>
       )}
     </>
   );

@@ -4,7 +4,6 @@ import static io.nomadtree.cli.device.ClusterTestBase.formatInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nomadtree.protocol.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.cli.office.JsonClient;
@@ -13,6 +12,7 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;

@@ -3,7 +3,6 @@ package io.nomadtree.cli.office;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.URLEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.Retry;
@@ -12,6 +11,7 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

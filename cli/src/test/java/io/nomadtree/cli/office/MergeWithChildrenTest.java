@@ -84,7 +84,8 @@ class MergeWithChildrenTest extends OfficeTestBase {
 
     assertThat(west.transact("in", merge.formatted(bolt, "~/west/acme")).at("/error/code").asText())
         .isEqualTo("NOT_AUTHORIZED");
-    assertThat(west.transact("out", merge.formatted("~/west/acme", bolt)).at("/error/code").asText())
+    assertThat(
+            west.transact("out", merge.formatted("~/west/acme", bolt)).at("/error/code").asText())
         .isEqualTo("NOT_AUTHORIZED");
     assertFails(
         () ->

@@ -100,18 +100,24 @@ class RetryConsentTest extends OfficeTestBase {
     String edit = refuseEdit();
     String latest = edit;
     for (String value : List.of("second", "third")) {
-      String base = getBase(admin.post("/v1/inbox/retry", "{'transaction':'%s','dryRun':true}", latest));
+      String base =
+          getBase(admin.post("/v1/inbox/retry", "{'transaction':'%s','dryRun':true}", latest));
       admin.commit(formatSet("~/west/acme", "phone", "'" + value + "'"));
       int index = latest.equals(edit) ? 0 : 1;
 
       // The consent covers its base, and no later change.
-      JsonNode verdict = admin.post("/v1/inbox/retry", CONSENT, latest, index, base).at("/verdicts/0");
+      JsonNode verdict =
+          admin.post("/v1/inbox/retry", CONSENT, latest, index, base).at("/verdicts/0");
 
       assertThat(verdict.get("status").textValue()).isEqualTo("refused");
       latest = verdict.get("transaction").textValue();
       assertThat(
               admin.summarize(
-                  listInbox(), "/transaction", "/firstAttempt", "/author", "/conflictOperation/value"))
+                  listInbox(),
+                  "/transaction",
+                  "/firstAttempt",
+                  "/author",
+                  "/conflictOperation/value"))
           .containsExactly(String.join(" ", latest, edit, testName + "west", value));
     }
 
@@ -125,7 +131,10 @@ class RetryConsentTest extends OfficeTestBase {
   void dismissesAllAttemptsThroughAnyOfThem() {
     String edit = refuseEdit();
     String failedRetry =
-        admin.post("/v1/inbox/retry", CONSENT, edit, 0, start).at("/verdicts/0/transaction").textValue();
+        admin
+            .post("/v1/inbox/retry", CONSENT, edit, 0, start)
+            .at("/verdicts/0/transaction")
+            .textValue();
 
     admin.post("/v1/inbox/dismiss", "{'transaction':'%s'}", failedRetry);
 

@@ -75,8 +75,10 @@ record UploadContext(
 
   /** Returns null if it is not resolved. Another subject does not learn who resolved it. */
   @Nullable Resolution loadResolution(long nonce) {
-    Resolution resolution = transactions.loadResolution(createId(nonce));
-    StoredTransaction original = resolution == null ? null : loadTransaction(nonce);
+    TransactionId firstAttempt = transactions.loadFirstAttempt(createId(nonce));
+    Resolution resolution = transactions.loadResolution(firstAttempt);
+    StoredTransaction original =
+        resolution == null ? null : transactions.loadTransaction(firstAttempt);
     if (resolution == null
         || original == null
         || original.getAuthor().equals(request.getSubject())) {
