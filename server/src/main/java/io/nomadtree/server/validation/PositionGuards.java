@@ -142,9 +142,7 @@ record PositionGuards(
     effects.lockStructure(node);
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     boolean hasName = header.name().equals(rename.getName());
-    if (!hasName) {
-      authorizeNewName(node, header, rename.getName());
-    }
+    authorizeNewName(node, header, rename.getName());
     author.requireOverwritable(
         Fact.ofName(node),
         rename.hasObservedName() && rename.getObservedName().equals(header.name()),
