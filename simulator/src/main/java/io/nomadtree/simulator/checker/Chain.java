@@ -102,12 +102,7 @@ final class Chain {
 
   /** Returns the transaction's base, lowered to the backup if a restore lost it. */
   long getBase() {
-    return limitToBackup(transaction.getBase());
-  }
-
-  /** Returns {@code timestamp}, of the transaction's epoch, or the backup's if that is lower. */
-  long limitToBackup(long timestamp) {
-    return Math.min(timestamp, sharedTimestamp);
+    return Math.min(transaction.getBase(), sharedTimestamp);
   }
 
   long getEffectiveBase() {

@@ -59,7 +59,8 @@ final class Effects {
     Position.Ending ending = requested == null ? null : requested.getPosition().ending();
     if (ending == null || !ending.top().equals(requested) || !node.equals(ending.into())) {
       ModelNode requestedParent = tree.getNode(outcome.redirects().getFirst().getFrom());
-      tree.addForwardingTombstone(requestedParent, ensure.getName(), node);
+      tree.addForwardingTombstone(
+          outcome.merges().getFirst(), requestedParent, ensure.getName(), node);
     }
   }
 

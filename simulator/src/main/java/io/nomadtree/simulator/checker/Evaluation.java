@@ -202,18 +202,14 @@ final class Evaluation {
     } else if (kind != null) {
       addFailure(FailedGuard.of(kind, List.of(Fact.ofField(node.getId(), field.field()))));
     }
-    if (node.equals(named) && !runsFallback) {
+    if (node.equals(named)) {
       return operation;
     }
-    List<SetField> usedOtherwise =
-        otherwise.stream()
-            .map(set -> set.toBuilder().setValue(limitPinnedTimestamp(set.getValue())).build())
-            .toList();
     Operation.Builder used = operation.toBuilder();
     if (operation.hasAdd()) {
-      used.getAddBuilder().setNode(node.getId()).clearOtherwise().addAllOtherwise(usedOtherwise);
+      used.getAddBuilder().setNode(node.getId());
     } else {
-      used.getExpectBuilder().setNode(node.getId()).clearOtherwise().addAllOtherwise(usedOtherwise);
+      used.getExpectBuilder().setNode(node.getId());
     }
     return used.build();
   }
@@ -343,7 +339,7 @@ final class Evaluation {
           && chain.findFailedWriter(existence, own -> own.hasInsert() || own.hasEnsure()) != null) {
         addFailure(FailedGuard.of(GuardFailure.NODE_MISSING, existence));
       }
-      return limitPinnedTimestamp(value);
+      return value;
     }
     ModelNode named = findGranted(reference.getNode(), null, Permission.READ);
     Position.Ending ending = named.getPosition().ending();
@@ -355,16 +351,6 @@ final class Evaluation {
     return value.toBuilder()
         .setReference(reference.toBuilder().clearIsCopy().setNode(target.getId()))
         .build();
-  }
-
-  private Value limitPinnedTimestamp(Value value) {
-    long timestamp = value.getReference().getPinnedTimestamp();
-    if (chain.limitToBackup(timestamp) == timestamp) {
-      return value;
-    }
-    Value.Builder limited = value.toBuilder();
-    limited.getReferenceBuilder().setPinnedTimestamp(chain.limitToBackup(timestamp));
-    return limited.build();
   }
 
   private ModelNode resolveParent(ByteString id, String childName) throws InapplicableException {

@@ -175,12 +175,14 @@ final class ModelTree {
     addVersion(node, ending.write(), Kind.END, node.getPosition().withEnding(ending));
   }
 
-  /** Forwards the ID that an ensure of {@code name} under the ended {@code parent} requested. */
-  void addForwardingTombstone(ModelNode parent, String name, ModelNode target) {
+  /**
+   * Forwards the ID that an ensure requested under {@code parent}, which {@code write} had ended.
+   */
+  void addForwardingTombstone(Write write, ModelNode parent, String name, ModelNode target) {
     ByteString id = Identifiers.getEnsuredId(parent.getId(), name);
-    Write write = Objects.requireNonNull(parent.getPosition().ending()).write();
+
     // Its ending refers to the node, so a new node needs a provisional version first.
-    Position position = new Position(parent, name, 0, parent.getPosition().ending());
+    Position position = new Position(parent, name, 0, new Position.Ending(write, parent, target));
     ModelNode node = nodes.get(id);
     if (node == null) {
       node =

@@ -170,6 +170,18 @@ class ForwardingTest {
   }
 
   @Test
+  void forwardsEnsureThatReopensItsOwnParent() {
+    office.commit(merge(ACME_ORDERS, ACME));
+    ByteString requested = getEnsuredId(ACME_ORDERS, "orders");
+    rep.send(ensure(ACME_ORDERS, "orders"), add(requested, "count", 1))
+        .addRedirect(0, ACME_ORDERS, ACME)
+        .addRedirect(0, requested, ACME_ORDERS)
+        .addRedirect(1, requested, ACME_ORDERS)
+        .commit();
+    scenario.assertPasses();
+  }
+
+  @Test
   void reportsMissingRedirect() {
     office.commit(merge(ACME, BOLT));
     rep.send(ensure(ACME, "orders")).addRedirect(0, ACME, BOLT).commit();
