@@ -58,7 +58,9 @@ final class CauseSearch {
         node.listEnsuredPath().forEach(step -> facts.add(Fact.ofExistence(step.getId())));
       }
     }
-    evaluation.getPassedNodes().forEach(node -> facts.add(Fact.ofExistence(node.getId())));
+    evaluation.getPassedNodes().stream()
+        .flatMap(node -> node.listEnsuredPath().stream())
+        .forEach(node -> facts.add(Fact.ofExistence(node.getId())));
   }
 
   Cause findCause() {

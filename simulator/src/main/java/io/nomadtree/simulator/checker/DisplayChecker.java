@@ -11,6 +11,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import io.nomadtree.simulator.checker.Findings.Counter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -93,18 +94,15 @@ final class DisplayChecker {
             && isSubset(committed.listLosses(operation), view.listLosses(operation))
             && isSubset(
                 committed.listReferencesInto(operation), view.listReferencesInto(operation));
-    List<Fact> namedFacts =
-        guard.facts().stream()
-            .filter(fact -> fact.aspect() != Aspect.CHILDREN && isWrittenBy(fact, conflictWrites))
-            .toList();
+    List<Fact> changedFacts = listChangedFacts(conflictWrites);
     boolean isImprecise =
-        guard.kind() != GuardFailure.NODE_ENDED
-            && !namedFacts.isEmpty()
-            && namedFacts.stream()
+        !changedFacts.isEmpty()
+            && ModelOperations.listNamedNodes(operation).stream().allMatch(view::isLive)
+            && changedFacts.stream()
                 .allMatch(
                     fact ->
-                        view.isLive(fact.nodeId())
-                            && view.hasValue(fact, committed.getValue(fact))
+                        view.hasValue(fact, committed.getValue(fact))
+                            && view.isLive(fact.nodeId())
                             && display.isCarried(fact));
     findings.addCount(Counter.CAUTIOUS_FAILURES, isCautious ? 1 : 0);
     findings.addCount(Counter.IMPRECISE_CONFLICTS, isImprecise ? 1 : 0);
@@ -209,7 +207,7 @@ final class DisplayChecker {
       return tree.getNode(id).getCreation().transaction().equals(chain.getEntry());
     }
     // A namesake that the device did not carry was never shown as a duplicate.
-    return !operation.getMerge().getWithChildren()
+    return (!operation.getMerge().getWithChildren() || id.equals(operation.getMerge().getNode()))
         && !display.isCarried(Fact.ofExistence(id))
         && listNodeIds(display.reconstructView(chain.getBase(), true).listLosses(operation))
             .contains(id);
@@ -259,9 +257,17 @@ final class DisplayChecker {
     return event == null ? null : new Display(tree, entry, content, index, event);
   }
 
-  private boolean isWrittenBy(Fact fact, List<Write> writes) {
-    return tree.getHistory(fact).getVersionsAbove(0).stream()
-        .anyMatch(version -> version.isChange() && writes.contains(version.write()));
+  private List<Fact> listChangedFacts(List<Write> writes) {
+    List<Fact> facts = new ArrayList<>();
+    for (ModelNode node : writes.isEmpty() ? List.<ModelNode>of() : tree.getNodes()) {
+      facts.addAll(Fact.listPosition(node.getId()));
+      node.getFields().keySet().forEach(field -> facts.add(Fact.ofField(node.getId(), field)));
+    }
+    facts.removeIf(
+        fact ->
+            tree.getHistory(fact).getVersionsAbove(0).stream()
+                .noneMatch(version -> version.isChange() && writes.contains(version.write())));
+    return facts;
   }
 
   /** An order has only inserts, ensures, additions and guards with {@code otherwise}. */
