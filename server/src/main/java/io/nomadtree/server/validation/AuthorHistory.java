@@ -13,10 +13,12 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** Returns whether every write that makes up {@code fact} is at or below a base, or seen. */
   boolean isUnchanged(Fact fact, long base) {
-    if (chain.findLastCommitted(fact, base, chain::isMispredicted) != null) {
+    // The usual failure of a replayed operation needs no predecessor, which can have been pruned.
+    if (chain.isReplayed() && !isWrittenByTransaction(fact)) {
       return false;
     }
-    return chain.isReplayed() ? isWrittenByTransaction(fact) : isWrittenByChain(fact, base);
+    return chain.findLastCommitted(fact, base, chain::isMispredicted) == null
+        && (chain.isReplayed() || isWrittenByChain(fact, base));
   }
 
   /** Returns whether, above {@code base}, only the chain has written what {@code fact} holds. */
