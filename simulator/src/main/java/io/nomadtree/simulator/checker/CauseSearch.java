@@ -184,9 +184,14 @@ final class CauseSearch {
         .orElse(null);
   }
 
-  /** Step 4. Behind an own {@code mergeWithChildren}, any difference can be the cause. */
+  /**
+   * Step 4. Behind an expansion, or a redirect in this transaction, any difference can be the
+   * cause.
+   */
   private @Nullable Cause findExpansionCause(List<Chain.OwnOperation> operations) {
-    if (operations.stream().noneMatch(own -> own.getOperation().getMerge().getWithChildren())) {
+    if (operations.stream().noneMatch(own -> own.getOperation().getMerge().getWithChildren())
+        && chain.listEarlierOperations().stream()
+            .noneMatch(own -> own.getOutcome().isForwarded())) {
       return null;
     }
     Cause cause = findOtherWrite(chain.getExpansionFacts(), (_, _) -> true);
