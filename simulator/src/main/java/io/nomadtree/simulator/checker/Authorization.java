@@ -71,7 +71,19 @@ final class Authorization {
   Certainty checkOperation(Evaluation evaluation) {
     Certainty result = Certainty.CERTAINLY;
     for (Requirement requirement : evaluation.getRequirements()) {
-      result = result.and(checkWithoutPin(requirement).or(checkAtBase(evaluation, requirement)));
+      Certainty isMet = checkWithoutPin(requirement).or(checkAtBase(evaluation, requirement));
+      if (chain.getOperation().hasRename() && requirement.childName() != null) {
+        Requirement underFormerParent =
+            new Requirement(
+                getParentAtBase(getSubject(evaluation)),
+                requirement.childName(),
+                requirement.permission());
+        isMet =
+            isMet
+                .or(checkWithoutPin(underFormerParent))
+                .or(checkAtBase(evaluation, underFormerParent));
+      }
+      result = result.and(isMet);
     }
     return result;
   }
@@ -119,8 +131,7 @@ final class Authorization {
 
   private Certainty checkAtBase(Evaluation evaluation, Requirement requirement) {
     long base = chain.getBase();
-    List<String> path = findPathAtBase(requirement.node(), new HashSet<>());
-    if (base == 0 || path == null) {
+    if (base == 0) {
       return Certainty.NO;
     }
     List<Grants> pinnedGrants =
@@ -134,56 +145,74 @@ final class Authorization {
         !pinnedGrants.isEmpty()
             && entry.getSubjects().size() == 1
             && !history.isBelowPin(entry, base, base);
-    Certainty recorded =
-        checkGrants(history.getGrantsOfAuthors(entry), pinnedGrants, requirement, path)
-            .and(checkWithdrawnGrantApplies(evaluation, requirement));
-    return checkGrants(sentGrants, sentGrants, requirement, path)
-        .or(recorded)
+    Certainty byToken = Certainty.NO;
+    Certainty byRecordedGrants = Certainty.NO;
+    List<String> path = findPathAtBase(requirement.node(), new HashSet<>());
+    if (path != null) {
+      byToken = checkGrants(sentGrants, sentGrants, requirement, path);
+      byRecordedGrants =
+          checkGrants(history.getGrantsOfAuthors(entry), pinnedGrants, requirement, path);
+    }
+    Certainty byPin = byRecordedGrants.or(Certainty.of(isOwnPending(requirement.node()), true));
+    return byToken
+        .or(byPin.and(checkOwnWritesOnly(evaluation, requirement)))
         .and(Certainty.of(true, isPinCertain));
   }
 
-  /** A withdrawn grant overwrites, moves or ends nothing but the author's own pending nodes. */
-  private Certainty checkWithdrawnGrantApplies(Evaluation evaluation, Requirement requirement) {
-    Operation operation = chain.getOperation();
+  /** Returns whether an own insert or ensure opened the node's last interval above the base. */
+  private boolean isOwnPending(ModelNode node) {
+    return node.streamVersions()
+        .filter(PositionVersion::opensInterval)
+        .limit(1)
+        .map(PositionVersion::write)
+        .anyMatch(
+            write ->
+                write.getTimestamp() > chain.getBase()
+                    && chain.isOwn(write)
+                    && !write.isExpansion());
+  }
+
+  /** Without a current grant, an operation overwrites, moves or ends only its chain's writes. */
+  private Certainty checkOwnWritesOnly(Evaluation evaluation, Requirement requirement) {
     boolean isDestructive =
-        switch (operation.getKindCase()) {
+        switch (chain.getOperation().getKindCase()) {
           case SET, REPOINT, MOVE, RENAME, DELETE, MERGE -> true;
           default -> false;
         };
+    ModelNode subject = getSubject(evaluation);
     if (!isDestructive || requirement.permission() != Permission.WRITE) {
       return Certainty.CERTAINLY;
     }
-    ModelNode node = evaluation.getRequirements().getFirst().node();
-    boolean isOwnPending =
-        node.streamVersions()
-            .filter(PositionVersion::opensInterval)
-            .limit(1)
-            .map(PositionVersion::write)
-            .anyMatch(
-                write ->
-                    write.getTimestamp() > chain.getBase()
-                        && chain.isOwn(write)
-                        && !write.isExpansion());
-    if (!isOwnPending || evaluation.getFailure() != null || !node.isLive()) {
-      return Certainty.of(isOwnPending, true);
+    if (!isOwnPending(subject)) {
+      // An own pending destination needs no grant, whatever moves there.
+      return Certainty.of(isOwnPending(requirement.node()), true);
     }
-    List<FactHistory> histories =
-        listOverwrittenFacts(node).stream().map(tree::getHistory).toList();
+    // A failed guard comes first.
     return Certainty.of(
-        histories.stream()
-            .filter(versions -> !ModelValues.isAbsent(versions.getValue()))
-            .allMatch(
-                versions ->
-                    chain.isOwn(Objects.requireNonNull(versions.findLastWrite()))
-                        || !versions.getVersionsAbove(0).getLast().isChange()),
-        histories.stream()
-                .flatMap(versions -> versions.getVersionsAbove(chain.getBase()).stream())
-                .allMatch(version -> chain.isOwn(version.write()))
-            && histories.stream()
-                .allMatch(
-                    versions ->
-                        ModelValues.isAbsent(versions.getValue())
-                            || !versions.getVersionsAbove(chain.getBase()).isEmpty()));
+        evaluation.getFailure() != null
+            || !subject.isLive()
+            || listOverwrittenFacts(subject).stream().allMatch(this::isWrittenByChain),
+        true);
+  }
+
+  private boolean isWrittenByChain(Fact fact) {
+    for (Version version : tree.getHistory(fact).getVersionsAbove(0).reversed()) {
+      Write write = version.write();
+      boolean isOwn = chain.isOwn(write) && !write.isExpansion();
+      if (isOwn ? !write.isRelative() : version.isChange()) {
+        return isOwn;
+      }
+    }
+    return true;
+  }
+
+  private static ModelNode getSubject(Evaluation evaluation) {
+    return evaluation.getRequirements().getFirst().node();
+  }
+
+  /** Returns the parent at the base, or else at the node's creation. */
+  private ModelNode getParentAtBase(ModelNode node) {
+    return Objects.requireNonNull(getPositionAt(node, chain.getBase()).parent());
   }
 
   private List<Fact> listOverwrittenFacts(ModelNode node) {
@@ -207,9 +236,7 @@ final class Authorization {
       List<String> nodePath) {
     List<String> path = new ArrayList<>(nodePath);
     if (requirement.childName() != null) {
-      if (chain.getOperation().hasRename()) {
-        path.removeLast();
-      }
+
       path.add(requirement.childName());
     }
     Predicate<Grants> allows = grants -> grants.allows(requirement.permission(), path);
@@ -258,15 +285,17 @@ final class Authorization {
 
   /** Returns the path at {@code timestamp}, continued through nodes that were created later. */
   private static List<String> getPathAt(ModelNode node, long timestamp) {
-    Position position = node.findPositionAt(timestamp);
-    if (position == null) {
-      position = node.streamVersions().toList().getLast().position();
-    }
+    Position position = getPositionAt(node, timestamp);
     if (position.parent() == null) {
       return new ArrayList<>();
     }
     List<String> path = getPathAt(position.parent(), timestamp);
     path.add(position.name());
     return path;
+  }
+
+  private static Position getPositionAt(ModelNode node, long timestamp) {
+    Position position = node.findPositionAt(timestamp);
+    return position == null ? node.streamVersions().toList().getLast().position() : position;
   }
 }

@@ -36,7 +36,6 @@ final class Evaluation {
    * A grant that the operation needs.
    *
    * @param childName the child of {@code node} on which it is needed, or null for the node itself.
-   *     For a rename it is the node's new name.
    */
   record Requirement(ModelNode node, @Nullable String childName, Grants.Permission permission) {}
 
@@ -231,7 +230,7 @@ final class Evaluation {
   private Operation evaluateRename(Rename rename) throws InapplicableException {
     ModelNode node = requireLive(findGranted(rename.getNode(), null, Permission.WRITE));
     ModelNode parent = Objects.requireNonNull(node.getParent());
-    requirements.add(new Requirement(node, rename.getName(), Permission.WRITE));
+    requirements.add(new Requirement(parent, rename.getName(), Permission.WRITE));
     checkOverwrite(
         GuardFailure.POSITION_CHANGED,
         Fact.of(node.getId(), Aspect.NAME),
