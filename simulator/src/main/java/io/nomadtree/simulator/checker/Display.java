@@ -4,6 +4,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What the author of one operation counts as having been shown. It reads the recorded view, the
@@ -26,7 +27,7 @@ final class Display {
     this.index = index;
     scope = ScopeTree.create(event.getScopeList());
     view = DisplayedTree.ofNodes(event.getNodesList());
-    applyAsPredicted(view, transaction, index);
+    applyAsPredicted(view, transaction, index, _ -> true);
   }
 
   /** Returns the view directly before the operation. */
@@ -53,8 +54,9 @@ final class Display {
    * predicted it or knew it from a verdict.
    *
    * @param includesFailed whether the pending predecessors that failed are applied too
+   * @param isApplied selects the operations that are applied
    */
-  DisplayedTree reconstructView(long base, boolean includesFailed) {
+  DisplayedTree reconstructView(long base, boolean includesFailed, Predicate<Operation> isApplied) {
     List<TransactionEntry> predecessors = new ArrayList<>();
     int pendingCount = transaction.getPendingPredecessorCount();
     for (TransactionEntry predecessor = entry.getPredecessor();
@@ -74,22 +76,25 @@ final class Display {
       }
       Transaction content = predecessor.decodeContent();
       if (isPending) {
-        applyAsPredicted(result, content, content.getOperationsCount());
+        applyAsPredicted(result, content, content.getOperationsCount(), isApplied);
         continue;
       }
       for (int i = 0; i < content.getOperationsCount(); i++) {
         Outcome outcome = predecessor.getOutcome(content, i);
-        result.apply(outcome.operation(), outcome.nodeId(), outcome.runsFallback());
+        if (isApplied.test(outcome.operation())) {
+          result.apply(outcome.operation(), outcome.nodeId(), outcome.runsFallback());
+        }
       }
     }
-    applyAsPredicted(result, transaction, index);
+    applyAsPredicted(result, transaction, index, isApplied);
     return result;
   }
 
-  private static void applyAsPredicted(DisplayedTree target, Transaction content, int count) {
+  private static void applyAsPredicted(
+      DisplayedTree target, Transaction content, int count, Predicate<Operation> isApplied) {
     for (int i = 0; i < count; i++) {
       Operation operation = content.getOperations(i);
-      if (!ModelOperations.isMalformed(operation)) {
+      if (isApplied.test(operation) && !ModelOperations.isMalformed(operation)) {
         target.apply(
             operation,
             ModelOperations.getNodeId(content.getId(), i, operation),

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +191,16 @@ final class DisplayChecker {
     if (chain.isReplayed()) {
       return lastWrite != null && lastWrite.transaction().equals(chain.getEntry());
     }
+    // An own mergeWithChildren can hide a value in the view, and leave it in place at its commit.
+    Predicate<Operation> isNoExpansion = own -> !own.getMerge().getWithChildren();
+    if (!chain.listOwnOperations().stream()
+            .map(Chain.OwnOperation::getOperation)
+            .allMatch(isNoExpansion)
+        && display
+            .reconstructView(chain.getEffectiveBase(), false, isNoExpansion)
+            .hasValue(fact, value)) {
+      return true;
+    }
     boolean isHidden =
         !chain.getFailedPredecessors().isEmpty()
             || !display.isCarried(fact)
@@ -197,7 +208,9 @@ final class DisplayChecker {
     return isHidden
         && (reconstructView(chain, display).hasValue(fact, value)
             || (!display.isCarried(fact)
-                && display.reconstructView(chain.getBase(), false).hasValue(fact, value)));
+                && display
+                    .reconstructView(chain.getBase(), false, _ -> true)
+                    .hasValue(fact, value)));
   }
 
   /** An uncarried node counts as shown where the base and the author's own work put it. */
@@ -209,13 +222,15 @@ final class DisplayChecker {
     // A namesake that the device did not carry was never shown as a duplicate.
     return (!operation.getMerge().getWithChildren() || id.equals(operation.getMerge().getNode()))
         && !display.isCarried(Fact.ofExistence(id))
-        && listNodeIds(display.reconstructView(chain.getBase(), true).listLosses(operation))
+        && listNodeIds(
+                display.reconstructView(chain.getBase(), true, _ -> true).listLosses(operation))
             .contains(id);
   }
 
   /** Returns the view that the author would have had without the predecessors that failed. */
   private static DisplayedTree reconstructView(Chain chain, Display display) {
-    return display.reconstructView(chain.getEffectiveBase(), /* includesFailed= */ false);
+    return display.reconstructView(
+        chain.getEffectiveBase(), /* includesFailed= */ false, _ -> true);
   }
 
   /** Returns whether the device had the whole tree, and each node that was named so far. */
