@@ -13,12 +13,12 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** Returns whether every write that makes up {@code fact} is at or below a base, or seen. */
   boolean isUnchanged(Fact fact, long base) {
-    // The usual failure of a replayed operation needs no predecessor, which can have been pruned.
-    if (chain.isReplayed() && !isWrittenByTransaction(fact)) {
+    // A replayed operation relies on no predecessor, whose operations can have been pruned.
+    long since = chain.isReplayed() ? chain.getCurrent().timestamp - 1 : base;
+    if (chain.findLastCommitted(fact, since, chain::isMispredicted) != null) {
       return false;
     }
-    return chain.findLastCommitted(fact, base, chain::isMispredicted) == null
-        && (chain.isReplayed() || isWrittenByChain(fact, base));
+    return chain.isReplayed() ? isWrittenByTransaction(fact) : isWrittenByChain(fact, base);
   }
 
   /** Returns whether, above {@code base}, only the chain has written what {@code fact} holds. */

@@ -10,15 +10,18 @@ import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +47,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     Failure cause =
         failed.ownOperation == null
             ? searchFacts(failed, involvedNodes)
-            : searchOwnOperations(failed.guard, List.of(failed.ownOperation));
+            : searchOwnOperations(failed.guard, List.of(failed.ownOperation), _ -> true);
     if (cause == null
         && chain.findLastDivergent(
                 own -> own.isMergeWithChildren() || (chain.isCurrent(own) && own.isForwarded()))
@@ -68,8 +71,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         involvedNodes,
         node -> history.listEnsuredPath(node).forEach(step -> facts.add(Fact.ofExistence(step))));
 
-    SortedSet<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());
-    List<Writer> ownWriters = new ArrayList<>();
+    Map<Fact, List<Writer>> ownWriters = new HashMap<>();
     Failure cause =
         searchOtherChains(
             failed.guard,
@@ -79,13 +81,24 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                     ? failed.isAdverse.test(version.before().get(), version.after())
                         || hasOwnExtremum(fact)
                     : Values.isAbsent(version.after()) && !history.isLive(fact.node()),
-            ownWriters::add);
+            (fact, writer) -> ownWriters.computeIfAbsent(fact, _ -> new ArrayList<>()).add(writer));
     if (cause != null) {
       return cause;
     }
-    ownWriters.forEach(writer -> ownOperations.add(chain.findOperation(writer)));
-    facts.forEach(fact -> ownOperations.addAll(chain.listOperationsInView(fact)));
-    return searchOwnOperations(failed.guard, ownOperations);
+    SortedSet<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());
+    SortedSet<OwnOperation> possibleCauses = new TreeSet<>();
+    for (Fact fact : facts) {
+      List<OwnOperation> operations = new ArrayList<>(chain.listOperationsInView(fact));
+      ownWriters
+          .getOrDefault(fact, List.of())
+          .forEach(writer -> operations.add(chain.findOperation(writer)));
+      ownOperations.addAll(operations);
+      // Creating a node that is still live has broken no guard on other facts.
+      if (changedFacts.contains(fact) || !history.isLive(fact.node())) {
+        possibleCauses.addAll(operations);
+      }
+    }
+    return searchOwnOperations(failed.guard, ownOperations, possibleCauses::contains);
   }
 
   /**
@@ -95,7 +108,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       GuardFailure guard,
       Collection<Fact> facts,
       BiPredicate<Fact, FactHistory.Version> isAdverse,
-      Consumer<Writer> ownWriters) {
+      BiConsumer<Fact, Writer> ownWriters) {
     long base = chain.getEffectiveBase();
     List<Write> writes = new ArrayList<>();
     MissingFact.forEach(
@@ -107,7 +120,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                   base,
                   version -> {
                     if (chain.findLink(version.writer()) != null) {
-                      ownWriters.accept(version.writer());
+                      ownWriters.accept(fact, version.writer());
                       return false;
                     }
                     return version.isChange() && isAdverse.test(fact, version);
@@ -143,9 +156,14 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         != null;
   }
 
-  /** Steps 2 and 3, for operations that are ordered newest first. */
+  /**
+   * Steps 2 and 3, for operations that are ordered newest first. {@code isPossibleCause} limits
+   * step 3.
+   */
   private @Nullable Failure searchOwnOperations(
-      GuardFailure guard, Collection<OwnOperation> operations) {
+      GuardFailure guard,
+      Collection<OwnOperation> operations,
+      Predicate<OwnOperation> isPossibleCause) {
     for (OwnOperation own : operations) {
       if (own.hasFailed()) {
         return createDependent(guard, own.link());
@@ -156,7 +174,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       }
     }
     for (OwnOperation own : operations) {
-      if (!chain.isCurrent(own)) {
+      if (!chain.isCurrent(own) && isPossibleCause.test(own)) {
         return createRefusal(guard, own.getWriter(), own.getSubject());
       }
     }
@@ -191,7 +209,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
               .toList(),
           node -> addExpansionFacts(node, expansion.writer(), facts));
     }
-    Failure cause = searchOtherChains(guard, facts, (_, _) -> true, _ -> {});
+    Failure cause = searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {});
     OwnOperation own =
         cause != null ? null : chain.findLastDivergent(last -> !chain.isCurrent(last));
     if (own == null) {

@@ -45,6 +45,9 @@ final class CauseSearch {
   /** The failed facts, and the existence of the nodes involved. */
   private final Set<Fact> facts;
 
+  /** For the one counter of a broken bound. Null until it is needed. */
+  private @Nullable Boolean hasOwnExtremum;
+
   CauseSearch(ModelTree tree, Chain chain, Evaluation evaluation) {
     this.tree = tree;
     this.chain = chain;
@@ -70,7 +73,14 @@ final class CauseSearch {
       return cause;
     }
     List<Chain.OwnOperation> ownOperations = chain.listOwnOperations();
-    cause = findOwnCause(ownCause == null ? filterRelated(ownOperations) : List.of(ownCause));
+    Set<Fact> factsOfStepThree = new HashSet<>(facts);
+    factsOfStepThree.removeIf(
+        fact -> !failedFacts.contains(fact) && tree.getHistory(fact).getValue().getBoolean());
+    cause =
+        ownCause == null
+            ? findOwnCause(
+                filterRelated(ownOperations, facts), filterRelated(ownOperations, factsOfStepThree))
+            : findOwnCause(List.of(ownCause), List.of(ownCause));
     if (cause == null) {
       cause = findExpansionCause(ownOperations);
     }
@@ -148,26 +158,40 @@ final class CauseSearch {
     Value before = isAdd ? ModelValues.replaceAbsentWithZero(version.before()) : version.before();
     Value after = isAdd ? ModelValues.replaceAbsentWithZero(version.after()) : version.after();
     return side == 0
+        || hasOwnExtremum(fact)
         || !ModelValues.areComparable(before, after)
         || side * ModelValues.compare(after, before) > 0;
   }
 
+  /** Behind an own max or min, a write in either direction can have broken the bound. */
+  private boolean hasOwnExtremum(Fact fact) {
+    if (hasOwnExtremum == null) {
+      hasOwnExtremum =
+          chain.listOwnOperations().stream()
+              .filter(own -> own.getOperation().hasMax() || own.getOperation().hasMin())
+              .anyMatch(own -> !own.hasFailed() && own.namesAny(Set.of(fact)));
+    }
+    return hasOwnExtremum;
+  }
+
   /** Returns the operations that named or wrote one of the facts. */
-  private List<Chain.OwnOperation> filterRelated(List<Chain.OwnOperation> operations) {
+  private List<Chain.OwnOperation> filterRelated(
+      List<Chain.OwnOperation> operations, Set<Fact> searchedFacts) {
     Set<Write> writes = new TreeSet<>(Write.COMMIT_ORDER);
-    facts.stream()
+    searchedFacts.stream()
         .flatMap(fact -> tree.listHistories(fact).stream())
         .flatMap(history -> history.getVersionsAbove(chain.getEffectiveBase()).stream())
         .map(Version::write)
         .filter(chain::isOwn)
         .forEach(writes::add);
     return operations.stream()
-        .filter(own -> own.namesAny(facts) || writes.contains(own.createWrite()))
+        .filter(own -> own.namesAny(searchedFacts) || writes.contains(own.createWrite()))
         .toList();
   }
 
-  /** Steps 2 and 3. */
-  private @Nullable Cause findOwnCause(List<Chain.OwnOperation> operations) {
+  /** Step 2 on {@code operations}, and then step 3 on {@code possibleCauses}. */
+  private @Nullable Cause findOwnCause(
+      List<Chain.OwnOperation> operations, List<Chain.OwnOperation> possibleCauses) {
     for (Chain.OwnOperation own : operations) {
       if (own.hasFailed()) {
         return new Dependency(own.entry());
@@ -177,7 +201,7 @@ final class CauseSearch {
         return createRefusal(List.of(merge));
       }
     }
-    return operations.stream()
+    return possibleCauses.stream()
         .filter(own -> isEarlierCommit(own.entry()))
         .findFirst()
         .map(own -> createRefusal(List.of(own.createWrite())))

@@ -158,11 +158,11 @@ final class Chain {
 
   /** Returns whether the author has seen the newest version of {@code fact} that matters. */
   boolean isUnchanged(Fact fact, long base) {
-    if (hasUnpredictedWrite(fact, base)) {
+    boolean isReplayed = isReplayed();
+    if (hasUnpredictedWrite(fact, isReplayed ? entry.getTimestamp() - 1 : base)) {
       return false;
     }
     boolean isEdge = fact.aspect() == Fact.Aspect.CHILDREN;
-    boolean isReplayed = isReplayed();
     for (FactHistory history : tree.listHistories(fact)) {
       for (Version version : history.getVersionsAbove(isReplayed ? 0 : base).reversed()) {
         Write write = version.write();

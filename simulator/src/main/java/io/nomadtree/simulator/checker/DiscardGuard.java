@@ -71,7 +71,7 @@ final class DiscardGuard {
     if (facts.isEmpty()) {
       facts =
           discardedFacts.stream()
-              .filter(fact -> !chain.isUnchanged(fact, chain.getBase()))
+              .filter(fact -> !chain.isUnchanged(fact, chain.getEffectiveBase()))
               .toList();
     }
     if (!facts.isEmpty()) {

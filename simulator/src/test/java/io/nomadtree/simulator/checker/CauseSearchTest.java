@@ -273,6 +273,15 @@ class CauseSearchTest {
   }
 
   @Test
+  void doesNotNameOwnEnsureOfUncarriedCounter() {
+    rep.evictEast();
+    ByteString counter = rep.commit(ensure(BOLT, "points")).getNodeId(0);
+    rep.send(addWithin(counter, "count", -1, "0", ""))
+        .reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+    scenario.assertPasses();
+  }
+
+  @Test
   void prefersFactThatDiffersFromBase() {
     Scenario.Upload unseen =
         office.commit(add(ACME, "stock", 1), set(ACME, "phone", "3"), set(ACME, "phone", "1"));

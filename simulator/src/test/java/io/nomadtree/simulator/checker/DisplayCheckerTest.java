@@ -14,6 +14,7 @@ import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
 import static io.nomadtree.simulator.checker.Operations.move;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
@@ -67,6 +68,17 @@ class DisplayCheckerTest {
     rep.send(hiding).refuse(VALUE_CHANGED, unseen.getOperation(0));
     rep.commit(set(ACME, "phone", "4"));
     scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void reportsDeleteOfOrderThatFailedDeleteOfAncestorHid() {
+    Scenario.Upload unseen = office.commit(insert(ACME_CONTACT, "order"));
+    Transaction hiding = rep.save(delete(WEST));
+    rep.download();
+    rep.send(hiding).refuse(UNSEEN_CHANGE, unseen.getOperation(0));
+    rep.commit(delete(ACME_CONTACT));
+    scenario.assertLoses("discards the existence");
+    scenario.assertViolates(Promise.SERIALIZABLE, "depends_on");
   }
 
   @Test

@@ -146,6 +146,12 @@ class ValidationTableTest {
               1,
               List.of(addWithin(ACME, "new", 5, "", "10")),
               BOUND_BROKEN),
+          new Conflict(
+              "add, bound after own min",
+              List.of(add(ACME, "new", 0)),
+              0,
+              List.of(min(ACME, "new", 1), addWithin(ACME, "new", -1, "0", "")),
+              BOUND_BROKEN),
           new Conflict("max, ended", delete(ACME), max(ACME, "stock", 11), NODE_ENDED),
           new Conflict("min, type", set(ACME, "phone", 5), min(ACME, "phone", "0"), WRONG_TYPE),
           new Conflict("delete, node", insert(ACME_ORDERS, ""), delete(ACME), UNSEEN_CHANGE),
