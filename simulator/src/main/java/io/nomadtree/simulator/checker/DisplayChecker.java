@@ -132,7 +132,8 @@ final class DisplayChecker {
         (fact, value) -> {
           boolean isNodeShown =
               displayedNodes.contains(fact.nodeId())
-                  || isUncarriedLoss(chain, display, fact.nodeId());
+                  || isUncarriedLoss(chain, display, fact.nodeId())
+                  || isEndedByFailedWork(chain, display, fact.nodeId());
           if (!isNodeShown
               || (fact.aspect() != Aspect.EXISTENCE && !isShown(chain, display, fact, value))) {
             reportUnseen(chain, "discards", fact);
@@ -225,6 +226,17 @@ final class DisplayChecker {
         && listNodeIds(
                 display.reconstructView(chain.getBase(), true, _ -> true).listLosses(operation))
             .contains(id);
+  }
+
+  /** A failed delete or merge showed the node as discarded, and has hidden it since. */
+  private static boolean isEndedByFailedWork(Chain chain, Display display, ByteString id) {
+    Operation operation = chain.getOperation();
+    return !chain.isReplayed()
+        && !chain.getFailedPredecessors().isEmpty()
+        && !display.getView().isLive(ModelOperations.listNamedNodes(operation).getFirst())
+        && !display.getView().isLive(id)
+        && !display.reconstructView(chain.getEffectiveBase(), true, _ -> true).isLive(id)
+        && listNodeIds(reconstructView(chain, display).listLosses(operation)).contains(id);
   }
 
   /** Returns the view that the author would have had without the predecessors that failed. */
