@@ -210,10 +210,17 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
           node -> addExpansionFacts(node, expansion.writer(), facts));
     }
     Failure cause = searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {});
-    OwnOperation own =
-        cause != null ? null : chain.findLastDivergent(last -> !chain.isCurrent(last));
-    if (own == null) {
+    if (cause != null) {
       return cause;
+    }
+    OwnOperation own =
+        chain.findLastDivergent(
+            last -> !chain.isCurrent(last) && (last.hasFailed() || last.isMergeWithChildren()));
+    if (own == null) {
+      own = chain.findLastDivergent(last -> !chain.isCurrent(last));
+    }
+    if (own == null) {
+      return null;
     }
     return own.hasFailed()
         ? createDependent(guard, own.link())

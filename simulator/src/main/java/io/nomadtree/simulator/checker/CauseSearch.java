@@ -222,18 +222,19 @@ final class CauseSearch {
     if (cause != null) {
       return cause;
     }
-    for (Chain.OwnOperation own : operations) {
-      if (own.hasFailed()) {
-        return new Dependency(own.entry());
-      }
-      Outcome outcome = own.getOutcome();
-      Write write = own.createWrite();
-      if (isEarlierCommit(own.entry())
-          && (outcome.isForwarded() || outcome.isMispredicted() || write.isExpansion())) {
-        return createRefusal(List.of(write));
-      }
-    }
-    return null;
+    List<Chain.OwnOperation> earlier =
+        operations.stream().filter(own -> !own.entry().equals(chain.getEntry())).toList();
+    return Stream.concat(
+            earlier.stream().filter(own -> own.hasFailed() || own.createWrite().isExpansion()),
+            earlier.stream()
+                .filter(own -> own.getOutcome().isForwarded() || own.getOutcome().isMispredicted()))
+        .findFirst()
+        .map(
+            own ->
+                own.hasFailed()
+                    ? new Dependency(own.entry())
+                    : createRefusal(List.of(own.createWrite())))
+        .orElse(null);
   }
 
   private boolean isEarlierCommit(TransactionEntry entry) {

@@ -99,6 +99,9 @@ final class DisplayChecker {
     boolean isImprecise =
         !changedFacts.isEmpty()
             && ModelOperations.listNamedNodes(operation).stream().allMatch(view::isLive)
+            // A forwarded operation is guarded on other facts than the view checked.
+            && (guard.kind() == GuardFailure.NODE_MISSING
+                || ModelOperations.listNamedNodes(operation).stream().allMatch(committed::isLive))
             && changedFacts.stream()
                 .allMatch(
                     fact ->
