@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -85,8 +84,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     if (cause != null) {
       return cause;
     }
-    SortedSet<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());
-    SortedSet<OwnOperation> possibleCauses = new TreeSet<>();
+    Set<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());
+    Set<OwnOperation> possibleCauses = new TreeSet<>();
     for (Fact fact : facts) {
       List<OwnOperation> operations = new ArrayList<>(chain.listOperationsInView(fact));
       ownWriters

@@ -12,6 +12,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -95,19 +96,7 @@ final class DisplayChecker {
             && isSubset(committed.listLosses(operation), view.listLosses(operation))
             && isSubset(
                 committed.listReferencesInto(operation), view.listReferencesInto(operation));
-    List<Fact> changedFacts = listChangedFacts(conflictWrites);
-    boolean isImprecise =
-        !changedFacts.isEmpty()
-            && ModelOperations.listNamedNodes(operation).stream().allMatch(view::isLive)
-            // A forwarded operation is guarded on other facts than the view checked.
-            && (guard.kind() == GuardFailure.NODE_MISSING
-                || ModelOperations.listNamedNodes(operation).stream().allMatch(committed::isLive))
-            && changedFacts.stream()
-                .allMatch(
-                    fact ->
-                        view.hasValue(fact, committed.getValue(fact))
-                            && view.isLive(fact.nodeId())
-                            && display.isCarried(fact));
+    boolean isImprecise = isResultDisplayed(chain, guard, display, conflictWrites);
     findings.addCount(Counter.CAUTIOUS_FAILURES, isCautious ? 1 : 0);
     findings.addCount(Counter.IMPRECISE_CONFLICTS, isImprecise ? 1 : 0);
     if ((isCautious || isImprecise) && isOrder(transaction)) {
@@ -285,6 +274,31 @@ final class DisplayChecker {
   private @Nullable Display createDisplay(TransactionEntry entry, Transaction content, int index) {
     ViewEvent event = history.findView(entry.getId());
     return event == null ? null : new Display(tree, entry, content, index, event);
+  }
+
+  /** Returns whether the view showed all that the operation of {@code writes} changed. */
+  private boolean isResultDisplayed(
+      Chain chain, FailedGuard guard, Display display, List<Write> writes) {
+    DisplayedTree committed = DisplayedTree.ofSnapshot(tree, Long.MAX_VALUE);
+    DisplayedTree view = display.getView();
+    // No view shows where a merge forwards this operation or an earlier one.
+    boolean isForwarded =
+        ModelOperations.listNamedNodes(chain.getOperation()).stream()
+                .anyMatch(
+                    id ->
+                        !view.isLive(id)
+                            || (!committed.isLive(id) && guard.kind() != GuardFailure.NODE_MISSING))
+            || chain.listOwnOperations().stream()
+                .anyMatch(own -> !Collections.disjoint(own.getOutcome().merges(), writes));
+    List<Fact> changedFacts = listChangedFacts(writes);
+    return !isForwarded
+        && !changedFacts.isEmpty()
+        && changedFacts.stream()
+            .allMatch(
+                fact ->
+                    view.isLive(fact.nodeId())
+                        && view.hasValue(fact, committed.getValue(fact))
+                        && display.isCarried(fact));
   }
 
   private List<Fact> listChangedFacts(List<Write> writes) {
