@@ -155,6 +155,9 @@ final class ActiveReplica {
       supervisor.tick(session);
     }
     applier.truncateLog(supervisor == null ? Long.MAX_VALUE : supervisor.getNeededIndex());
+    if (driver != null) {
+      driver.stepDownIfQuorumIsSilent();
+    }
   }
 
   /** Acts on all that the last task has changed. */

@@ -6,6 +6,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
@@ -182,6 +183,21 @@ final class RaftDriver {
     }
   }
 
+  /** MicroRaft's own check also counts the responses of learners. */
+  void stepDownIfQuorumIsSilent() {
+    long responsiveCount =
+        rankedVoters.stream()
+            .filter(voter -> voter.getMillisSinceResponse() < RaftTimers.HEARTBEAT_TIMEOUT_MILLIS)
+            .count();
+    if (leaderTerm != 0 && responsiveCount < countNeededFollowers()) {
+      stepDown();
+    }
+  }
+
+  private int countNeededFollowers() {
+    return state.logReplicationQuorumSize() - (state.isVotingMember(state.localEndpoint()) ? 1 : 0);
+  }
+
   ElectionGuard getElections() {
     return elections;
   }
@@ -236,6 +252,7 @@ final class RaftDriver {
   void exchangeMessages() {
     trackLeadership();
     deferredAcks.removeIf(this::tryHandleAck);
+    checkNode();
     if (successorNodeId != 0) {
       triggerElectionIfCurrent();
     }
@@ -245,6 +262,27 @@ final class RaftDriver {
     while (!outbox.isEmpty()) {
       Outgoing outgoing = outbox.remove();
       send(outgoing.targetNodeId, outgoing.message);
+    }
+  }
+
+  /**
+   * MicroRaft logs what its tasks throw, and then terminates or goes on. This throws instead, which
+   * stops the process before it writes or sends anything from a half-changed state.
+   */
+  private void checkNode() {
+    long cachedLastIndex = state.log().lastLogOrSnapshotIndex();
+    if (RaftNodeStatus.isTerminal(node.getStatus())
+        || state.term() != log.getTerm()
+        || cachedLastIndex != log.getLast().getIndex()) {
+      throw new IllegalStateException(
+          "The Raft node of groupId=%d has status=%s, term=%d and lastIndex=%d; its log has term=%d and lastIndex=%d"
+              .formatted(
+                  context.groupId(),
+                  node.getStatus(),
+                  state.term(),
+                  cachedLastIndex,
+                  log.getTerm(),
+                  log.getLast().getIndex()));
     }
   }
 
@@ -300,8 +338,7 @@ final class RaftDriver {
   /** A standby that overtakes another follower takes its place in the majority. */
   private void selectStandbys() {
     rankedVoters.sort(BY_DESCENDING_MATCH_INDEX);
-    int neededCount =
-        state.logReplicationQuorumSize() - (state.isVotingMember(state.localEndpoint()) ? 1 : 0);
+    int neededCount = countNeededFollowers();
     for (int i = 0; i < rankedVoters.size(); i++) {
       rankedVoters.get(i).setStandby(i >= neededCount && successorNodeId == 0);
     }

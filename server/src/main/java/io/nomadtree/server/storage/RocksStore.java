@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -32,8 +31,6 @@ import org.rocksdb.WriteOptions;
  */
 final class RocksStore {
   private static final String INGESTED_FILE_NAME = "buffer.tmp";
-
-  private static final long COMPACTION_POLL_NANOS = 20_000_000;
 
   /** Written when corruption is found, because opening a database verifies few of its blocks. */
   private static final String CORRUPTION_FILE_NAME = "CORRUPT";
@@ -110,7 +107,7 @@ final class RocksStore {
           Files.deleteIfExists(file);
           SortedFileWriter.write(buffer, file, tuning.getFlushOptions());
           fileBytes[0] = Files.size(file);
-          awaitCompaction();
+          CompactionBackpressure.awaitCompaction(database, RocksTuning.MAX_SORTED_RUN_COUNT);
           try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
             database.ingestExternalFile(List.of(file.toString()), options);
           }
@@ -155,21 +152,6 @@ final class RocksStore {
             checkpoint.createCheckpoint(target.toString());
           }
         });
-  }
-
-  /** RocksDB stalls only its own writes. A failed compaction ends the wait. */
-  private void awaitCompaction() throws RocksDBException {
-    while (countSortedRuns() > RocksTuning.MAX_SORTED_RUN_COUNT
-        && database.getLongProperty("rocksdb.background-errors") == 0) {
-      LockSupport.parkNanos(COMPACTION_POLL_NANOS);
-    }
-  }
-
-  private int countSortedRuns() {
-    return database.getColumnFamilyMetaData().levels().stream()
-        .mapToInt(
-            level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
-        .sum();
   }
 
   /** Waits for calls in progress on other threads. Later calls throw, also on open cursors. */

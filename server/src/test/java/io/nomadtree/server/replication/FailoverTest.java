@@ -3,9 +3,11 @@ package io.nomadtree.server.replication;
 import static io.nomadtree.server.replication.SimulatedCluster.TIMEOUT_MILLIS;
 import static io.nomadtree.server.replication.SimulatedCluster.TINY_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.nomadtree.server.simulation.Seeds;
 import io.nomadtree.server.simulation.Simulation;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -190,5 +192,30 @@ class FailoverTest {
     CompletableFuture<Boolean> append = leader.append(0);
     assertThat(simulation.await(leader.confirmLeadership(), TIMEOUT_MILLIS)).isFalse();
     assertThat(append).isCompletedWithValue(false);
+  }
+
+  /** The store only queues work, so no input makes it throw: the test removes one of its fields. */
+  @Test
+  void stopsTheNodeWhenMicroRaftTerminatesAfterAStoreException() throws Exception {
+    cluster.commitEntries(1);
+    Object storage = cluster.getReplica(2);
+    for (String fieldName : List.of("log", "active", "driver", "storage")) {
+      storage = openField(storage, fieldName).get(storage);
+    }
+    openField(storage, "membership").set(storage, null);
+
+    assertThatExceptionOfType(AssertionError.class)
+        .isThrownBy(
+            () -> {
+              cluster.commitEntries(1);
+              simulation.runFor(1000);
+            })
+        .withMessageContaining("groupId=1 has status=TERMINATED");
+  }
+
+  private static Field openField(Object owner, String fieldName) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(fieldName);
+    field.setAccessible(true);
+    return field;
   }
 }

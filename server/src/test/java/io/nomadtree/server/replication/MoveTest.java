@@ -3,6 +3,7 @@ package io.nomadtree.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.server.simulation.MemoryStorageEngine;
+import io.nomadtree.server.simulation.SimulatedNetwork;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import java.util.List;
@@ -76,5 +77,24 @@ class MoveTest {
     group.moveTo(List.of(nodeIds));
     simulation.runUntil("the move to end", SimulatedCluster.TIMEOUT_MILLIS, group::hasConverged);
     simulation.runFor(MAP_DELAY_MILLIS);
+  }
+
+  @Test
+  void replacesALeaderThatHearsOnlyALearner() {
+    moveTo(1, 2, 3);
+    SimulatedNetwork network = simulation.getNetwork();
+    network.block(4, 1);
+    group.moveTo(List.of(1, 2, 3, 4));
+    simulation.runFor(MAP_DELAY_MILLIS);
+
+    // Node 4 answers only once the voters are silent, so the leader does not make it a voter.
+    List.of(2, 3).forEach(nodeId -> network.block(nodeId, 1));
+    simulation.runFor(600);
+    network.heal();
+    List.of(2, 3).forEach(nodeId -> network.block(nodeId, 1));
+    simulation.runFor(5000);
+
+    assertThat(group.getReplica(1).getLeaderTerm()).isZero();
+    assertThat(group.getReplica(2).getStatus().leaderNodeId()).isIn(2, 3);
   }
 }
