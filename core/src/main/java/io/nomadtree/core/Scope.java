@@ -71,6 +71,10 @@ public record Scope(boolean carriesFields, int depth, SortedMap<String, Scope> n
     return depth > 0;
   }
 
+  public boolean carriesAnyChild() {
+    return depth > 0 || !namedChildren.isEmpty();
+  }
+
   public boolean carriesWholeSubtree() {
     return depth == UNLIMITED_DEPTH && namedChildren.isEmpty();
   }

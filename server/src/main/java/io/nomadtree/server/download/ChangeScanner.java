@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.ChangeLog;
 import io.nomadtree.server.tree.EncodedBlockWrite;
@@ -22,15 +23,19 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NetChanges;
 import io.nomadtree.server.tree.TreeReader;
 import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the tasks that turn a partition's change index into a device's changes, so that a download
  * costs what changed. A few records are read directly. For a busy partition, the inserted nodes
- * come in pages that devices share, and the fields come from its {@link NetChanges}.
+ * come in pages that devices share, and the fields come from its {@link NetChanges}. A scope that
+ * carries little of such a partition reads only the records that concern it.
  */
 final class ChangeScanner {
   /** A range with more change records than fit in this is summarized. */
@@ -99,12 +104,12 @@ final class ChangeScanner {
   private void addSummaryTasks(long firstChange) {
     // All devices whose watermark precedes the same change get the same tasks.
     long since = firstChange - 1;
-    NetChanges summary = reader.loadNetChanges(placementKey, since, to);
+    NetChanges summary = loadSummary(since);
     if (summary == null) {
       addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(firstChange, 0));
       return;
     }
-    if (summary.hasHeaderChanges(since, to)) {
+    if (summary.isSelection() || summary.hasHeaderChanges(since, to)) {
       addLogTask(
           ScanTask.Kind.STRUCTURE,
           since,
@@ -115,10 +120,30 @@ final class ChangeScanner {
           0,
           new ChangeLog.Position(summary.findStructureChange(firstChange), 0));
     }
-    output.addTask(
-        task.continueAs(
-            ScanTask.Kind.FIELDS,
-            ChangePosition.newBuilder().setSince(since).build().toByteString()));
+    if (summary.getFieldCount() > 0) {
+      output.addTask(
+          task.continueAs(
+              ScanTask.Kind.FIELDS,
+              ChangePosition.newBuilder().setSince(since).build().toByteString()));
+    }
+  }
+
+  /** Returns a summary of at least the changes above {@code since} in the task's scope, or null. */
+  @Nullable NetChanges loadSummary(long since) {
+    boolean isPartial = !carriesWholePartition();
+    NetChanges summary = reader.loadNetChanges(placementKey, since, to, isPartial);
+    if (summary == null || !isPartial) {
+      return summary;
+    }
+    KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
+    return summary.select(reader, task.node(), kept::getScope, since, to);
+  }
+
+  /** A node that was moved out of its partition's first subtree is a top node too. */
+  private boolean carriesWholePartition() {
+    Header creation = reader.getHistory(task.node()).headers().getFirst();
+    return task.scope().carriesWholeSubtree()
+        && Ancestry.getLocalParent(task.node(), creation) == null;
   }
 
   void addLogTask(ScanTask.Kind kind, long since, ChangeLog.@Nullable Position position) {
@@ -132,43 +157,81 @@ final class ChangeScanner {
     }
   }
 
-  /** Runs a {@code LOG}, {@code STRUCTURE} or {@code INSERTS} task. */
+  /** Runs a {@code LOG} task. */
   void readLog() {
-    ChangePosition position = task.getChangePosition();
-    ChangeLog.Position start =
-        new ChangeLog.Position(position.getTimestamp(), position.getPartIndex());
-    NetChanges summary =
-        task.kind() == ScanTask.Kind.LOG
-            ? null
-            : reader.loadNetChanges(placementKey, start.timestamp() - 1, to);
-    if (summary != null && summary.findStructureChange(start.timestamp()) > start.timestamp()) {
-      addLogTask(
-          task.kind(),
-          position.getSince(),
-          new ChangeLog.Position(summary.findStructureChange(start.timestamp()), 0));
+    long since = task.getChangePosition().getSince();
+    ChangeLog.Page page = readPage(getStart(), to, output.getMaxBytes(), _ -> false);
+    boolean isWholeRange =
+        getStart().equals(new ChangeLog.Position(since + 1, 0)) && page.next() == null;
+    addWrites(page, since, !isWholeRange || hasHeaderOfInsertedNode(page), true);
+    addLogTask(task.kind(), since, page.next());
+  }
+
+  /** Runs a {@code STRUCTURE} task. */
+  void readStructure() {
+    long since = task.getChangePosition().getSince();
+    NetChanges summary = loadSummary(since);
+    ChangeLog.Page page =
+        summary != null && summary.isSelection()
+            ? readSelectedRecords(summary)
+            : readPage(skipFieldRecords(getStart(), summary), to, output.getMaxBytes(), _ -> false);
+    addWrites(page, since, summary == null || summary.hasHeaderChanges(since, to), false);
+    addLogTask(task.kind(), since, page.next());
+  }
+
+  private ChangeLog.Page readSelectedRecords(NetChanges selection) {
+    List<EncodedWrite> writes = new ArrayList<>();
+    long byteCount = 0;
+    ChangeLog.Position next = skipFieldRecords(getStart(), selection);
+    while (next.timestamp() <= to && byteCount < output.getMaxBytes()) {
+      ChangeLog.Page commit =
+          readPage(next, next.timestamp(), (int) (output.getMaxBytes() - byteCount), _ -> false);
+      writes.addAll(commit.writes());
+      byteCount += commit.byteCount();
+      next =
+          commit.next() != null
+              ? commit.next()
+              : skipFieldRecords(new ChangeLog.Position(next.timestamp() + 1, 0), selection);
+    }
+    return new ChangeLog.Page(writes, byteCount, next);
+  }
+
+  /** Runs an {@code INSERTS} task. Its result is the same for all devices with the scope. */
+  void readInserts() {
+    ChangeLog.Position start = getStart();
+    long since = start.timestamp() - 1;
+    ChangeLog.Position first =
+        skipFieldRecords(start, reader.loadNetChanges(placementKey, since, to, false));
+    if (!first.equals(start)) {
+      addLogTask(task.kind(), 0, first);
       return;
     }
-    boolean isShared = task.kind() == ScanTask.Kind.INSERTS;
-    ChangeLog.Page page =
-        reader
-            .getChangeLog()
-            .read(
-                placementKey,
-                start,
-                to,
-                output.getMaxBytes(),
-                timestamp -> isShared && isPageBoundary(timestamp));
-    boolean isWholeRange =
-        start.equals(new ChangeLog.Position(position.getSince() + 1, 0)) && page.next() == null;
-    addWrites(
-        page,
-        isShared ? to : position.getSince(),
-        !isShared && (!isWholeRange || hasHeaderOfInsertedNode(page)),
-        task.kind() == ScanTask.Kind.LOG);
-    addLogTask(task.kind(), position.getSince(), page.next());
-    if (isShared && page.next() != null) {
+    ChangeLog.Page page = readPage(start, to, output.getMaxBytes(), ChangeScanner::isPageBoundary);
+    addWrites(page, since, false, false);
+    addLogTask(task.kind(), 0, page.next());
+    if (page.next() != null) {
       output.setLowestWatermark(page.next().timestamp());
     }
+  }
+
+  private ChangeLog.Position getStart() {
+    ChangePosition position = task.getChangePosition();
+    return new ChangeLog.Position(position.getTimestamp(), position.getPartIndex());
+  }
+
+  /** Returns the first record from {@code start} on in which {@code summary} has structure. */
+  private static ChangeLog.Position skipFieldRecords(
+      ChangeLog.Position start, @Nullable NetChanges summary) {
+    long timestamp =
+        summary == null ? start.timestamp() : summary.findStructureChange(start.timestamp());
+    return timestamp == start.timestamp() ? start : new ChangeLog.Position(timestamp, 0);
+  }
+
+  private ChangeLog.Page readPage(
+      ChangeLog.Position start, long last, int maxBytes, LongPredicate isBoundary) {
+    return start.timestamp() > last
+        ? new ChangeLog.Page(List.of(), 0, null)
+        : reader.getChangeLog().read(placementKey, start, last, maxBytes, isBoundary);
   }
 
   private static boolean isPageBoundary(long timestamp) {
@@ -208,8 +271,7 @@ final class ChangeScanner {
         block.findField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER); ) {
       Scope scope = kept.getScope(block.getNodeId());
       isCarriedWhole &= scope != null && scope.carriesWholeSubtree();
-      isOutOfScope &=
-          scope == null || (!scope.carriesAllChildren() && scope.namedChildren().isEmpty());
+      isOutOfScope &= scope == null || !scope.carriesAnyChild();
     }
     if (isCarriedWhole && !mayHaveMovedInserts) {
       output.addEncoded(new EncodedBlockWrite(write, item).unpackNodes());

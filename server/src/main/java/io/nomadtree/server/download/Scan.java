@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of a download or snapshot read on one shard. It runs tasks, and the tasks that they
@@ -26,6 +28,7 @@ final class Scan {
   private final ScanRequest request;
   private final ShardState state;
   private final StepCache cache;
+  private final PartitionLimiter limiter;
   private final LongPredicate isOnThisShard;
   private final Deque<ScanTask> tasks;
   private final List<ScanTask> foreignTasks = new ArrayList<>();
@@ -33,20 +36,55 @@ final class Scan {
   private final List<ByteString> uncompressedPieces = new ArrayList<>();
   private long byteCount;
 
-  Scan(ScanRequest request, ShardState state, StepCache cache, LongPredicate isOnThisShard) {
+  /** The partition whose permit this scan holds, or will hold once {@link #permit} completes. */
+  private @Nullable Long permitPartition;
+
+  private CompletableFuture<Void> permit = CompletableFuture.completedFuture(null);
+
+  Scan(
+      ScanRequest request,
+      ShardState state,
+      StepCache cache,
+      PartitionLimiter limiter,
+      LongPredicate isOnThisShard) {
     this.request = request;
     this.state = state;
     this.cache = cache;
+    this.limiter = limiter;
     this.isOnThisShard = isOnThisShard;
     tasks = new ArrayDeque<>(ScanTask.decode(request.getTasks()));
   }
 
-  /** Runs the tasks that {@code admission} allows, and returns the partitions to wait for. */
-  Set<Long> run(ReadGate.Admission admission) {
+  /** Why {@link #run} has returned. */
+  sealed interface Outcome {}
+
+  record Finished() implements Outcome {}
+
+  /** Commits in {@code partitions} are in doubt. */
+  record Blocked(Set<Long> partitions) implements Outcome {}
+
+  /** The caller must run the scan again after {@code permit}, because that is then held. */
+  record Queued(CompletableFuture<Void> permit) implements Outcome {}
+
+  /** Runs the tasks that {@code admission} allows. */
+  Outcome run(ReadGate.Admission admission) {
+    Outcome outcome = null;
+    try {
+      outcome = runTasks(admission);
+      return outcome;
+    } finally {
+      if (!(outcome instanceof Queued)) {
+        releasePermit();
+      }
+    }
+  }
+
+  private Outcome runTasks(ReadGate.Admission admission) {
     if (state.isRevoked(request.getSubject())) {
       throw ScanService.createRevokedError(request.getSubject());
     }
     List<ScanTask> deferredTasks = new ArrayList<>();
+    boolean isQueued = false;
     try (TreeReader reader = state.getTree().openReader()) {
       long oldestTimestamp = request.getFrom() == 0 ? request.getTo() : request.getFrom();
       // The tree at timestamp 0 is empty, and needs no history.
@@ -55,6 +93,7 @@ final class Scan {
       }
       StepRunner runner = new StepRunner(request, state, reader, cache);
       while (!tasks.isEmpty()
+          && !isQueued
           && !isFull()
           && !(isSnapshotRead() && foreignTasks.size() + deferredTasks.size() > 0)) {
         ScanTask task = tasks.removeFirst();
@@ -62,6 +101,9 @@ final class Scan {
           foreignTasks.add(task);
         } else if (!admission.allows(task.node().placementKey())) {
           deferredTasks.add(task);
+        } else if (!isUnchanged(task) && !requestPermit(task.node().placementKey())) {
+          tasks.addFirst(task);
+          isQueued = true;
         } else if (isSnapshotRead()) {
           runSnapshotStep(reader, task, admission);
         } else {
@@ -70,11 +112,38 @@ final class Scan {
       }
     }
     deferredTasks.reversed().forEach(tasks::addFirst);
-    return isFull()
-        ? Set.of()
-        : deferredTasks.stream()
-            .map(task -> task.node().placementKey())
-            .collect(Collectors.toSet());
+    if (isQueued) {
+      return new Queued(permit);
+    }
+    return isFull() || deferredTasks.isEmpty()
+        ? new Finished()
+        : new Blocked(
+            deferredTasks.stream()
+                .map(task -> task.node().placementKey())
+                .collect(Collectors.toSet()));
+  }
+
+  private boolean isUnchanged(ScanTask task) {
+    return task.kind() == ScanTask.Kind.DELTA
+        && state.getTree().getChangeFilter().getChangeBound(task.node().placementKey())
+            <= request.getFrom();
+  }
+
+  /** Returns whether the scan already holds the permit. */
+  private boolean requestPermit(long placementKey) {
+    if (permitPartition == null || permitPartition != placementKey) {
+      releasePermit();
+      permitPartition = placementKey;
+      permit = limiter.acquire(placementKey);
+    }
+    return permit.isDone();
+  }
+
+  private void releasePermit() {
+    if (permitPartition != null) {
+      limiter.release(permitPartition);
+      permitPartition = null;
+    }
   }
 
   ScanResponse finish() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -32,14 +33,15 @@ import java.util.function.Function;
 public final class ScanService {
   private final Leadership leadership;
   private final ReadGate gate;
-
   private final StepCache cache;
+  private final PartitionLimiter limiter;
 
   public ScanService(Leadership leadership, ReadGate gate, StepCache cache) {
     this.leadership = leadership;
     this.gate = gate;
-
     this.cache = cache;
+    // One thread of the pool always remains for the other partitions.
+    limiter = new PartitionLimiter(leadership.getEnvironment().getBulkThreadCount() - 1);
   }
 
   public static NomadtreeException createRevokedError(String subject) {
@@ -52,7 +54,8 @@ public final class ScanService {
         && request.getTo() >= leadership.getState().getCounters().getHorizon()) {
       gate.renewLease(request.getTo());
     }
-    Scan scan = new Scan(request, leadership.getState(), cache, leadership.getRange()::contains);
+    Scan scan =
+        new Scan(request, leadership.getState(), cache, limiter, leadership.getRange()::contains);
     return continueScan(scan, request.getTo(), Set.of());
   }
 
@@ -64,15 +67,23 @@ public final class ScanService {
   private CompletableFuture<ScanResponse> continueScan(
       Scan scan, long timestamp, Set<Long> awaitedPartitions) {
     return gate.admit(timestamp, awaitedPartitions)
-        .thenComposeAsync(
-            admission -> {
-              Set<Long> blocked = scan.run(admission);
-              return blocked.isEmpty()
-                  ? CompletableFuture.completedFuture(scan.finish())
-                  : Futures.composeOn(
-                      leadership.getExecutor(), () -> continueScan(scan, timestamp, blocked));
-            },
-            leadership.getEnvironment().getBulkPool());
+        .thenComposeAsync(admission -> runScan(scan, timestamp, admission), getBulkPool());
+  }
+
+  private CompletableFuture<ScanResponse> runScan(
+      Scan scan, long timestamp, ReadGate.Admission admission) {
+    return switch (scan.run(admission)) {
+      case Scan.Finished _ -> CompletableFuture.completedFuture(scan.finish());
+      case Scan.Blocked(Set<Long> partitions) ->
+          Futures.composeOn(
+              leadership.getExecutor(), () -> continueScan(scan, timestamp, partitions));
+      case Scan.Queued(CompletableFuture<Void> permit) ->
+          permit.thenComposeAsync(_ -> runScan(scan, timestamp, admission), getBulkPool());
+    };
+  }
+
+  private Executor getBulkPool() {
+    return leadership.getEnvironment().getBulkPool();
   }
 
   public CompletableFuture<HeadersResponse> readHeaders(HeadersRequest request) {
@@ -102,8 +113,7 @@ public final class ScanService {
   public CompletableFuture<PathResponse> resolvePath(PathRequest request) {
     NodeId start = NodeId.of(request.getNode());
     return gate.admit(request.getTimestamp(), List.of(start.placementKey()))
-        .thenApplyAsync(
-            _ -> followNames(start, request), leadership.getEnvironment().getBulkPool());
+        .thenApplyAsync(_ -> followNames(start, request), getBulkPool());
   }
 
   private PathResponse followNames(NodeId start, PathRequest request) {

@@ -38,7 +38,7 @@ record ScanTask(
     LOG,
     /** As {@code LOG}, without the fields. */
     STRUCTURE,
-    /** As {@code STRUCTURE}, for a range in which no header changed. */
+    /** As {@code STRUCTURE}, for a range in which no node was moved, renamed, ended or reopened. */
     INSERTS,
     /** Sends the net changes of the partition's fields. */
     FIELDS,

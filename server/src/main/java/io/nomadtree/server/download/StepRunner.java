@@ -169,7 +169,7 @@ final class StepRunner {
     ChangePosition position = task.getChangePosition();
     long since = position.getSince();
     StepOutput output = createOutput();
-    NetChanges summary = reader.loadNetChanges(task.node().placementKey(), since, request.getTo());
+    NetChanges summary = createChangeScanner(task, output).loadSummary(since);
     if (summary == null) {
       createChangeScanner(task, output)
           .addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(since + 1, 0));
@@ -209,7 +209,9 @@ final class StepRunner {
     switch (task.kind()) {
       case WALK -> SubtreeWalker.forDownload(reader, from, request.getTo(), output).run(task);
       case DELTA -> delta.plan(task, cache);
-      case LOG, STRUCTURE, INSERTS -> createChangeScanner(task, output).readLog();
+      case LOG -> createChangeScanner(task, output).readLog();
+      case STRUCTURE -> createChangeScanner(task, output).readStructure();
+      case INSERTS -> createChangeScanner(task, output).readInserts();
       case FIELDS -> throw new IllegalArgumentException("a FIELDS task needs a cache key");
       case LINKS -> delta.readLinks(task);
       case ANCHOR -> delta.checkAnchor(task);

@@ -38,4 +38,7 @@ public interface Environment {
 
   /** Returns the pool for downloads, snapshot reads and other bulk work. */
   Executor getBulkPool();
+
+  /** Returns how many tasks of that pool run at a time, which is at least 2. */
+  int getBulkThreadCount();
 }

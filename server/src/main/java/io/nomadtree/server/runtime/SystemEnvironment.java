@@ -40,6 +40,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final Executor schedulerPool;
   private final Executor commitPool;
   private final Executor bulkPool;
+  private final int bulkThreadCount;
   private volatile boolean isClosed;
   private volatile boolean isWarmingUp;
 
@@ -64,7 +65,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     // Commit tasks wait for the disk when data is cold, so they get more threads than cores.
     commitPool = createPool(2 * coreCount);
     // Bulk tasks leave cores for commits and Raft.
-    bulkPool = createPool(Math.max(2, coreCount * 3 / 4));
+    bulkThreadCount = Math.max(2, coreCount * 3 / 4);
+    bulkPool = createPool(bulkThreadCount);
   }
 
   @Override
@@ -116,6 +118,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public Executor getBulkPool() {
     return bulkPool;
+  }
+
+  @Override
+  public int getBulkThreadCount() {
+    return bulkThreadCount;
   }
 
   /** Discards the queued tasks and waits for the running ones, without interrupting them. */

@@ -1,7 +1,9 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireReader;
+import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.StoredWriter;
@@ -63,6 +65,16 @@ public final class EncodedWrite {
   public void forEachField(Consumer<EncodedFieldWrite> action) {
     for (WireReader item = openItems(); item.findField(PartitionWrite.FIELDS_FIELD_NUMBER); ) {
       action.accept(new EncodedFieldWrite(this, item));
+    }
+  }
+
+  /** Passes the parents of the inserted nodes to {@code action}, except those in the same block. */
+  void forEachOuterParent(Consumer<NodeId> action) {
+    for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
+      for (WireReader block = item.openMessage();
+          block.findField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER); ) {
+        action.accept(block.getNodeId());
+      }
     }
   }
 

@@ -153,8 +153,9 @@ final class HotState {
     return caches.netChanges.contains(treeId, placementKey);
   }
 
-  @Nullable NetChanges loadNetChanges(TreeReader reader, long placementKey, long from, long to) {
-    return caches.netChanges.load(treeId, reader, placementKey, from, to);
+  @Nullable NetChanges loadNetChanges(
+      TreeReader reader, long placementKey, long from, long to, boolean needsIndex) {
+    return caches.netChanges.load(treeId, reader, placementKey, from, to, needsIndex);
   }
 
   private TreeCaches.Key createKey(NodeId node, String name) {

@@ -29,9 +29,14 @@ final class NetChangeCache {
   }
 
   /** Returns a summary that covers {@code (from, to]}, or null if it would be too large. */
-  @Nullable NetChanges load(int treeId, TreeReader reader, long placementKey, long from, long to) {
+  @Nullable NetChanges load(
+      int treeId, TreeReader reader, long placementKey, long from, long to, boolean needsIndex) {
     Key key = new Key(treeId, placementKey);
-    NetChanges summary = summaries.get(key, _ -> new NetChanges(placementKey, from));
+    NetChanges summary = summaries.get(key, _ -> new NetChanges(placementKey, from, needsIndex));
+    if (needsIndex && !summary.isIndexed()) {
+      summaries.asMap().remove(key, summary);
+      return load(treeId, reader, placementKey, from, to, true);
+    }
     long previousHeapBytes = summary.getHeapBytes();
     if (!summary.cover(reader, from, to, maxSummaryBytes)) {
       // The next download starts a summary of its own range.

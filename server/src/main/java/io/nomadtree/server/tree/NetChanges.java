@@ -3,35 +3,50 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Scope;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.HeaderWrite;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A summary of a range of a busy partition's change index: the last change of each field, and the
  * commits that changed structure. With it, a download of hot counters costs the counters, however
- * often they changed. Downloads extend the range, and only over snapshots that are final.
+ * often they changed. For a scope that carries little of the partition, {@link #select} returns the
+ * part that can concern it. Downloads extend the range, and only over snapshots that are final.
  * Thread-safe.
  */
 public final class NetChanges {
   private static final int READ_BYTES = 1 << 20;
   private static final int HEAP_BYTES_PER_FIELD = 250;
   private static final int HEAP_BYTES_PER_TIMESTAMP = 64;
+
+  /** A selection of up to this many items is always worthwhile. */
+  private static final int MIN_SELECTION_BUDGET = 16;
+
+  /** Above the indexed items divided by this, reading everything costs little more. */
+  private static final int SELECTION_BUDGET_DIVISOR = 16;
+
   private static final Comparator<Cell> CELL_ORDER =
       Comparator.comparing(Cell::node).thenComparing(Cell::name);
 
@@ -47,12 +62,16 @@ public final class NetChanges {
   private final NavigableMap<Cell, FieldChange> fields = new TreeMap<>(CELL_ORDER);
   private final NavigableSet<Long> structureTimestamps = new TreeSet<>();
   private final NavigableSet<Long> headerTimestamps = new TreeSet<>();
+  private final @Nullable ChangedSubtrees subtrees;
+  private boolean isSelection;
   private long coveredFrom;
   private long coveredTo;
   private volatile long heapBytes;
 
-  NetChanges(long placementKey, long timestamp) {
+  /** Only a summary that {@code isIndexed} can {@link #select}. */
+  NetChanges(long placementKey, long timestamp, boolean isIndexed) {
     this.placementKey = placementKey;
+    subtrees = isIndexed ? new ChangedSubtrees(placementKey) : null;
     coveredFrom = timestamp;
     coveredTo = timestamp;
   }
@@ -70,6 +89,15 @@ public final class NetChanges {
             .addField(Field.NAME_FIELD_NUMBER, name)
             .addField(Field.VALUE_FIELD_NUMBER, value)
             .build());
+  }
+
+  boolean isIndexed() {
+    return subtrees != null;
+  }
+
+  /** Returns whether this is a result of {@link #select} that omits changes. */
+  public synchronized boolean isSelection() {
+    return isSelection;
   }
 
   long getHeapBytes() {
@@ -93,12 +121,13 @@ public final class NetChanges {
   private boolean add(TreeReader reader, long from, long to, long maxBytes) {
     Map<Cell, EncodedFieldWrite> lastWrites = new HashMap<>();
     ChangeLog.Position position = new ChangeLog.Position(from + 1, 0);
+    ChangedSubtrees.Batch marks = subtrees == null ? null : new ChangedSubtrees.Batch();
     AtomicLong addedBytes = new AtomicLong();
     while (position != null) {
       ChangeLog.Page page =
           reader.getChangeLog().read(placementKey, position, to, READ_BYTES, _ -> false);
       for (EncodedWrite write : page.writes()) {
-        addStructure(write);
+        addStructure(reader, write, marks);
         write.forEachField(
             field -> {
               if (lastWrites.put(field.getCell(), field) == null) {
@@ -112,16 +141,104 @@ public final class NetChanges {
       position = page.next();
     }
     lastWrites.forEach((cell, last) -> addField(reader, cell, last));
+    if (subtrees != null && marks != null) {
+      lastWrites.forEach((cell, last) -> marks.addFieldWrite(cell.node(), last.getTimestamp()));
+      long previousBytes = subtrees.getHeapBytes();
+      subtrees.addBatch(reader, marks);
+      addHeapBytes(subtrees.getHeapBytes() - previousBytes);
+    }
     return true;
   }
 
-  private void addStructure(EncodedWrite write) {
+  private void addStructure(
+      TreeReader reader, EncodedWrite write, ChangedSubtrees.@Nullable Batch marks) {
     long timestamp = write.getTimestamp();
     if ((write.hasBlocks() || write.hasHeaders()) && structureTimestamps.add(timestamp)) {
       addHeapBytes(HEAP_BYTES_PER_TIMESTAMP);
     }
-    if (write.hasHeaders() && headerTimestamps.add(timestamp)) {
-      addHeapBytes(HEAP_BYTES_PER_TIMESTAMP);
+    for (HeaderWrite header : write.parseHeaders()) {
+      NodeId node = NodeId.of(header.getNode());
+      Header first = reader.getHistory(node).headers().getFirst();
+      if (!first.writer().equals(Writer.of(header.getHeader().getWriter()))
+          && headerTimestamps.add(timestamp)) {
+        addHeapBytes(HEAP_BYTES_PER_TIMESTAMP);
+      }
+      if (marks != null) {
+        marks.addHeaderWrite(node, timestamp);
+      }
+    }
+    if (marks != null) {
+      write.forEachOuterParent(parent -> marks.addInsert(parent, timestamp));
+    }
+  }
+
+  /**
+   * Returns a summary of the changes in {@code (from, to]} to {@code top}, to the kept nodes below
+   * it and to their children. It returns this one if that would omit little.
+   *
+   * @param keptScopes returns the scope of a node whose changes the caller takes one by one, or
+   *     null
+   */
+  public synchronized NetChanges select(
+      Ancestry ancestry,
+      NodeId top,
+      Function<NodeId, @Nullable Scope> keptScopes,
+      long from,
+      long to) {
+    if (subtrees == null) {
+      return this;
+    }
+    NetChanges selection = new NetChanges(placementKey, from, false);
+    selection.isSelection = true;
+    int budget = MIN_SELECTION_BUDGET + subtrees.getItemCount() / SELECTION_BUDGET_DIVISOR;
+    Set<NodeId> visited = new HashSet<>(List.of(top));
+    Deque<NodeId> pending = new ArrayDeque<>(visited);
+    while (!pending.isEmpty()) {
+      NodeId node = pending.remove();
+      selection.addHeaders(ancestry.getHistory(node), from, to);
+      Scope scope = keptScopes.apply(node);
+      if (scope != null && scope.carriesFields()) {
+        copyFields(node, from, selection);
+      }
+      ChangedSubtrees.Parent parent = subtrees.findParent(node);
+      if (parent == null || scope == null || !scope.carriesAnyChild()) {
+        continue;
+      }
+      budget -= parent.getItemCount();
+      if (budget < 0) {
+        return this;
+      }
+      selection.structureTimestamps.addAll(parent.insertTimestamps.subSet(from, false, to, true));
+      parent.lastChangesByChild.forEach(
+          (child, timestamp) -> {
+            if (timestamp > from && visited.add(child)) {
+              pending.add(child);
+            }
+          });
+    }
+    return selection;
+  }
+
+  private void addHeaders(NodeHistory history, long from, long to) {
+    for (int i = 0; i < history.headers().size(); i++) {
+      long timestamp = history.headers().get(i).writer().timestamp();
+      if (timestamp > from && timestamp <= to) {
+        structureTimestamps.add(timestamp);
+        if (i > 0) {
+          headerTimestamps.add(timestamp);
+        }
+      }
+    }
+  }
+
+  private void copyFields(NodeId node, long from, NetChanges selection) {
+    for (FieldChange change : fields.tailMap(new Cell(node, ""), true).values()) {
+      if (!change.cell.node().equals(node)) {
+        return;
+      }
+      if (change.timestamp > from) {
+        selection.fields.put(change.cell, change);
+      }
     }
   }
 
@@ -144,7 +261,7 @@ public final class NetChanges {
     return fields.size();
   }
 
-  /** Returns whether a move, rename, delete, merge or ensure committed in {@code (from, to]}. */
+  /** Returns whether a node was moved, renamed, ended or reopened in {@code (from, to]}. */
   public synchronized boolean hasHeaderChanges(long from, long to) {
     Long next = headerTimestamps.higher(from);
     return next != null && next <= to;

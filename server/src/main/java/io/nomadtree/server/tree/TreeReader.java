@@ -56,8 +56,9 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   }
 
   /** Returns a summary of a partition's changes that covers {@code (from, to]}, or null. */
-  public @Nullable NetChanges loadNetChanges(long placementKey, long from, long to) {
-    return hotState.loadNetChanges(this, placementKey, from, to);
+  public @Nullable NetChanges loadNetChanges(
+      long placementKey, long from, long to, boolean needsIndex) {
+    return hotState.loadNetChanges(this, placementKey, from, to, needsIndex);
   }
 
   public EdgeReader getEdges() {

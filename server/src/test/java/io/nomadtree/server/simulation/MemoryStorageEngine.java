@@ -62,6 +62,11 @@ public final class MemoryStorageEngine implements StorageEngine {
         });
   }
 
+  /** Returns how often the cursors of the present stores have moved. */
+  public long countCursorSteps() {
+    return storesByName.values().stream().mapToLong(MemoryStore::getCursorStepCount).sum();
+  }
+
   /** Makes writes throw, as on a full disk, until the process ends. */
   public void failWrites() {
     interruptAfter(0, () -> {});

@@ -32,6 +32,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
 
   private final NavigableMap<byte[], Version> versions = new TreeMap<>(Arrays::compareUnsigned);
   private final Runnable onStep;
+  private long cursorStepCount;
   private long lastSequence;
   private long flushedSequence;
   private boolean isOpen = true;
@@ -44,6 +45,10 @@ public final class MemoryStore implements KeyValueStore, LogStore {
   /** {@code onStep} runs at each point where a crash has a distinct effect. */
   MemoryStore(Runnable onStep) {
     this.onStep = onStep;
+  }
+
+  long getCursorStepCount() {
+    return cursorStepCount;
   }
 
   @Override
@@ -225,6 +230,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
 
     private void moveTo(Map.Entry<byte[], Version> candidate) {
       checkOpen();
+      cursorStepCount++;
       position = candidate;
       while (position != null && findValue(position.getValue(), sequence) == null) {
         position = versions.higherEntry(position.getKey());

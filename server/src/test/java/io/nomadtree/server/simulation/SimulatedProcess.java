@@ -103,6 +103,11 @@ public final class SimulatedProcess implements Environment, Transport {
   }
 
   @Override
+  public int getBulkThreadCount() {
+    return 2;
+  }
+
+  @Override
   public void send(int targetNodeId, Channel channel, ByteString message) {
     if (isAlive()) {
       simulation.getNetwork().send(getNodeId(), targetNodeId, channel, message);
