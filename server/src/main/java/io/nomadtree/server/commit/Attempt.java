@@ -7,11 +7,13 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.FactQuery;
+import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.PrepareRequest;
 import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -19,6 +21,7 @@ import io.nomadtree.server.rpc.StaleShardMapException;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.LockSet;
 import io.nomadtree.server.shard.Participant;
+import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -214,8 +217,35 @@ final class Attempt {
                             shardMap.getShard(group.getKey()),
                             group.getValue(),
                             timestamp,
-                            knownPast))
+                            knownPast)
+                        .exceptionallyCompose(
+                            error ->
+                                locateAncestors(
+                                    group.getKey(), group.getValue(), timestamp, error)))
             .toList());
+  }
+
+  /** Finds {@code nodes} without their shard, or else fails with that shard's {@code error}. */
+  private CompletableFuture<Map<NodeId, AncestorCache.Entry>> locateAncestors(
+      int shardId, List<NodeId> nodes, long timestamp, Throwable error) {
+    NomadtreeException cause = Futures.toError(error);
+    if (!Futures.isShardUnavailable(cause)) {
+      throw cause;
+    }
+    UploadRequest request = upload.context().request();
+    long from =
+        upload.chunk().stream()
+            .mapToLong(QueuedTransaction::base)
+            .reduce(request.getKnownPast(), Math::min);
+    return new AncestorLocator(router, shardId, from, Math.max(from, timestamp))
+        .locateNodes(nodes, Messages.parse(GrantSet.parser(), request.getGrants()))
+        .thenApply(
+            found -> {
+              if (!found.keySet().containsAll(nodes)) {
+                throw cause;
+              }
+              return found;
+            });
   }
 
   /** Issues consecutive timestamps above the proposals, the bases and all earlier verdicts. */

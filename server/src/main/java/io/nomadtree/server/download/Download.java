@@ -2,6 +2,7 @@ package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Chunks;
+import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
@@ -21,10 +22,12 @@ import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The watermark has to cover the acknowledged commits of every shard in scope, but only the
  * download reveals those shards. So it probes the shards of the previous download first, and starts
- * again if it reaches another one that is ahead.
+ * again if it reaches another one that is ahead. If a shard does not answer, it tries an {@link
+ * AncestorBypass}.
  */
 public final class Download {
   private static final int DEFAULT_PAGE_BYTES = 256 << 10;
@@ -61,6 +65,8 @@ public final class Download {
   private final List<Subscription> subscriptions;
   private final Scope scope;
   private final boolean isScopeUnchanged;
+  private final long registration;
+  private final Map<Integer, NomadtreeException> probeErrors = new ConcurrentHashMap<>();
   private final Map<Integer, Long> probedTimestamps = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Long>> earlyProbes = new HashMap<>();
   private final Deque<ScanTask> tasks = new ArrayDeque<>();
@@ -70,6 +76,8 @@ public final class Download {
   private @Nullable CursorState cursor;
   private Epochs epochs = Epochs.INITIAL;
   private Anchors anchors;
+  private @Nullable AncestorBypass bypass;
+  private boolean needsPathCheck;
   private long from;
   private long watermark;
   private long unsentByteCount;
@@ -81,6 +89,7 @@ public final class Download {
   public Download(ReadServices services, Principal principal, SyncRequest request) {
     this.services = services;
     subject = principal.subject();
+    registration = hashRegistration(principal, request.getHomeKey());
     int requestedBytes = request.getPageBytes();
     // Powers of two, so that devices share cached pages.
     pageBytes =
@@ -127,6 +136,22 @@ public final class Download {
                 resumed == null ? 0 : resumed.getTarget().getWatermark()));
   }
 
+  private static long hashRegistration(Principal principal, long homeKey) {
+    MessageDigest digest = Hashes.createSha256();
+    byte[] grants = Grants.toGrantSet(principal).toByteArray();
+    digest.update(
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(homeKey).putLong(grants.length).flip());
+    digest.update(grants);
+    return ByteBuffer.wrap(digest.digest(principal.subject().getBytes(StandardCharsets.UTF_8)))
+        .getLong();
+  }
+
+  /** Returns whether the cursor proves that the home shard has recorded the pin and the grants. */
+  public boolean isRegistered() {
+    return (cursor != null && cursor.getRegistration() == registration)
+        || (resumed != null && resumed.getTarget().getRegistration() == registration);
+  }
+
   /**
    * Starts the probes that the upload is unlikely to replace, so that they run alongside it. Call
    * it at most once, before {@link #run}.
@@ -160,18 +185,29 @@ public final class Download {
     }
     ids.removeIf(probedTimestamps::containsKey);
     // A shard that does not answer matters only if the download reaches it.
-    return ids.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : probe(ids).exceptionally(_ -> List.of());
+    return probe(ids).whenComplete((_, _) -> probeErrors.clear()).exceptionally(_ -> null);
   }
 
-  private CompletableFuture<List<Long>> probe(Collection<Integer> ids) {
-    List<CompletableFuture<Long>> probes = new ArrayList<>();
+  /** Adds each shard to {@link #probedTimestamps} or to {@link #probeErrors}. */
+  private CompletableFuture<?> probe(Collection<Integer> ids) {
+    List<CompletableFuture<Void>> probes = new ArrayList<>();
     for (int id : ids) {
       CompletableFuture<Long> early = earlyProbes.remove(id);
       probes.add(
           (early != null ? early : services.clock().probe(id))
-              .thenApply(timestamp -> probedTimestamps.merge(id, timestamp, Math::max)));
+              .handle(
+                  (timestamp, error) -> {
+                    if (error == null) {
+                      probedTimestamps.merge(id, timestamp, Math::max);
+                      return null;
+                    }
+                    NomadtreeException cause = Futures.toError(error);
+                    if (!Futures.isShardUnavailable(cause)) {
+                      throw cause;
+                    }
+                    probeErrors.put(id, cause);
+                    return null;
+                  }));
     }
     return Futures.collect(probes);
   }
@@ -230,10 +266,14 @@ public final class Download {
     shardIds.clear();
     unsentFrames.clear();
     unsentByteCount = 0;
+    needsPathCheck = bypass != null;
     if (cursor == null) {
       from = 0;
       unsentFrames.add(SyncFrame.newBuilder().setChunk(CLEAR_REPLICA).build());
       tasks.add(ScanTask.createFullWalk(NodeId.ROOT, scope));
+    } else if (bypass != null) {
+      anchors = Anchors.ofCursor(scope, cursor.getAnchorsList());
+      tasks.addAll(bypass.getTasks());
     } else {
       from = cursor.getWatermark();
       tasks.addAll(
@@ -247,16 +287,27 @@ public final class Download {
   private CompletableFuture<Void> runRound(
       ShardMap shardMap, Function<SyncFrame, CompletableFuture<Void>> sink) {
     Map<Integer, List<ScanTask>> tasksByShard = peekRound(shardMap);
-    List<Integer> unprobedIds = new ArrayList<>(tasksByShard.keySet());
+    AncestorBypass unchecked = needsPathCheck ? bypass : null;
+    List<Integer> unprobedIds =
+        new ArrayList<>(unchecked != null ? unchecked.getWitnessShardIds() : tasksByShard.keySet());
     unprobedIds.removeIf(id -> resumed != null || probedTimestamps.containsKey(id));
-
+    for (int id : unprobedIds) {
+      NomadtreeException error = probeErrors.get(id);
+      if (error != null) {
+        return startBypass(shardMap, error);
+      }
+    }
     if (!unprobedIds.isEmpty()) {
       return probe(unprobedIds)
           .thenCompose(
-              timestamps ->
-                  Collections.max(timestamps) > watermark
+              _ ->
+                  unprobedIds.stream()
+                          .anyMatch(id -> probedTimestamps.getOrDefault(id, 0L) > watermark)
                       ? raiseWatermark(sink)
                       : CompletableFuture.completedFuture(null));
+    }
+    if (unchecked != null) {
+      return checkPaths(unchecked);
     }
     List<CompletableFuture<ScanResponse>> responses = new ArrayList<>();
     tasksByShard.forEach(
@@ -279,6 +330,36 @@ public final class Download {
             },
             services.executor())
         .exceptionallyCompose(this::recover);
+  }
+
+  /** Starts again without the shards whose probes have failed, or else fails with {@code error}. */
+  private CompletableFuture<Void> startBypass(ShardMap shardMap, NomadtreeException error) {
+    if (!canRestart
+        || cursor == null
+        || !isScopeUnchanged
+        || (bypass != null && bypass.avoidsAll(probeErrors.keySet()))) {
+      return CompletableFuture.failedFuture(error);
+    }
+    bypass = new AncestorBypass(scope, cursor.getAnchorsList(), shardMap, probeErrors.keySet());
+    if (!bypass.isPossible()) {
+      return CompletableFuture.failedFuture(error);
+    }
+    restart();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<Void> checkPaths(AncestorBypass plan) {
+    return plan.checkPaths(services.router(), from, watermark)
+        .handle(
+            (isUnchanged, error) -> {
+              if (error != null || !isUnchanged) {
+                throw Futures.createUnavailable(
+                    "the paths of the subscriptions need the shards " + probeErrors.keySet());
+              }
+              shardIds.addAll(plan.getWitnessShardIds());
+              needsPathCheck = false;
+              return null;
+            });
   }
 
   /** Groups the first pending tasks by shard. A small page goes to one shard at a time. */
@@ -319,6 +400,7 @@ public final class Download {
       return CompletableFuture.failedFuture(error);
     }
     cursor = null;
+    bypass = null;
     restart();
     return CompletableFuture.completedFuture(null);
   }
@@ -371,6 +453,7 @@ public final class Download {
   private CursorState createCursor() {
     return CursorState.newBuilder()
         .setEpoch(epochs.getCurrent())
+        .setRegistration(registration)
         .setWatermark(watermark)
         .addAllScope(subscriptions)
         .addAllAnchors(anchors.encode(resumed == null && tasks.isEmpty()))

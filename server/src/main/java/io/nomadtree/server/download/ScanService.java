@@ -119,6 +119,7 @@ public final class ScanService {
   private PathResponse followNames(NodeId start, PathRequest request) {
     NodeId current = start;
     int nameCount = 0;
+    long edgeTimestamp = 0;
     try (TreeReader reader = leadership.getState().getTree().openReader()) {
       while (nameCount < request.getNamesCount()
           && current.placementKey() == start.placementKey()) {
@@ -134,11 +135,13 @@ public final class ScanService {
           return PathResponse.getDefaultInstance();
         }
         current = edges.getFirst().child();
+        edgeTimestamp = edges.getFirst().timestamp();
       }
     }
     return PathResponse.newBuilder()
         .setNode(current.toBytes())
         .setResolvedNameCount(nameCount)
+        .setEdgeTimestamp(edgeTimestamp)
         .build();
   }
 }

@@ -58,6 +58,11 @@ public final class Futures {
     return new NomadtreeException(ErrorCode.UNAVAILABLE, message);
   }
 
+  /** Returns whether a call has failed for a reason that a newer shard map does not remove. */
+  public static boolean isShardUnavailable(NomadtreeException error) {
+    return error.getCode() == ErrorCode.UNAVAILABLE && !(error instanceof StaleShardMapException);
+  }
+
   /** Completes with all results in order, once all of {@code futures} have completed. */
   public static <T> CompletableFuture<List<T>> collect(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))

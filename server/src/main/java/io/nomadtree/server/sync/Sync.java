@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * One sync request on the node that accepted it: the upload goes to the home shard in bounded
@@ -101,7 +102,8 @@ final class Sync {
             past -> {
               knownPast = past;
               minimumWatermark = Math.min(request.getMinimumWatermark(), past);
-              return Futures.repeat(Runnable::run, this::uploadNextChunk);
+              return Futures.repeat(Runnable::run, this::uploadNextChunk)
+                  .exceptionallyCompose(error -> skipHomeShard(download, Futures.toError(error)));
             })
         .thenCompose(
             _ -> {
@@ -113,6 +115,28 @@ final class Sync {
               }
               ClusterClock.checkPast(request.getMinimumWatermark(), knownPast);
               return download.thenCompose(this::runDownload);
+            });
+  }
+
+  /**
+   * Goes on without the home shard if the device has nothing to upload, and the shard already has
+   * its pin, which also holds the history above any later watermark.
+   */
+  private CompletableFuture<Void> skipHomeShard(
+      CompletableFuture<Download> download, NomadtreeException error) {
+    if (!Futures.isShardUnavailable(error)
+        || !transactions.isEmpty()
+        || download.state() != Future.State.SUCCESS
+        || !download.resultNow().isRegistered()) {
+      return CompletableFuture.failedFuture(error);
+    }
+    return services
+        .clock()
+        .getEpochs()
+        .thenAccept(
+            current -> {
+              current.checkSyncEpoch(request.getEpoch());
+              epochs = current;
             });
   }
 

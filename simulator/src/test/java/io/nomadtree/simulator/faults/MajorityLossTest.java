@@ -4,9 +4,11 @@ import static io.nomadtree.simulator.faults.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.auth.Principal;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,35 @@ final class MajorityLossTest extends FaultTestBase {
     cluster.startMissingNodes();
     assertAllCommitted(inside.sync(), 1);
     load.awaitProgress();
+  }
+
+  @Test
+  void devicesSyncWithoutTheShardOfAnAncestorAndDownloadWithoutTheirHome() throws Exception {
+    String path = "/territory-5/moved";
+    office.commit(
+        transaction -> {
+          NodeId account = transaction.resolve(SalesTree.formatAccountPath(4, 0));
+          transaction.rename(account, "moved");
+          transaction.move(account, transaction.resolve("/territory-5"));
+        });
+    RecordedDevice writer =
+        openDevice(
+            "writer",
+            new Principal("writer", false, List.of(), List.of(path), List.of()),
+            new MemoryStore());
+    writer.sync(path);
+    RecordedDevice homeless = openRep("homeless", 5);
+    homeless.sync(path);
+
+    removeMajority(5);
+    for (int credit = 1; credit <= 2; credit++) {
+      writer.commit(SalesTree.createEdit(path, "credit", credit));
+      homeless.sync();
+      assertThat(
+              homeless.getSdk().<BigDecimal>read(tree -> tree.getNode(path).getDecimal("credit")))
+          .isEqualTo(BigDecimal.valueOf(credit));
+    }
+    cluster.startMissingNodes();
   }
 
   @Test

@@ -1,0 +1,166 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.store.DeviceState;
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.simulator.checker.CheckResult;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * One shard of five has no majority. The root is on shard 1, and the nodes of {@link #ACCOUNT_PATH}
+ * are on the shards 2, 3 and 4. The reader's home is shard 5.
+ */
+class DeadShardScriptTest {
+  private static final int SHARD_COUNT = 5;
+  private static final int ACCOUNT_SHARD_ID = 4;
+  private static final String ACCOUNT_PATH = "/territories/west/acme";
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SHARD_COUNT, SHARD_COUNT, RetentionPolicy.DEFAULT);
+  private final SimulatedFleet fleet = new SimulatedFleet(simulation, cluster);
+  private SimulatedDevice office;
+  private SimulatedDevice writer;
+  private SimulatedDevice reader;
+  private NodeId account;
+
+  @BeforeEach
+  void populate() {
+    office = addDevice(Principal.createAdministrator("office"), 1, "/");
+    commit(
+        office,
+        tx -> {
+          NodeId territory = insert(tx, insert(tx, NodeId.ROOT, "territories", 2), "west", 3);
+          account = insert(tx, territory, "acme", ACCOUNT_SHARD_ID);
+        });
+    writer = addDevice(createRep("writer"), ACCOUNT_SHARD_ID, ACCOUNT_PATH);
+    reader = addDevice(createRep("reader"), 5, ACCOUNT_PATH);
+  }
+
+  @AfterEach
+  void checkHistory() {
+    simulation.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    CheckResult result = fleet.finish();
+    assertThat(result.isPassed()).as(result::formatSummary).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void syncsWithoutShardOutsideTheScope(int shardId) {
+    removeMajority(shardId);
+    for (int round = 1; round <= 4; round++) {
+      int credit = round;
+      commit(writer, tx -> tx.set(account, "credit", credit));
+      fleet.drain(List.of(reader));
+      assertThat(
+              reader.getDevice().<Number>read(tree -> tree.getNode(account).getDecimal("credit")))
+          .returns(credit, Number::intValue);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, /territories",
+    "2, /territories",
+    "2, /territories/west",
+    "3, /territories/west/acme"
+  })
+  void waitsForShardOfAncestorIfPathHasChanged(int shardId, String renamedPath) {
+    commit(office, tx -> tx.rename(tx.resolve(renamedPath), "former"));
+    removeMajority(shardId);
+    assertDownloadStalls();
+  }
+
+  @Test
+  void removesAncestorWithoutItsShardIfItsParentReportsTheChange() {
+    commit(office, tx -> tx.rename(tx.resolve("/territories/west"), "former"));
+    removeMajority(3);
+    fleet.drain(List.of(reader));
+    assertThat(reader.getDevice().<Boolean>read(tree -> tree.findNode(account) == null)).isTrue();
+  }
+
+  @Test
+  void waitsForHomeShardIfGrantsAreNotRecorded() {
+    reader.setPrincipal(
+        new Principal("reader", false, List.of(), List.of("/territories"), List.of()));
+    commit(writer, tx -> tx.set(account, "credit", 1));
+    removeMajority(5);
+    assertDownloadStalls();
+  }
+
+  @Test
+  void authorizesNoWorkByPositionThatAncestorTookAfterItsBase() {
+    commit(office, tx -> tx.rename(tx.resolve("/territories"), "former"));
+    fleet.drain(List.of(writer));
+    TransactionId id = writer.getDevice().transact(tx -> tx.set(account, "credit", 1)).id();
+    commit(office, tx -> tx.rename(tx.resolve("/former"), "territories"));
+    removeMajority(2);
+    writer.startSync(0);
+    simulation.runFor(15_000);
+    assertThat(writer.getDevice().findVerdict(id)).isNull();
+  }
+
+  private void assertDownloadStalls() {
+    long watermark = reader.getDevice().getWatermark();
+    reader.startSync(0);
+    simulation.runFor(15_000);
+    assertThat(reader.getDevice().getWatermark()).isEqualTo(watermark);
+  }
+
+  /** No other shard has replicas on both the first and the last node of this one. */
+  private void removeMajority(int shardId) {
+    simulation.getNode(shardId).kill();
+    simulation.getNode(1 + ((shardId + 1) % SHARD_COUNT)).kill();
+  }
+
+  private void commit(SimulatedDevice device, Consumer<TransactionBuilder> body) {
+    TransactionId id = device.getDevice().transact(body).id();
+    fleet.drain(List.of(device));
+    assertThat(device.getDevice().findVerdict(id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+  }
+
+  private SimulatedDevice addDevice(Principal principal, int homeShardId, String path) {
+    MemoryStore store = new MemoryStore();
+    store.writeEntries(
+        DeviceState.newBuilder().setHomeKey(createKey(homeShardId)).build(), List.of());
+    SimulatedDevice device = fleet.addDevice(principal, store);
+    device.getDevice().subscribe(path);
+    fleet.drain(List.of(device));
+    return device;
+  }
+
+  private static Principal createRep(String subject) {
+    return new Principal(subject, false, List.of(), List.of(ACCOUNT_PATH), List.of());
+  }
+
+  private static NodeId insert(TransactionBuilder tx, NodeId parent, String name, int shardId) {
+    Insert.Builder insert =
+        Insert.newBuilder()
+            .setParent(parent.toBytes())
+            .setName(name)
+            .setPlacementKey(createKey(shardId));
+    return tx.append(Operation.newBuilder().setInsert(insert).build());
+  }
+
+  private static long createKey(int shardId) {
+    return (shardId - 1) * Long.divideUnsigned(-1, SHARD_COUNT) + (1L << 40);
+  }
+}
