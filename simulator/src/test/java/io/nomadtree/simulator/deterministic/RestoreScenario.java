@@ -196,21 +196,29 @@ final class RestoreScenario {
     }
     Timeline timeline =
         call(node -> CompletableFuture.completedFuture(node.getTime().getTimeline()));
-    readSection(ReadBackupPage.newBuilder().setSection(BackupSection.SETTINGS), pages);
+    // As in a real backup, only the root's shard gives them. A split leaves old copies on others.
+    BackupRequest.Builder settings =
+        BackupRequest.newBuilder()
+            .setReadPage(ReadBackupPage.newBuilder().setSection(BackupSection.SETTINGS));
+    addPage(runStep(settings).getFirst(), pages);
     List<Node> tree = readTree(WHOLE_TREE.toBuilder().setTimestamp(timestamp).build());
     return new Backup(
         timestamp, horizon, new Epochs(state), pages, tree, listVerdicts(timestamp), timeline);
+  }
+
+  private static void addPage(BackupResponse response, List<BackupPage> pages) {
+    assertThat(response.getNextPosition()).isEmpty();
+    if (!response.getPage().isEmpty()) {
+      pages.add(
+          Messages.parse(BackupPage.parser(), Zstd.decompress(response.getPage().toByteArray())));
+    }
   }
 
   /** Returns the highest horizon. Each shard's section fits in one page. */
   private long readSection(ReadBackupPage.Builder request, List<BackupPage> pages) {
     long horizon = 0;
     for (BackupResponse response : runStep(BackupRequest.newBuilder().setReadPage(request))) {
-      assertThat(response.getNextPosition()).isEmpty();
-      if (!response.getPage().isEmpty()) {
-        pages.add(
-            Messages.parse(BackupPage.parser(), Zstd.decompress(response.getPage().toByteArray())));
-      }
+      addPage(response, pages);
       horizon = Math.max(horizon, response.getHorizon());
     }
     return horizon;
