@@ -7,10 +7,10 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
@@ -24,6 +24,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Date;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenVerifier {
   private static final long MAX_CACHED_CHARACTERS = 32 << 20;
-  private static final int JWKS_TIMEOUT_MILLIS = 5_000;
-  private static final int MAX_JWKS_BYTES = 1 << 20;
 
   /** Bounds how long a cached token outlives the removal of its key from the provider. */
   private static final Duration CACHE_DURATION = Duration.ofMinutes(10);
@@ -49,6 +48,7 @@ public final class TokenVerifier {
 
   private final InstantSource clock;
   private final ClusterTokens clusterTokens;
+  private final KeyRetriever keyRetriever;
   private final @Nullable JWTProcessor<SecurityContext> oidcProcessor;
   private final Cache<String, VerifiedToken> cache =
       Caffeine.newBuilder()
@@ -62,8 +62,8 @@ public final class TokenVerifier {
       ClusterKey clusterKey, @Nullable OidcConfiguration oidc, InstantSource clock) {
     this.clock = clock;
     clusterTokens = new ClusterTokens(clusterKey);
-
-    oidcProcessor = oidc == null ? null : createOidcProcessor(oidc);
+    keyRetriever = new KeyRetriever(clock);
+    oidcProcessor = oidc == null ? null : createOidcProcessor(oidc, keyRetriever);
   }
 
   /**
@@ -89,7 +89,7 @@ public final class TokenVerifier {
       }
       return CompletableFuture.supplyAsync(
           () -> {
-            VerifiedToken verified = verify(() -> processor.process(jwt, null));
+            VerifiedToken verified = verify(() -> processOidcToken(processor, jwt));
             cache.put(token, verified);
             return checkExpiry(verified);
           },
@@ -97,6 +97,27 @@ public final class TokenVerifier {
 
     } catch (NomadtreeException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * A token with an unknown key makes the library fetch the keys, at most twice in 30 s. Past that
+   * rate, the outcome is open only if the key can be newer than the last fetch.
+   */
+  private JWTClaimsSet processOidcToken(JWTProcessor<SecurityContext> processor, SignedJWT jwt)
+      throws BadJOSEException, JOSEException, ParseException {
+    Date expiry = jwt.getJWTClaimsSet().getExpirationTime();
+    if (expiry != null && !clock.instant().isBefore(expiry.toInstant())) {
+      throw new BadJOSEException("Expired at " + expiry.toInstant());
+    }
+    try {
+      return processor.process(jwt, null);
+    } catch (RateLimitReachedException e) {
+      Date issueTime = jwt.getJWTClaimsSet().getIssueTime();
+      if (issueTime != null && keyRetriever.hasKeysFromAfter(issueTime.toInstant())) {
+        throw new BadJOSEException("the provider no longer publishes the token's key", e);
+      }
+      throw e;
     }
   }
 
@@ -130,9 +151,8 @@ public final class TokenVerifier {
     return token.principal;
   }
 
-  private static JWTProcessor<SecurityContext> createOidcProcessor(OidcConfiguration oidc) {
-    DefaultResourceRetriever retriever =
-        new DefaultResourceRetriever(JWKS_TIMEOUT_MILLIS, JWKS_TIMEOUT_MILLIS, MAX_JWKS_BYTES);
+  private static JWTProcessor<SecurityContext> createOidcProcessor(
+      OidcConfiguration oidc, KeyRetriever retriever) {
     try {
       JWKSource<SecurityContext> keys =
           JWKSourceBuilder.create(oidc.jwksUrl().toURL(), retriever).outageTolerant(true).build();
