@@ -7,14 +7,17 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.metrics.NodeMetrics;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces the {@link ApiLimits} of a node. Each rejection is {@code OVERLOADED}. Thread-safe.
+ *
+ * <p>Only a few syncs work at a time, so that each finishes quickly at any load. The others wait in
+ * a long queue, which can hold three eighths of the memory (journal/congestion-collapse.md).
  *
  * <p>A download lasts as long as its reader takes, so downloads have their own permits and can hold
  * only half of the memory. Back-office replies can hold three eighths. Slow and stalled readers
@@ -24,10 +27,16 @@ final class Admission {
   /** Requests above this size leave an eighth of the memory to the usual syncs. */
   private static final long LARGE_REQUEST_BYTES = 1 << 20;
 
+  /** Enough syncs to keep the cores busy while most of them wait for disks and peers. */
+  private static final int MAX_WORKING_COUNT =
+      Math.max(64, 16 * Runtime.getRuntime().availableProcessors());
+
   private final ApiLimits limits;
   private final LongSupplier monotonicMillis;
-  private final SyncPermits uploadPermits;
-  private final SyncPermits downloadPermits;
+  private final PermitQueue workQueue;
+  private final PermitQueue downloadQueue;
+  private final RetrySchedule retrySchedule;
+  private final AtomicLong totalQueuedBytes = new AtomicLong();
   private final AtomicInteger streamCount = new AtomicInteger();
   private final AtomicLong totalReservedBytes = new AtomicLong();
   private final AtomicLong totalDownloadBytes = new AtomicLong();
@@ -41,27 +50,29 @@ final class Admission {
   Admission(ApiLimits limits, LongSupplier monotonicMillis) {
     this.limits = limits;
     this.monotonicMillis = monotonicMillis;
-    uploadPermits = new SyncPermits("upload", limits);
-    downloadPermits = new SyncPermits("download", limits);
+    int maxSyncCount = limits.maxConcurrentSyncs();
+    workQueue = new PermitQueue(MAX_WORKING_COUNT, maxSyncCount, monotonicMillis);
+    downloadQueue = new PermitQueue(maxSyncCount, maxSyncCount, monotonicMillis);
+    retrySchedule = new RetrySchedule(monotonicMillis);
   }
 
   void exportGauges(NodeMetrics metrics) {
     metrics.addGauge(
         "nomadtree_admission_active_uploads",
         "Syncs that are in their upload.",
-        uploadPermits::getActiveCount);
+        () -> workQueue.countHolders(Predicate.not(SyncClass::isDownload)));
     metrics.addGauge(
         "nomadtree_admission_queued_uploads",
         "Syncs that wait to begin their upload.",
-        uploadPermits::getQueuedCount);
+        () -> workQueue.countWaiters(Predicate.not(SyncClass::isDownload)));
     metrics.addGauge(
         "nomadtree_admission_active_downloads",
         "Syncs that are in their download.",
-        downloadPermits::getActiveCount);
+        () -> downloadQueue.countHolders(SyncClass::isDownload));
     metrics.addGauge(
         "nomadtree_admission_queued_downloads",
-        "Syncs that wait to begin their download.",
-        downloadPermits::getQueuedCount);
+        "Syncs that wait to begin their download, or its next page.",
+        () -> downloadQueue.getWaiterCount() + workQueue.countWaiters(SyncClass::isDownload));
     metrics.addGauge(
         "nomadtree_admission_memory_bytes",
         "The estimated heap of the requests in progress.",
@@ -81,6 +92,35 @@ final class Admission {
     return new Ticket(quota);
   }
 
+  ApiLimits getLimits() {
+    return limits;
+  }
+
+  PermitQueue getWorkQueue() {
+    return workQueue;
+  }
+
+  PermitQueue getDownloadQueue() {
+    return downloadQueue;
+  }
+
+  /** Rejects a sync that could neither start nor wait, before its body is read. */
+  void checkSyncCapacity() {
+    if (!workQueue.hasFreePermit()) {
+      checkQueueLimits(1);
+    }
+  }
+
+  /** Queued syncs and streams leave an eighth of the connections to the other requests. */
+  private void checkQueueLimits(int addedCount) {
+    int queuedCount = workQueue.getWaiterCount() + downloadQueue.getWaiterCount() + addedCount;
+    if (queuedCount > limits.maxQueuedSyncs()
+        || queuedCount + streamCount.get() > limits.maxConnections() - limits.maxConnections() / 8
+        || totalQueuedBytes.get() > getCapacityBytes() / 8 * 3) {
+      throw new QueueFullException(queuedCount - 1, retrySchedule.reserveDelaySeconds());
+    }
+  }
+
   private long getCapacityBytes() {
     return (long) limits.maxRequestMemoryMegabytes() << 20;
   }
@@ -92,7 +132,7 @@ final class Admission {
     private long downloadBytes;
     private long replyBytes;
     private boolean isStream;
-    private @Nullable SyncPermits permitSource;
+    private long queuedBytes;
 
     private Ticket(@Nullable SubjectQuota quota) {
       this.quota = quota;
@@ -132,22 +172,33 @@ final class Admission {
       reserveMemory(addedBytes);
     }
 
-    CompletableFuture<Void> acquireUploadPermit() {
-      return acquirePermit(uploadPermits);
+    /** Frees all memory but {@code bodyBytes}, or rejects a sync that has joined a full queue. */
+    void enterQueue(long bodyBytes) {
+      totalReservedBytes.addAndGet(bodyBytes - reservedBytes);
+      reservedBytes = bodyBytes;
+      queuedBytes = bodyBytes;
+      totalQueuedBytes.addAndGet(bodyBytes);
+      checkQueueLimits(0);
     }
 
-    /** Releases the upload permit first. The request's memory then counts as a download's. */
-    CompletableFuture<Void> acquireDownloadPermit() {
-      releasePermit();
+    void leaveQueue() {
+      totalQueuedBytes.addAndGet(-queuedBytes);
+      queuedBytes = 0;
+      retrySchedule.recordDequeue();
+    }
+
+    /** The request's memory then counts as a download's. */
+    void beginDownload() {
       downloadBytes = reservedBytes;
       if (totalDownloadBytes.addAndGet(downloadBytes) > getCapacityBytes() / 2) {
-        return CompletableFuture.failedFuture(
-            new NomadtreeException(
-                ErrorCode.OVERLOADED,
-                "downloads hold half of the node's %d MB for requests in progress"
-                    .formatted(limits.maxRequestMemoryMegabytes())));
+        throw new NomadtreeException(
+            ErrorCode.OVERLOADED,
+            "downloads hold half of the node's %d MB for requests in progress"
+                .formatted(limits.maxRequestMemoryMegabytes()));
       }
-      return acquirePermit(downloadPermits);
+      if (!downloadQueue.hasFreePermit()) {
+        checkQueueLimits(1);
+      }
     }
 
     /** Frees the memory of a request that stays open. A quarter of the connections is for syncs. */
@@ -170,20 +221,9 @@ final class Admission {
       totalReservedBytes.addAndGet(-reservedBytes);
       totalDownloadBytes.addAndGet(-downloadBytes);
       totalReplyBytes.addAndGet(-replyBytes);
+      totalQueuedBytes.addAndGet(-queuedBytes);
       if (quota != null) {
         quota.endRequest();
-      }
-      releasePermit();
-    }
-
-    private CompletableFuture<Void> acquirePermit(SyncPermits source) {
-      return source.acquirePermit().thenRun(() -> permitSource = source);
-    }
-
-    private void releasePermit() {
-      if (permitSource != null) {
-        permitSource.releasePermit();
-        permitSource = null;
       }
     }
   }

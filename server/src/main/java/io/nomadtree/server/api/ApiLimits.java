@@ -6,13 +6,15 @@ import java.lang.management.ManagementFactory;
 /**
  * The admission limits of one node. A value of 0 selects the default.
  *
- * @param maxConcurrentSyncs syncs that are uploading, and separately syncs that are downloading
- * @param maxQueuedSyncs syncs that wait to begin each of those two phases
- * @param queueTimeoutMillis how long a sync waits in each queue
+ * @param maxConcurrentSyncs syncs that upload or compute a page, and separately syncs that are
+ *     downloading
+ * @param maxQueuedSyncs syncs that wait for either
+ * @param queueTimeoutMillis how long a sync waits at a time
  * @param maxRequestMemoryMegabytes the estimated heap for all requests in progress
  * @param maxRequestsPerSecondPerSubject also the size of a burst; administrators are exempt
  * @param maxConcurrentRequestsPerSubject administrators are exempt
- * @param stallTimeoutMillis how long a request or reply body can make no progress
+ * @param stallTimeoutMillis how long a TLS handshake can take, and a request or reply body can make
+ *     no progress
  * @param maxConnections open HTTP connections. The default leaves a quarter of the process's file
  *     descriptors to the stores and the peers
  */
@@ -29,8 +31,8 @@ public record ApiLimits(
 
   public ApiLimits {
     maxConcurrentSyncs = applyDefault("maxConcurrentSyncs", maxConcurrentSyncs, 2_048);
-    maxQueuedSyncs = applyDefault("maxQueuedSyncs", maxQueuedSyncs, 4_096);
-    queueTimeoutMillis = applyDefault("queueTimeoutMillis", queueTimeoutMillis, 10_000);
+    maxQueuedSyncs = applyDefault("maxQueuedSyncs", maxQueuedSyncs, 16_384);
+    queueTimeoutMillis = applyDefault("queueTimeoutMillis", queueTimeoutMillis, 300_000);
     maxRequestMemoryMegabytes =
         applyDefault("maxRequestMemoryMegabytes", maxRequestMemoryMegabytes, 512);
     maxRequestsPerSecondPerSubject =

@@ -15,6 +15,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -36,12 +37,17 @@ public final class ApiServer implements AutoCloseable {
   private static final int IDLE_TIMEOUT_SECONDS = 120;
   private static final int ACCEPT_BACKLOG = 4_096;
   private static final int MAX_HEADER_BYTES = TokenIssuer.MAX_TOKEN_LENGTH + 4_096;
+  private static final long PERMIT_EXPIRY_INTERVAL_MILLIS = 250;
+
+  /** Holds the longest path, 128 names of 255 bytes, with every byte percent-encoded. */
+  private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
+
   private static final int MAX_BODY_PART_BYTES = 64 << 10;
 
   private final int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
   private final Vertx vertx;
   private final ExecutorService codecPool;
-  private final ConnectionTable connections;
+  private final ApiLimits limits;
   private final RequestRouter router;
   private final NodeMetrics metrics = new NodeMetrics();
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
@@ -49,19 +55,26 @@ public final class ApiServer implements AutoCloseable {
   /** Creates a server for {@code service} and for further routes of the node. */
   public ApiServer(
       NodeService service, Routes routes, TokenVerifier tokenVerifier, ApiLimits limits) {
+    this.limits = limits;
+    ConnectionTable connections = new ConnectionTable(limits.maxConnections());
     vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(threadCount)
-                .setFileSystemOptions(
-                    new FileSystemOptions()
-                        .setFileCachingEnabled(false)
-                        .setClassPathResolvingEnabled(false)));
+        Vertx.builder()
+            .withTransport(
+                SocketTransport.createTransport(
+                    () -> new AcceptQueue(connections, limits.maxConnections(), threadCount)))
+            .with(
+                new VertxOptions()
+                    .setEventLoopPoolSize(threadCount)
+                    .setFileSystemOptions(
+                        new FileSystemOptions()
+                            .setFileCachingEnabled(false)
+                            .setClassPathResolvingEnabled(false)))
+            .build();
     codecPool = startCodecPool(threadCount + 1);
     Admission admission =
         new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
-    connections = new ConnectionTable(limits.maxConnections());
+    vertx.setPeriodic(PERMIT_EXPIRY_INTERVAL_MILLIS, _ -> admission.getWorkQueue().expirePermits());
     router =
         new RequestRouter(
             service,
@@ -116,8 +129,7 @@ public final class ApiServer implements AutoCloseable {
     return pool;
   }
 
-  private static HttpServerOptions createOptions(
-      InetSocketAddress address, @Nullable TlsFiles tls) {
+  private HttpServerOptions createOptions(InetSocketAddress address, @Nullable TlsFiles tls) {
     HttpServerOptions options =
         new HttpServerOptions()
             .setHost(address.getAddress().getHostAddress())
@@ -126,6 +138,7 @@ public final class ApiServer implements AutoCloseable {
             .setReuseAddress(true)
             .setAcceptBacklog(ACCEPT_BACKLOG)
             .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_BODY_PART_BYTES)
             .setHttp2ClearTextEnabled(false)
@@ -134,10 +147,16 @@ public final class ApiServer implements AutoCloseable {
     if (tls != null) {
       options
           .setSsl(true)
+          .setSslHandshakeTimeout(limits.stallTimeoutMillis())
+          .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
           .setKeyCertOptions(
               new PemKeyCertOptions()
                   .setCertPath(tls.certificateFile().toString())
                   .setKeyPath(tls.keyFile().toString()));
+      // BoringSSL's handshake takes a fraction of the CPU of the JDK's.
+      if (OpenSSLEngineOptions.isAvailable()) {
+        options.setSslEngineOptions(new OpenSSLEngineOptions());
+      }
     }
     return options;
   }
@@ -161,9 +180,7 @@ public final class ApiServer implements AutoCloseable {
               .createHttpServer(options)
               .exceptionHandler(Listener::logConnectionFailure)
               .connectionHandler(
-                  connection ->
-                      connections.addConnection(
-                          connection.exceptionHandler(Listener::logConnectionFailure)))
+                  connection -> connection.exceptionHandler(Listener::logConnectionFailure))
               .requestHandler(request -> router.routeRequest(context, request));
       servers.add(server);
       return server.listen();

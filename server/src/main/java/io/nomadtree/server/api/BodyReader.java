@@ -54,7 +54,12 @@ final class BodyReader {
             result.completeExceptionally(e);
           }
         });
-    request.endHandler(_ -> result.complete(body.getBytes()));
+    request.endHandler(
+        _ -> {
+          // The handlers refer to the buffer, and a queued request must hold only the copy.
+          request.handler(null).endHandler(null);
+          result.complete(body.getBytes());
+        });
     request.exceptionHandler(
         failure ->
             result.completeExceptionally(

@@ -1,5 +1,6 @@
 package io.nomadtree.server.api;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
@@ -10,16 +11,17 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the open HTTP connections of a node. Past the limit it closes the connection that has been
- * idle for longest, which is the new one only if all others are busy. A connection is busy while it
- * has an admitted request, so clients without a token cannot keep devices out. Thread-safe.
+ * Bounds the open connections of a node, including those in their TLS handshake. Past the limit it
+ * closes the connection that has been idle for longest, which is the new one only if all others are
+ * busy. A connection is busy while it has an admitted request, so clients without a token cannot
+ * keep devices out. Thread-safe.
  */
 final class ConnectionTable {
   private final int maxConnectionCount;
-  private final SequencedSet<HttpConnection> idleConnections = new LinkedHashSet<>();
+  private final SequencedSet<Channel> idleConnections = new LinkedHashSet<>();
 
   /** A connection's next request can begin before the previous one has released its resources. */
-  private final Map<HttpConnection, Integer> requestCountsByBusyConnection = new HashMap<>();
+  private final Map<Channel, Integer> requestCountsByBusyConnection = new HashMap<>();
 
   ConnectionTable(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
@@ -27,47 +29,57 @@ final class ConnectionTable {
 
   /** Closes {@code connection} without waiting for its pending writes. */
   static void abortConnection(HttpConnection connection) {
-    // HttpConnection.close first waits for the pending writes, which a stalled reader never takes.
-    // Closing at the head of the Netty pipeline bypasses that wait.
-    ChannelHandlerContext head = ((ConnectionBase) connection).channel().pipeline().firstContext();
-    if (head != null) {
-      var _ = head.close();
-    }
+    abortChannel(getChannel(connection));
   }
 
-  /** Must be called on the connection's event loop, before its first request. */
-  void addConnection(HttpConnection connection) {
-    connection.closeHandler(_ -> removeConnection(connection));
-    HttpConnection evicted = addAndEvict(connection);
+  /** Adds {@code channel}, and runs {@code registration}, which gives it its event loop. */
+  void addConnection(Channel channel, Runnable registration) {
+    Channel evicted = addAndEvict(channel);
+    registration.run();
+    var _ = channel.closeFuture().addListener(_ -> removeConnection(channel));
     if (evicted != null) {
-      abortConnection(evicted);
+      evicted.eventLoop().execute(() -> abortChannel(evicted));
     }
   }
 
   synchronized void beginRequest(HttpConnection connection) {
-    if (idleConnections.remove(connection)
-        || requestCountsByBusyConnection.containsKey(connection)) {
-      requestCountsByBusyConnection.merge(connection, 1, Integer::sum);
+    Channel channel = getChannel(connection);
+    if (idleConnections.remove(channel) || requestCountsByBusyConnection.containsKey(channel)) {
+      requestCountsByBusyConnection.merge(channel, 1, Integer::sum);
     }
   }
 
   synchronized void endRequest(HttpConnection connection) {
-    if (requestCountsByBusyConnection.remove(connection, 1)) {
-      idleConnections.addLast(connection);
+    Channel channel = getChannel(connection);
+    if (requestCountsByBusyConnection.remove(channel, 1)) {
+      idleConnections.addLast(channel);
     } else {
-      requestCountsByBusyConnection.computeIfPresent(connection, (_, count) -> count - 1);
+      requestCountsByBusyConnection.computeIfPresent(channel, (_, count) -> count - 1);
     }
   }
 
-  private synchronized @Nullable HttpConnection addAndEvict(HttpConnection connection) {
-    idleConnections.addLast(connection);
+  private static Channel getChannel(HttpConnection connection) {
+    return ((ConnectionBase) connection).channel();
+  }
+
+  /**
+   * A close first waits for the pending writes, which a stalled reader never takes. Closing at the
+   * head of the Netty pipeline bypasses that wait.
+   */
+  private static void abortChannel(Channel channel) {
+    ChannelHandlerContext head = channel.pipeline().firstContext();
+    var _ = head != null ? head.close() : channel.close();
+  }
+
+  private synchronized @Nullable Channel addAndEvict(Channel channel) {
+    idleConnections.addLast(channel);
     return idleConnections.size() + requestCountsByBusyConnection.size() > maxConnectionCount
         ? idleConnections.removeFirst()
         : null;
   }
 
-  private synchronized void removeConnection(HttpConnection connection) {
-    idleConnections.remove(connection);
-    requestCountsByBusyConnection.remove(connection);
+  private synchronized void removeConnection(Channel channel) {
+    idleConnections.remove(channel);
+    requestCountsByBusyConnection.remove(channel);
   }
 }

@@ -17,8 +17,10 @@ import io.vertx.core.Context;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.ContextInternal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -49,6 +51,7 @@ final class Exchange {
   private final Resources resources;
   private final HttpServerRequest request;
   private final Executor eventLoop;
+  private final ScheduledExecutorService timerExecutor;
   private final BodyReader bodyReader;
   private final ReplyWriter writer;
   private BodyFormat replyFormat;
@@ -58,6 +61,7 @@ final class Exchange {
     this.resources = resources;
     this.request = request;
     eventLoop = task -> context.runOnContext(_ -> task.run());
+    timerExecutor = ((ContextInternal) context).nettyEventLoop();
     replyFormat =
         BodyFormat.findByContentType(request.getHeader(HttpHeaders.CONTENT_TYPE))
             .orElse(BodyFormat.JSON);
@@ -83,16 +87,14 @@ final class Exchange {
                 .thenCompose(writer::writeLastPart));
   }
 
-  /** A queued sync holds only its undecoded body, which is much smaller than the message. */
   void serveSync(NodeService service) {
+    disableProxyBuffering();
     serveRequest(
-        upload -> {
-          ApiMetrics.SyncMeter meter = resources.metrics.getApi().startSync();
-          return continueOnEventLoop(upload.ticket.acquireUploadPermit())
-              .thenCompose(_ -> decodeUpload(upload, upload.decoder::decodeSync))
-              .thenCompose(message -> streamSync(service, upload, message, meter))
-              .whenComplete((_, failure) -> meter.recordEnd(failure == null));
-        });
+        () -> {
+          resources.admission.checkSyncCapacity();
+          return createDecoder();
+        },
+        upload -> streamSync(service, upload));
   }
 
   void serveMetrics() {
@@ -113,6 +115,7 @@ final class Exchange {
 
   /** The stream keeps its ticket, so it counts toward its subject's concurrent requests. */
   void serveWatch(WatchHandler handler) {
+    disableProxyBuffering();
     serveRequest(
         upload -> {
           String token = getToken();
@@ -178,12 +181,18 @@ final class Exchange {
   }
 
   private void serveRequest(Function<Upload, CompletableFuture<Void>> handler) {
-    serveRequest(
-        () ->
-            RequestDecoder.fromHeaders(
-                request.getHeader(HttpHeaders.CONTENT_TYPE),
-                request.getHeader(HttpHeaders.CONTENT_ENCODING)),
-        handler);
+    serveRequest(this::createDecoder, handler);
+  }
+
+  private RequestDecoder createDecoder() {
+    return RequestDecoder.fromHeaders(
+        request.getHeader(HttpHeaders.CONTENT_TYPE),
+        request.getHeader(HttpHeaders.CONTENT_ENCODING));
+  }
+
+  /** By default nginx holds back frames until it has filled a buffer. */
+  private void disableProxyBuffering() {
+    request.response().putHeader("X-Accel-Buffering", "no");
   }
 
   private void serveRequest(
@@ -232,18 +241,51 @@ final class Exchange {
         upload.decoder.isQuickToDecode(upload.body) ? Runnable::run : resources.codecPool);
   }
 
-  private CompletableFuture<Void> streamSync(
-      NodeService service, Upload upload, SyncInput message, ApiMetrics.SyncMeter meter) {
+  private CompletableFuture<Void> streamSync(NodeService service, Upload upload) {
+    ApiMetrics.SyncMeter meter = resources.metrics.getApi().startSync();
     FrameStream stream =
-        new FrameStream(replyFormat, writer, resources.codecPool, upload.ticket, meter);
-    return service
-        .sync(upload.principal, message, stream)
+        new FrameStream(
+            replyFormat,
+            writer,
+            resources.codecPool,
+            statusSender ->
+                new SyncPermits(
+                    resources.admission,
+                    upload.ticket,
+                    timerExecutor,
+                    writer.getCompletion(),
+                    statusSender),
+            meter);
+    return CompletableFuture.completedFuture(upload)
+        .thenCompose(this::decodeSync)
+        .thenCompose(input -> admitSync(service, upload, input, stream.getPermits()))
+        .thenCompose(input -> service.sync(upload.principal, input, stream))
+        .whenComplete((_, _) -> stream.getPermits().releaseWorkPermit())
         .thenCompose(_ -> stream.endStream())
         .exceptionallyCompose(
             failure ->
                 stream.cancelIfEmpty()
                     ? CompletableFuture.failedFuture(failure)
-                    : stream.endStream(recordError(failure)));
+                    : stream.endStream(recordError(failure)))
+        .whenComplete(
+            (_, failure) -> {
+              stream.getPermits().releaseAll();
+              meter.recordEnd(failure == null);
+            });
+  }
+
+  /** A queued sync holds only its undecoded body, which is much smaller than the message. */
+  private CompletableFuture<SyncInput> admitSync(
+      NodeService service, Upload upload, SyncInput input, SyncPermits permits) {
+    int homeShardId = service.getShardId(input.request().getHomeKey());
+    CompletableFuture<Void> wait = permits.beginUpload(input, homeShardId, upload.body.length);
+    return wait == null
+        ? CompletableFuture.completedFuture(input)
+        : wait.thenCompose(_ -> decodeSync(upload));
+  }
+
+  private CompletableFuture<SyncInput> decodeSync(Upload upload) {
+    return decodeUpload(upload, upload.decoder::decodeSync);
   }
 
   /** Runs on the event loop, before any part of the reply is written. */
@@ -251,7 +293,7 @@ final class Exchange {
     ErrorDetail error = recordError(failure);
     if (!writer.isClosed()) {
       bodyReader.discardBody();
-      HttpErrors.setStatus(request.response(), error.getCode());
+      HttpErrors.setStatus(request.response(), error.getCode(), failure);
     }
     return writer.writeLastPart(replyFormat.encodeMessage(error));
   }

@@ -2,11 +2,15 @@ package io.nomadtree.server.api;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncFrame;
+import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.metrics.ApiMetrics;
 import io.nomadtree.server.sync.NodeService.FrameSink;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The reply of a sync. Frames are written in the order of the calls. Thread-safe. */
@@ -14,7 +18,7 @@ final class FrameStream implements FrameSink {
   private final BodyFormat format;
   private final ReplyWriter writer;
   private final Executor codecPool;
-  private final Admission.Ticket ticket;
+  private final SyncPermits permits;
   private final ApiMetrics.SyncMeter meter;
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
   private boolean isStarted;
@@ -24,17 +28,39 @@ final class FrameStream implements FrameSink {
       BodyFormat format,
       ReplyWriter writer,
       Executor codecPool,
-      Admission.Ticket ticket,
+      Function<Consumer<QueueStatus>, SyncPermits> permitsFactory,
       ApiMetrics.SyncMeter meter) {
     this.format = format;
     this.writer = writer;
     this.codecPool = codecPool;
-    this.ticket = ticket;
     this.meter = meter;
+    permits = permitsFactory.apply(this::sendQueueStatus);
   }
 
+  SyncPermits getPermits() {
+    return permits;
+  }
+
+  /** A resume token ends a page, so its future also waits for the permit for the next one. */
   @Override
-  public synchronized CompletableFuture<Void> send(SyncFrame frame) {
+  public CompletableFuture<Void> send(SyncFrame frame) {
+    if (!frame.hasVerdicts()) {
+      permits.releaseWorkPermit();
+    }
+    CompletableFuture<Void> written = writeFrame(frame);
+    return frame.hasResumeToken() ? written.thenCompose(_ -> permits.beginPage()) : written;
+  }
+
+  private void sendQueueStatus(QueueStatus status) {
+    var _ =
+        writeFrame(
+            SyncFrame.newBuilder()
+                .setVerdicts(VerdictBatch.getDefaultInstance())
+                .setQueued(status)
+                .build());
+  }
+
+  private synchronized CompletableFuture<Void> writeFrame(SyncFrame frame) {
     if (isEnded) {
       return CompletableFuture.failedFuture(new IllegalStateException("the sync has ended"));
     }
@@ -53,7 +79,7 @@ final class FrameStream implements FrameSink {
 
   @Override
   public CompletableFuture<Void> beginDownload() {
-    return ticket.acquireDownloadPermit();
+    return CompletableFuture.completedFuture(null).thenCompose(_ -> permits.beginDownload());
   }
 
   /** Ends the stream after the frames that were sent. */

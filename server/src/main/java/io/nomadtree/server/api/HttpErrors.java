@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /** The mapping from failures to error details, HTTP statuses and headers. */
 final class HttpErrors {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpErrors.class);
-  private static final String RETRY_AFTER_SECONDS = "1";
+  private static final int DEFAULT_RETRY_AFTER_SECONDS = 1;
 
   /** Parsers quote their input, which can have megabytes. */
   private static final int MAX_MESSAGE_LENGTH = 1_000;
@@ -32,10 +32,14 @@ final class HttpErrors {
         .toDetail();
   }
 
-  static void setStatus(HttpServerResponse response, ErrorCode code) {
+  static void setStatus(HttpServerResponse response, ErrorCode code, Throwable failure) {
     response.setStatusCode(getStatusCode(code));
     if (code == ErrorCode.OVERLOADED) {
-      response.putHeader("Retry-After", RETRY_AFTER_SECONDS);
+      int seconds =
+          Failures.unwrap(failure) instanceof QueueFullException full
+              ? full.getRetryAfterSeconds()
+              : DEFAULT_RETRY_AFTER_SECONDS;
+      response.putHeader("Retry-After", Integer.toString(seconds));
     } else if (code == ErrorCode.UNAUTHENTICATED) {
       response.putHeader("WWW-Authenticate", "Bearer");
     }

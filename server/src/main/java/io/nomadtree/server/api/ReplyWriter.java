@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * UNAVAILABLE} once the connection is closed, and can complete on the event loop.
  */
 final class ReplyWriter {
-  private static final int SLICE_BYTES = 64 << 10;
+  private static final int SLICE_BYTES = 32 << 10;
 
   private final HttpServerResponse response;
   private final Executor eventLoop;
@@ -128,7 +128,7 @@ final class ReplyWriter {
       if (!response.headWritten()) {
         response.setChunked(true);
       }
-      var _ = response.write(wrapBytes(slice));
+      var _ = response.write(wrapBytes(slice)).onSuccess(_ -> stallTimer.recordProgress());
     }
     if (unblockedWrite != null) {
       unblockedWrite.complete(null);

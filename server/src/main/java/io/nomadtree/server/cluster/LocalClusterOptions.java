@@ -74,6 +74,11 @@ public record LocalClusterOptions(
         nodeCount, shardCount, replicaCount, value, usesTls, retention, launch);
   }
 
+  public LocalClusterOptions withTls(boolean value) {
+    return new LocalClusterOptions(
+        nodeCount, shardCount, replicaCount, basePort, value, retention, launch);
+  }
+
   public LocalClusterOptions withRetention(Duration value) {
     return new LocalClusterOptions(
         nodeCount, shardCount, replicaCount, basePort, usesTls, value, launch);

@@ -21,4 +21,9 @@ public record RetentionPolicy(Duration period, Duration pinLifetime) {
               + pinLifetime);
     }
   }
+
+  /** Returns how far a new watermark can be behind the present, which is a day by default. */
+  public Duration getMaxWatermarkAge() {
+    return period.dividedBy(30);
+  }
 }

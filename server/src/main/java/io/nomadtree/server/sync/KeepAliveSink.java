@@ -46,9 +46,11 @@ final class KeepAliveSink implements NodeService.FrameSink {
     return lastSend;
   }
 
+  /** Sends nothing during this wait, because the sink then reports the sync's queue position. */
   @Override
-  public CompletableFuture<Void> beginDownload() {
-    return sink.beginDownload();
+  public synchronized CompletableFuture<Void> beginDownload() {
+    lastSend = lastSend.thenCompose(_ -> sink.beginDownload());
+    return lastSend;
   }
 
   private synchronized void sendKeepAlive() {

@@ -44,6 +44,7 @@ import io.nomadtree.server.topology.ClusterMaps;
 import io.nomadtree.server.topology.NodeResources;
 import io.nomadtree.server.topology.Topology;
 import io.nomadtree.server.tree.TreeCaches;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -64,12 +65,14 @@ public final class NodeCore implements NodeService {
   private final ShardRouter router;
   private final ReadServices services;
   private final Topology topology;
+  private final Duration maxWatermarkAge;
   private final ClusterTime time;
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
     nodeId = node.getId();
     environment = node.environment();
+    maxWatermarkAge = settings.retention().getMaxWatermarkAge();
     topology = new Topology(node);
     router = topology.getRouter();
     time = new ClusterTime(environment);
@@ -151,8 +154,13 @@ public final class NodeCore implements NodeService {
   }
 
   @Override
+  public int getShardId(long placementKey) {
+    return router.getShardMap().getShardId(placementKey);
+  }
+
+  @Override
   public CompletableFuture<Void> sync(Principal principal, SyncInput input, FrameSink sink) {
-    return start(() -> Sync.run(services, principal, input, sink));
+    return start(() -> Sync.run(services, maxWatermarkAge, principal, input, sink));
   }
 
   @Override

@@ -31,6 +31,9 @@ public interface NodeService {
     }
   }
 
+  /** Returns the shard that owns {@code placementKey} in this node's cluster map. */
+  int getShardId(long placementKey);
+
   CompletableFuture<RegisterResponse> register(Principal principal, RegisterRequest request);
 
   /** Sends all frames except an error frame, which the caller derives from a failure. */

@@ -3,6 +3,7 @@ package io.nomadtree.server.sync;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
@@ -19,6 +20,7 @@ import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +38,7 @@ final class Sync {
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
   private final ReadServices services;
+  private final Duration maxWatermarkAge;
   private final Principal principal;
   private final SyncRequest request;
   private final List<SyncInput.SerializedTransaction> transactions;
@@ -48,8 +51,13 @@ final class Sync {
   private boolean isRevoked;
 
   private Sync(
-      ReadServices services, Principal principal, SyncInput input, NodeService.FrameSink sink) {
+      ReadServices services,
+      Duration maxWatermarkAge,
+      Principal principal,
+      SyncInput input,
+      NodeService.FrameSink sink) {
     this.services = services;
+    this.maxWatermarkAge = maxWatermarkAge;
     this.principal = principal;
     request = input.request();
     transactions = input.transactions();
@@ -57,7 +65,11 @@ final class Sync {
   }
 
   static CompletableFuture<Void> run(
-      ReadServices services, Principal principal, SyncInput input, NodeService.FrameSink sink) {
+      ReadServices services,
+      Duration maxWatermarkAge,
+      Principal principal,
+      SyncInput input,
+      NodeService.FrameSink sink) {
     SyncRequest request = input.request();
     if (request.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
       throw new NomadtreeException(
@@ -77,7 +89,8 @@ final class Sync {
               .formatted(request.getEpochOriginsCount(), Limits.MAX_EPOCH_ORIGINS));
     }
     KeepAliveSink keepAlive = new KeepAliveSink(sink, services.router().getScheduler());
-    CompletableFuture<Void> done = new Sync(services, principal, input, keepAlive).start();
+    CompletableFuture<Void> done =
+        new Sync(services, maxWatermarkAge, principal, input, keepAlive).start();
     keepAlive.start();
     return done.whenComplete((_, _) -> keepAlive.close());
   }
@@ -142,6 +155,9 @@ final class Sync {
 
   /** A download that had to wait is admitted on the HTTP layer's thread, and must leave it. */
   private CompletableFuture<Void> runDownload(Download download) {
+    // An empty or idle scope has no newer commit, but its store's pin must still advance.
+    long oldestWatermark = knownPast - Timestamps.fromDurationMillis(maxWatermarkAge.toMillis());
+    minimumWatermark = Math.max(minimumWatermark, oldestWatermark);
     CompletableFuture<Void> admitted = sink.beginDownload();
     return admitted.thenComposeAsync(
         _ -> download.run(epochs, minimumWatermark, coveredShardIds, sink::send),

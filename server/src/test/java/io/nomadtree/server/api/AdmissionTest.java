@@ -3,11 +3,12 @@ package io.nomadtree.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.nomadtree.server.api.Admission.Ticket;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -46,7 +47,7 @@ class AdmissionTest {
 
     Ticket sync = admission.admitRequest(REP);
     sync.reserveMemory(1 << 20);
-    assertThat(sync.acquireDownloadPermit()).isCompleted();
+    assertThatCode(sync::beginDownload).doesNotThrowAnyException();
   }
 
   @Test
@@ -83,7 +84,7 @@ class AdmissionTest {
 
     assertThatThrownBy(rejected::beginStream).hasMessageContaining("3 live-update streams");
     rejected.release();
-    assertThat(limited.admitRequest(OTHER).acquireUploadPermit()).isCompleted();
+    assertThatCode(limited::checkSyncCapacity).doesNotThrowAnyException();
     streams.getFirst().release();
     assertThatCode(limited.admitRequest(OTHER)::beginStream).doesNotThrowAnyException();
     assertThatThrownBy(limited.admitRequest(OTHER)::beginStream)
@@ -106,37 +107,51 @@ class AdmissionTest {
   }
 
   @Test
-  void queuesSyncsInOrderAndRejectsPastTheQueue() {
-    List<Ticket> tickets =
-        List.of(1, 2, 3, 4).stream().map(_ -> admission.admitRequest(ADMINISTRATOR)).toList();
-    List<CompletableFuture<Void>> permits =
-        tickets.stream().map(Ticket::acquireUploadPermit).toList();
-    assertThat(permits.get(0)).isCompleted();
-    assertThat(permits.get(3)).isCompletedExceptionally();
+  void rejectsSyncsPastTheQueueWithSpacedTimesToReturn() {
+    for (int i = 0; i < 3; i++) {
+      admission.checkSyncCapacity();
+      admission.getWorkQueue().requestPermit(SyncClass.PAGE);
+    }
 
-    tickets.get(3).release();
-    assertThat(permits.get(1)).isNotDone();
-    tickets.get(0).release();
-    assertThat(permits.get(1)).isCompleted();
-    assertThat(permits.get(2)).isNotDone();
+    List<Integer> delays =
+        IntStream.range(0, 500)
+            .mapToObj(
+                _ ->
+                    catchThrowableOfType(QueueFullException.class, admission::checkSyncCapacity)
+                        .getRetryAfterSeconds())
+            .toList();
+
+    assertThat(delays).isSorted().startsWith(1).endsWith(5);
+  }
+
+  @Test
+  void limitsQueuedBodiesToThreeEighthsOfTheMemory() {
+    Ticket queued = admission.admitRequest(ADMINISTRATOR);
+    queued.reserveMemory(13 << 20);
+    queued.enterQueue(6 << 20);
+    Ticket rejected = admission.admitRequest(ADMINISTRATOR);
+    rejected.reserveMemory(7 << 20);
+
+    assertThatThrownBy(() -> rejected.enterQueue(1)).hasMessageContaining("queue is full");
+    rejected.release();
+    queued.leaveQueue();
+    assertThatCode(() -> admission.admitRequest(REP).enterQueue(1)).doesNotThrowAnyException();
   }
 
   @Test
   void keepsHalfOfTheMemoryFromDownloads() {
     Ticket download = admission.admitRequest(ADMINISTRATOR);
     download.reserveMemory(8 << 20);
-    assertThat(download.acquireDownloadPermit()).isCompleted();
+    download.beginDownload();
     Ticket upload = admission.admitRequest(REP);
     upload.reserveMemory(1 << 20);
 
-    assertThat(upload.acquireUploadPermit()).isCompleted();
-    assertThat(upload.acquireDownloadPermit().exceptionNow())
-        .hasMessageContaining("half of the node's 16 MB");
+    assertThatThrownBy(upload::beginDownload).hasMessageContaining("half of the node's 16 MB");
 
     upload.release();
     download.release();
     Ticket next = admission.admitRequest(REP);
     next.reserveMemory(8 << 20);
-    assertThat(next.acquireDownloadPermit()).isCompleted();
+    assertThatCode(next::beginDownload).doesNotThrowAnyException();
   }
 }

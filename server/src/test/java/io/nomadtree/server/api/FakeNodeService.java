@@ -29,6 +29,12 @@ final class FakeNodeService implements NodeService {
   final BlockingQueue<SyncCall> syncCalls = new LinkedBlockingQueue<>();
   volatile StatusResponse status = StatusResponse.getDefaultInstance();
 
+  /** Each key has its own shard. */
+  @Override
+  public int getShardId(long placementKey) {
+    return (int) placementKey;
+  }
+
   @Override
   public CompletableFuture<Void> sync(Principal principal, SyncInput input, FrameSink sink) {
     SyncCall call = new SyncCall(principal, input, sink, new CompletableFuture<>());

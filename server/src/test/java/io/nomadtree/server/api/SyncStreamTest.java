@@ -164,7 +164,7 @@ class SyncStreamTest {
     var first = api.sendRequest(createSync());
     SyncCall call = api.service.syncCalls.take();
 
-    var second = api.assertError(createSync(), 429, ErrorCode.OVERLOADED, "1 concurrent syncs");
+    var second = api.assertError(createSync(), 429, ErrorCode.OVERLOADED, "queued for 50 ms");
 
     assertThat(second.headers().firstValue("Retry-After")).hasValue("1");
     call.result().complete(null);
@@ -194,7 +194,13 @@ class SyncStreamTest {
   void admitsUploadWhileStalledReaderHoldsEveryDownloadPermit() throws Exception {
     api = new ApiFixture(new ApiLimits(1, 0, 50, 0, 0, 0, 0, 0));
     try (Socket _ = api.sendSyncHeaders(api.token, 0)) {
-      api.service.syncCalls.take().sink().beginDownload().get();
+      SyncCall stalled = api.service.syncCalls.take();
+      stalled.sink().beginDownload().get();
+      var _ =
+          stalled
+              .sink()
+              .send(
+                  SyncFrame.newBuilder().setChunk(ByteString.copyFrom(new byte[1 << 20])).build());
 
       var response = api.sendRequest(createSync());
       SyncCall call = api.service.syncCalls.take();

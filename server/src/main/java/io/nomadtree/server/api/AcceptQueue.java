@@ -1,0 +1,82 @@
+package io.nomadtree.server.api;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The handler of a listening socket. It passes accepted connections to the event loops only as fast
+ * as those run their TLS handshakes, so a flood of connections does not delay the replies on
+ * established ones. It passes the newest first: under overload, the client of an old connection has
+ * already timed out. It runs on the acceptor's thread.
+ */
+final class AcceptQueue extends ChannelInboundHandlerAdapter {
+  /** The connections that one iteration of an event loop can start. */
+  private static final int WINDOW_PER_EVENT_LOOP = 16;
+
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MIN_CAPACITY = 64;
+
+  private record Accepted(Channel channel, long acceptNanos) {}
+
+  private final ConnectionTable connections;
+  private final int capacity;
+  private final Deque<Accepted> queue = new ArrayDeque<>();
+  private int remainingWindow;
+
+  AcceptQueue(ConnectionTable connections, int maxConnectionCount, int eventLoopCount) {
+    this.connections = connections;
+    capacity = Math.max(MIN_CAPACITY, maxConnectionCount / 8);
+    remainingWindow = WINDOW_PER_EVENT_LOOP * eventLoopCount;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    queue.addLast(new Accepted((Channel) message, System.nanoTime()));
+    dispatchConnections(context);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    while (!queue.isEmpty()) {
+      closeOldest();
+    }
+    context.fireChannelInactive();
+  }
+
+  private void dispatchConnections(ChannelHandlerContext context) {
+    while (!queue.isEmpty()
+        && (queue.size() > capacity
+            || System.nanoTime() - queue.getFirst().acceptNanos > MAX_WAIT_NANOS)) {
+      closeOldest();
+    }
+    while (remainingWindow > 0 && !queue.isEmpty()) {
+      Channel channel = queue.removeLast().channel;
+      connections.addConnection(channel, () -> context.fireChannelRead(channel));
+      // During a shutdown, the next handler closes the channel instead of registering it.
+      if (channel.isOpen()) {
+        remainingWindow--;
+        // Unlike a plain task, a scheduled one runs only after the loop has polled its sockets.
+        var _ = channel.eventLoop().schedule(() -> openWindow(context), 1, TimeUnit.MILLISECONDS);
+      }
+    }
+  }
+
+  private void openWindow(ChannelHandlerContext context) {
+    context
+        .executor()
+        .execute(
+            () -> {
+              remainingWindow++;
+              dispatchConnections(context);
+            });
+  }
+
+  /** {@link Channel#close} needs an event loop, which the channel does not have yet. */
+  private void closeOldest() {
+    queue.removeFirst().channel.unsafe().closeForcibly();
+  }
+}
