@@ -11,7 +11,6 @@ import io.nomadtree.client.store.SqliteStore;
 import io.nomadtree.client.sync.SyncLoop;
 import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.client.sync.SyncSession;
-import io.nomadtree.client.sync.TransferLimits;
 import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.NodeNames;
@@ -45,7 +44,6 @@ public final class Device implements AutoCloseable {
   private final LocalState local;
   private final ClientOptions options;
   private final ServerClient server;
-  private final TransferLimits transferLimits = new TransferLimits();
   private final ReentrantLock syncLock = new ReentrantLock();
 
   private Device(LocalState local, ClientOptions options) {
@@ -120,10 +118,11 @@ public final class Device implements AutoCloseable {
    * Syncs in the background, on two daemon threads, whenever the server reports a change in scope
    * or a transaction is saved. Close the result before the device.
    *
-   * @param stopListener receives the failure if no retry can succeed, as after a revocation
+   * @param failureListener receives a failure that a quick retry cannot fix, such as a rejected
+   *     token. It is not called again until a sync has completed
    */
-  public LiveSync startLiveSync(Consumer<RuntimeException> stopListener) {
-    return LiveSync.start(this, options, stopListener);
+  public LiveSync startLiveSync(Consumer<RuntimeException> failureListener) {
+    return LiveSync.start(this, options, failureListener);
   }
 
   /** Starts a sync that the caller drives step by step. No other sync may run meanwhile. */
@@ -232,7 +231,7 @@ public final class Device implements AutoCloseable {
   }
 
   private SyncSession createSyncSession(Failover failover, SyncSession.Mode mode) {
-    return new SyncSession(new SyncState(local), failover, transferLimits, mode);
+    return new SyncSession(new SyncState(local), failover, mode);
   }
 
   private List<SavedTransaction> saveTransactions(List<Consumer<TransactionBuilder>> bodies) {

@@ -17,18 +17,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a device in sync without polling. One thread holds a live-update stream open, on any node
  * that answers, and another syncs when that reports a change or a transaction is saved. Both retry
- * for as long as the device is offline. The device's listeners report the results. Thread-safe.
+ * until this or the device is closed, whatever the failure. The device's listeners report the
+ * results. Thread-safe.
  */
 public final class LiveSync implements AutoCloseable {
   /** A sync or stream that is still failing after this long starts over. */
   private static final Duration RETRY_PERIOD = Duration.ofHours(1);
+
+  /** The wait after a failure that a quick retry cannot fix. A saved transaction ends it. */
+  private static final long FAILURE_DELAY_MILLIS = 30_000;
 
   /** A watermark that no device has. */
   private static final long UNCONDITIONAL = Long.MAX_VALUE;
 
   private final Device device;
   private final ClientOptions options;
-  private final Consumer<RuntimeException> stopListener;
+  private final Consumer<RuntimeException> failureListener;
   private final Thread watchThread = createThread("nomadtree-watch", this::runStreams);
   private final Thread syncThread = createThread("nomadtree-live-sync", this::runSyncs);
   private final Object lock = new Object();
@@ -39,17 +43,19 @@ public final class LiveSync implements AutoCloseable {
   /** A sync is due while the device's watermark is below it. */
   private long requiredWatermark = UNCONDITIONAL;
 
+  private boolean hasReportedFailure;
   private boolean isClosed;
 
-  private LiveSync(Device device, ClientOptions options, Consumer<RuntimeException> stopListener) {
+  private LiveSync(
+      Device device, ClientOptions options, Consumer<RuntimeException> failureListener) {
     this.device = device;
     this.options = options;
-    this.stopListener = stopListener;
+    this.failureListener = failureListener;
   }
 
   static LiveSync start(
-      Device device, ClientOptions options, Consumer<RuntimeException> stopListener) {
-    LiveSync live = new LiveSync(device, options, stopListener);
+      Device device, ClientOptions options, Consumer<RuntimeException> failureListener) {
+    LiveSync live = new LiveSync(device, options, failureListener);
     live.listenerRemover = device.addChangeListener(live::handleLocalChange);
     live.watchThread.start();
     live.syncThread.start();
@@ -61,14 +67,9 @@ public final class LiveSync implements AutoCloseable {
    */
   @Override
   public void close() {
-    tryClose();
-  }
-
-  /** Returns false if it was closed before. */
-  private boolean tryClose() {
     synchronized (lock) {
       if (isClosed) {
-        return false;
+        return;
       }
       isClosed = true;
       if (stream != null) {
@@ -81,7 +82,6 @@ public final class LiveSync implements AutoCloseable {
         thread.interrupt();
       }
     }
-    return true;
   }
 
   private void handleLocalChange(ChangeCause cause) {
@@ -116,8 +116,14 @@ public final class LiveSync implements AutoCloseable {
         timestamp = requiredWatermark;
         requiredWatermark = 0;
       }
-      if (device.getWatermark() < timestamp && !device.sync(RETRY_PERIOD).isComplete()) {
-        requireWatermark(timestamp);
+      if (device.getWatermark() < timestamp) {
+        if (device.sync(RETRY_PERIOD).isComplete()) {
+          synchronized (lock) {
+            hasReportedFailure = false;
+          }
+        } else {
+          requireWatermark(timestamp);
+        }
       }
     }
   }
@@ -167,21 +173,62 @@ public final class LiveSync implements AutoCloseable {
     void run() throws InterruptedException;
   }
 
+  /** Restarts {@code loop} after each failure, such as a rejected token or a full disk. */
+  private void runUntilClosed(Loop loop) {
+    try {
+      while (true) {
+        try {
+          loop.run();
+          return;
+        } catch (RuntimeException e) {
+          reportFailure(e);
+          if (!waitAfterFailure()) {
+            return;
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      close();
+    }
+  }
+
+  private void reportFailure(RuntimeException failure) {
+    boolean isNew;
+    synchronized (lock) {
+      isNew = !hasReportedFailure && !isClosed;
+      hasReportedFailure = true;
+    }
+    if (isDeviceClosed()) {
+      close();
+    }
+    if (isNew) {
+      failureListener.accept(failure);
+    }
+  }
+
+  /** Returns whether to continue. */
+  @SuppressWarnings("WaitNotInLoop") // Waking early only retries early.
+  private boolean waitAfterFailure() throws InterruptedException {
+    synchronized (lock) {
+      if (!isClosed) {
+        lock.wait(FAILURE_DELAY_MILLIS);
+      }
+      requiredWatermark = UNCONDITIONAL;
+      return !isClosed;
+    }
+  }
+
+  private boolean isDeviceClosed() {
+    try {
+      var unused = device.getWatermark();
+      return false;
+    } catch (IllegalStateException e) {
+      return true;
+    }
+  }
+
   private Thread createThread(String name, Loop loop) {
-    Thread thread =
-        new Thread(
-            () -> {
-              try {
-                loop.run();
-              } catch (InterruptedException e) {
-                close();
-              } catch (RuntimeException e) {
-                if (tryClose()) {
-                  stopListener.accept(e);
-                }
-              }
-            },
-            name);
+    Thread thread = new Thread(() -> runUntilClosed(loop), name);
     thread.setDaemon(true);
     return thread;
   }

@@ -19,6 +19,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
@@ -99,17 +100,18 @@ class SyncProtocolTest extends DeviceTestBase {
   }
 
   @Test
-  void retriesWithARenewedTokenAndOtherwiseThrows() {
+  void retriesWithARenewedTokenAndThrowsOnceAMajorityRejectsIt() {
     addToTotal(1);
     server.addReply(
         (request, frameConsumer) -> {
           token = "second";
           frameConsumer.accept(createError(ErrorCode.UNAUTHENTICATED));
         });
+    server.addReply(createError(ErrorCode.UNAUTHENTICATED));
 
     assertThatThrownBy(() -> syncWith(createError(ErrorCode.UNAUTHENTICATED)))
         .hasMessage("UNAUTHENTICATED");
-    assertThat(server.calls).extracting(Call::token).containsExactly("first", "second");
+    assertThat(server.calls).extracting(Call::token).containsExactly("first", "second", "second");
     assertThat(device.getPendingTransactions()).hasSize(1);
   }
 
@@ -164,17 +166,56 @@ class SyncProtocolTest extends DeviceTestBase {
   }
 
   @Test
-  void shrinksPagesWhileTheLinkDrops() {
+  void shrinksPagesWhileTheLinkDropsAndRaisesThemAfterEachSync() {
     for (int i = 0; i < 4; i++) {
       server.addReply(createChunk());
     }
 
     syncWith(createEnd(110));
-    syncWith(createEnd(120));
+    restartDevice();
+    List.of(120, 130, 140).forEach(watermark -> syncWith(createEnd(watermark)));
 
     assertThat(server.requests)
         .extracting(SyncRequest::getPageBytes)
-        .containsExactly(0, 0, 256 << 10, 64 << 10, 16 << 10, 0);
+        .containsExactly(0, 0, 256 << 10, 64 << 10, 16 << 10, 64 << 10, 256 << 10, 0);
+  }
+
+  @Test
+  void keepsBatchWholeAfterAnOutageAndAfterDropsInTheQueue() {
+    for (int i = 0; i < 20; i++) {
+      device.transact(tx -> tx.insert(ACME, "", Map.of("note", "x".repeat(1000))));
+    }
+    assertThat(sync().lastFailure()).contains("connection refused");
+    for (int i = 0; i < 3; i++) {
+      server.addReply(
+          createVerdicts().toBuilder().setQueued(QueueStatus.newBuilder().setPosition(9)).build());
+    }
+    server.addReply(SyncProtocolTest::commitAll);
+
+    assertThat(sync().isComplete()).isTrue();
+    assertThat(server.requests)
+        .hasSize(4)
+        .allMatch(request -> request.getTransactionsCount() == 20);
+  }
+
+  @Test
+  void keepsLongIdleTimeoutAcrossRestartUntilAReplyIsQuick() {
+    for (int i = 0; i < URLS.size(); i++) {
+      server.addReply(
+          (request, frameConsumer) -> {
+            server.nowMillis += server.getLastCall().timeoutMillis();
+            throw new SocketTimeoutException("timeout");
+          });
+      device.sync(Duration.ofSeconds(3));
+      restartDevice();
+    }
+
+    syncWith(createEnd(110));
+    syncWith(createEnd(120));
+
+    assertThat(server.calls)
+        .extracting(Call::idleTimeoutMillis)
+        .containsExactly(3000L, 3000L, 3000L, 6000L, 3000L);
   }
 
   @Test

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis the limit for the whole request, including its reply
  * @param idleTimeoutMillis the limit for each read or write without progress
  * @param connectTimeoutMillis the limit for opening a TCP connection
+ * @param uploadMillis added to {@code idleTimeoutMillis} until the reply begins, because a request
+ *     that is still draining from the link's buffers looks like silence
  * @param nextUrl the node that a retry would use, or null. The request may fail early with a {@link
  *     java.net.ConnectException} if that node accepts a connection sooner
  */
@@ -18,10 +20,16 @@ public record Call(
     long timeoutMillis,
     long idleTimeoutMillis,
     long connectTimeoutMillis,
+    long uploadMillis,
     @Nullable String nextUrl) {
   /** Uses {@code idleTimeoutMillis} for connecting too. */
   public Call(String url, String token, long timeoutMillis, long idleTimeoutMillis) {
-    this(url, token, timeoutMillis, idleTimeoutMillis, idleTimeoutMillis, null);
+    this(url, token, timeoutMillis, idleTimeoutMillis, idleTimeoutMillis, 0, null);
+  }
+
+  public Call withUploadMillis(long value) {
+    return new Call(
+        url, token, timeoutMillis, idleTimeoutMillis, connectTimeoutMillis, value, nextUrl);
   }
 
   /** Omits the token. */

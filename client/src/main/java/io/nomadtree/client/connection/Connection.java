@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  *
  * <p>Both request methods throw {@link IOException} if the link fails or a timeout of the {@link
  * Call} expires, and {@link io.nomadtree.core.NomadtreeException} (or its subclass {@link
- * RetryAfterException}) if the reply has an error status.
+ * RetryAfterException}) if the reply has an error status. A failure before the request is sent is a
+ * {@link java.net.ConnectException}.
  */
 public interface Connection extends AutoCloseable {
   /**

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +21,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Failover {
   /** The server sends a frame at least every second while it works. */
-  private static final long IDLE_TIMEOUT_MILLIS = 3000;
+  public static final long MIN_IDLE_TIMEOUT_MILLIS = 3000;
+
+  private static final int MAX_IDLE_TIMEOUT_DOUBLINGS = 4;
+  public static final long MAX_IDLE_TIMEOUT_MILLIS =
+      MIN_IDLE_TIMEOUT_MILLIS << MAX_IDLE_TIMEOUT_DOUBLINGS;
 
   /** A lost machine answers nothing, and a slow link only costs this much more, once. */
   private static final long FIRST_CONNECT_TIMEOUT_MILLIS = 500;
 
-  private static final int MAX_IDLE_TIMEOUT_DOUBLINGS = 4;
+  /** A token counts as rejected once this many nodes, or a majority, have rejected it. */
+  private static final int MAX_REJECTING_NODE_COUNT = 3;
+
   private static final long MIN_BACKOFF_MILLIS = 40;
   private static final long MAX_BACKOFF_MILLIS = 5000;
   private static final int BACKOFF_DIVISOR = 3;
@@ -33,9 +41,11 @@ public final class Failover {
   private final ClientOptions options;
   private final AtomicInteger urlIndex;
   private final long deadlineMillis;
+  private final Set<String> rejectingUrls = new HashSet<>();
   private @Nullable Call call;
   private @Nullable String lastFailure;
   private int urlCount = 1;
+  private int distinctUrlCount = 1;
   private int failureCount;
   private int timeoutCount;
   private long firstFailureMillis;
@@ -73,9 +83,10 @@ public final class Failover {
       throw new NomadtreeException(ErrorCode.MALFORMED, "the list of node URLs is empty");
     }
     urlCount = urls.size();
+    distinctUrlCount = new HashSet<>(urls).size();
     // If every node seems silent, the link is more probably slow.
     int doublingCount = Math.min(timeoutCount / urlCount, MAX_IDLE_TIMEOUT_DOUBLINGS);
-    long idleTimeoutMillis = IDLE_TIMEOUT_MILLIS << doublingCount;
+    long idleTimeoutMillis = MIN_IDLE_TIMEOUT_MILLIS << doublingCount;
     int index = urlIndex.get();
     call =
         new Call(
@@ -84,6 +95,7 @@ public final class Failover {
             remainingMillis,
             idleTimeoutMillis,
             timeoutCount == 0 && urlCount > 1 ? FIRST_CONNECT_TIMEOUT_MILLIS : idleTimeoutMillis,
+            0,
             urlCount > 1 ? urls.get(Math.floorMod(index + 1, urlCount)) : null);
     return call;
   }
@@ -92,6 +104,31 @@ public final class Failover {
   public void recordProgress() {
     failureCount = 0;
     hasRenewedToken = false;
+    rejectingUrls.clear();
+  }
+
+  /** Returns the time since the last {@link #createCall}. */
+  public long getCallMillis() {
+    return call == null
+        ? 0
+        : options.clock().getMonotonicMillis() - (deadlineMillis - call.timeoutMillis());
+  }
+
+  /** Returns the number of timeouts that the idle timeout of the next call reflects. */
+  public int getTimeoutCount() {
+    return Math.min(timeoutCount, MAX_IDLE_TIMEOUT_DOUBLINGS * urlCount);
+  }
+
+  /** Continues from a {@link #getTimeoutCount} of an earlier operation. */
+  public void setTimeoutCount(int value) {
+    timeoutCount = value;
+  }
+
+  /** Lowers the idle timeout as far as it still exceeds the whole of the last call. */
+  public void recordReplyEnd() {
+    int doublingCount =
+        Long.SIZE - Long.numberOfLeadingZeros(getCallMillis() / MIN_IDLE_TIMEOUT_MILLIS);
+    timeoutCount = Math.min(timeoutCount, doublingCount * urlCount);
   }
 
   /**
@@ -102,16 +139,23 @@ public final class Failover {
    */
   public long recordFailure(Exception failure) {
     if (failure instanceof NomadtreeException error && !error.isTransient()) {
-      if (error.getCode() != ErrorCode.UNAUTHENTICATED || !tryRenewToken()) {
+      if (error.getCode() != ErrorCode.UNAUTHENTICATED || call == null) {
         throw error;
       }
-      return 0;
+      if (tryRenewToken(call)) {
+        return 0;
+      }
+      // One node can be wrong, because of its clock or its copy of the provider's keys.
+      rejectingUrls.add(call.url());
+      if (rejectingUrls.size() >= Math.min(distinctUrlCount / 2 + 1, MAX_REJECTING_NODE_COUNT)) {
+        throw error;
+      }
     }
     long nowMillis = options.clock().getMonotonicMillis();
     if (failureCount++ == 0) {
       firstFailureMillis = nowMillis;
     }
-    if (failure instanceof InterruptedIOException) {
+    if (failure instanceof InterruptedIOException || failure instanceof ConnectTimeoutException) {
       timeoutCount++;
     }
     if (lastFailure == null || nowMillis < deadlineMillis) {
@@ -137,9 +181,8 @@ public final class Failover {
     return Math.round(millis * (1 + options.random().nextDouble()) / 2);
   }
 
-  private boolean tryRenewToken() {
-    boolean isRenewed =
-        !hasRenewedToken && call != null && !options.getToken().equals(call.token());
+  private boolean tryRenewToken(Call rejected) {
+    boolean isRenewed = !hasRenewedToken && !options.getToken().equals(rejected.token());
     hasRenewedToken = true;
     return isRenewed;
   }

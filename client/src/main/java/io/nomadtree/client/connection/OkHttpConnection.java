@@ -24,6 +24,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -104,7 +105,21 @@ public final class OkHttpConnection implements Connection {
   @Override
   public void sync(Call call, SyncRequest request, Consumer<SyncFrame> frameConsumer)
       throws IOException {
-    readStream(createCall(call, "/v1/sync", request), SyncFrame.parser(), frameConsumer);
+    SyncRequest timedRequest =
+        request.toBuilder()
+            .setTimeoutMillis((int) Math.min(call.timeoutMillis(), Integer.MAX_VALUE))
+            .build();
+    try (Response response = execute(createCall(call, "/v1/sync", timedRequest))) {
+      CallSocket.setReadTimeout(response, call.idleTimeoutMillis());
+      readStream(
+          response,
+          SyncFrame.parser(),
+          frame -> {
+            long announcedMillis = Integer.toUnsignedLong(frame.getQueued().getNextFrameMillis());
+            CallSocket.setReadTimeout(response, call.idleTimeoutMillis() + announcedMillis);
+            frameConsumer.accept(frame);
+          });
+    }
   }
 
   @Override
@@ -122,7 +137,9 @@ public final class OkHttpConnection implements Connection {
     return new WatchCall() {
       @Override
       public void readFrames(Consumer<WatchFrame> frameConsumer) throws IOException {
-        readStream(httpCall, WatchFrame.parser(), frameConsumer);
+        try (Response response = execute(httpCall)) {
+          readStream(response, WatchFrame.parser(), frameConsumer);
+        }
       }
 
       @Override
@@ -138,19 +155,20 @@ public final class OkHttpConnection implements Connection {
   }
 
   private static <T extends Message> void readStream(
-      okhttp3.Call call, Parser<T> parser, Consumer<T> frameConsumer) throws IOException {
-    try (Response response = execute(call)) {
-      CodedInputStream input = CodedInputStream.newInstance(response.body().byteStream());
-      while (!input.isAtEnd()) {
-        frameConsumer.accept(input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry()));
-        input.resetSizeCounter();
-      }
+      Response response, Parser<T> parser, Consumer<T> frameConsumer) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(response.body().byteStream());
+    while (!input.isAtEnd()) {
+      frameConsumer.accept(input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry()));
+      input.resetSizeCounter();
     }
   }
 
   private okhttp3.Call createCall(Call call, String path, Message message) {
-    OkHttpClient.Builder builder = client.newBuilder();
-    Request.Builder request = createRequest(call, path, message);
+    CallSocket socket = new CallSocket();
+    OkHttpClient.Builder builder = client.newBuilder().addNetworkInterceptor(socket);
+    Request.Builder request = createRequest(call, path, message).tag(CallSocket.class, socket);
+    long replyTimeoutMillis =
+        Math.min(call.idleTimeoutMillis() + call.uploadMillis(), Integer.MAX_VALUE);
     HttpUrl nextUrl = call.nextUrl() == null ? null : HttpUrl.parse(call.nextUrl());
     if (nextUrl != null) {
       ConnectionRace race = new ConnectionRace(() -> createProbe(nextUrl), roundTripMillis);
@@ -161,9 +179,9 @@ public final class OkHttpConnection implements Connection {
         .callTimeout(Math.min(call.timeoutMillis(), Integer.MAX_VALUE), MILLISECONDS)
         .connectTimeout(call.connectTimeoutMillis(), MILLISECONDS)
         .readTimeout(
-            message instanceof WatchRequest ? WATCH_IDLE_TIMEOUT_MILLIS : call.idleTimeoutMillis(),
+            message instanceof WatchRequest ? WATCH_IDLE_TIMEOUT_MILLIS : replyTimeoutMillis,
             MILLISECONDS)
-        .writeTimeout(call.idleTimeoutMillis(), MILLISECONDS)
+        .writeTimeout(replyTimeoutMillis, MILLISECONDS)
         .build()
         .newCall(request.build());
   }
@@ -182,7 +200,7 @@ public final class OkHttpConnection implements Connection {
       ConnectionRace race = call.request().tag(ConnectionRace.class);
       throw race != null && race.isLost()
           ? new ConnectException("the next node accepted a connection sooner")
-          : e;
+          : Objects.requireNonNull(call.request().tag(CallSocket.class)).classifyFailure(e);
     }
     if (response.code() == 200 && isProtobuf(response)) {
       return response;
@@ -214,19 +232,27 @@ public final class OkHttpConnection implements Connection {
     return request.post(RequestBody.create(body, MEDIA_TYPE));
   }
 
-  /** A reply of another type comes from a proxy or a captive portal, so it counts as transient. */
   private static NomadtreeException parseError(Response response) throws IOException {
     ErrorDetail detail =
         isProtobuf(response)
             ? ErrorDetail.parseFrom(response.body().bytes())
-            : ErrorDetail.newBuilder()
-                .setCode(ErrorCode.UNAVAILABLE)
-                .setMessage("HTTP status " + response.code() + " without a nomadtree reply")
-                .build();
+            : describeForeignReply(response.code());
     String retryAfter = response.header("Retry-After");
     return retryAfter != null && retryAfter.matches("[0-9]{1,9}")
         ? new RetryAfterException(detail, Long.parseLong(retryAfter) * 1000)
         : new NomadtreeException(detail);
+  }
+
+  /** A reply from a proxy or a captive portal is transient, unless it rejects the size. */
+  private static ErrorDetail describeForeignReply(int status) {
+    boolean isTooLarge = status == 413;
+    return ErrorDetail.newBuilder()
+        .setCode(isTooLarge ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.UNAVAILABLE)
+        .setMessage(
+            isTooLarge
+                ? "HTTP status 413: the request exceeds the size limit of a proxy"
+                : "HTTP status " + status + " without a nomadtree reply")
+        .build();
   }
 
   private static boolean isProtobuf(Response response) {

@@ -3,6 +3,7 @@ package io.nomadtree.client.state;
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
+import io.nomadtree.client.store.LinkEstimate;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
@@ -58,6 +59,10 @@ public final class SyncState {
   public void proposeHomeKey(long homeKey) {
     local.updateState(
         state -> state.setHomeKey(state.getHomeKey() != 0 ? state.getHomeKey() : homeKey));
+  }
+
+  public void storeLinkEstimate(LinkEstimate estimate) {
+    local.updateState(state -> state.setLink(estimate));
   }
 
   /** Returns a request with the next transactions, of at most {@code maxBytes} unless it is one. */

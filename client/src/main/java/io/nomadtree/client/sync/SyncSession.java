@@ -5,7 +5,9 @@ import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.client.state.SyncState;
 import io.nomadtree.client.store.DeviceState;
+import io.nomadtree.client.store.LinkEstimate;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.RegisterRequest;
@@ -15,9 +17,8 @@ import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Verdict;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.ConnectException;
-import java.net.NoRouteToHostException;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,8 +50,9 @@ public final class SyncSession {
   private final Mode mode;
   private final SyncState state;
   private final Failover failover;
-  private final TransferLimits limits;
   private final List<Verdict> verdicts = new ArrayList<>();
+  private LinkEstimator link = new LinkEstimator(LinkEstimate.getDefaultInstance());
+  private @Nullable LinkEstimate storedEstimate;
   private @Nullable SyncStream stream;
 
   /** The last entry that was queued at the first request or uploaded since; -1 before that. */
@@ -60,16 +62,16 @@ public final class SyncSession {
   private boolean hasStartedResend;
   private boolean isComplete;
 
-  public SyncSession(SyncState state, Failover failover, TransferLimits limits, Mode mode) {
+  public SyncSession(SyncState state, Failover failover, Mode mode) {
     this.mode = mode;
     this.state = state;
     this.failover = failover;
-    this.limits = limits;
   }
 
   /** Returns the next request, or null if the sync is complete or its timeout has expired. */
   public @Nullable Request createNextRequest() {
     stream = null;
+    synchronizeEstimate();
     Call call = isComplete ? null : failover.createCall();
     if (call == null) {
       return null;
@@ -85,7 +87,7 @@ public final class SyncSession {
     if (requiredSequence < 0) {
       requiredSequence = state.getLastSequence();
     }
-    SyncState.Upload upload = state.createUpload(limits.getUploadBytes());
+    SyncState.Upload upload = state.createUpload(link.getUploadBytes());
     List<OutboxEntry> entries = upload.entries();
     long lastSequence =
         entries.isEmpty() ? requiredSequence : entries.get(entries.size() - 1).sequence();
@@ -96,11 +98,12 @@ public final class SyncSession {
     SyncRequest request =
         upload
             .request()
-            .setPageBytes(limits.getPageBytes())
+            .setPageBytes(link.getPageBytes())
             .setSkipDownload(!isLastUpload || mode == Mode.UPLOAD_ONLY)
             .build();
     stream = new SyncStream(request, entries, state, verdicts::addAll);
-    return new Request(call, request);
+    return new Request(
+        call.withUploadMillis(link.getUploadMillis(request.getSerializedSize())), request);
   }
 
   public void onRegistered(RegisterResponse response) {
@@ -114,17 +117,21 @@ public final class SyncSession {
   /** Throws {@link NomadtreeException} if the request must be aborted. */
   public void onFrame(SyncFrame frame) {
     SyncStream current = Objects.requireNonNull(stream, "no sync request is in flight");
+    if (!current.hasFrame()) {
+      link.recordReplyStart(current.request.getSerializedSize(), failover.getCallMillis());
+    }
     if (current.hasEnded() || !current.processFrame(frame)) {
       return;
     }
     failover.recordProgress();
-    limits.recordProgress();
+    link.recordProgress();
     isComplete =
         current.hasEnded()
             && isLastUpload
             && (mode == Mode.UPLOAD_ONLY || isReplicaCurrent(current.request));
-    if (isComplete) {
-      limits.reset();
+    if (current.hasEnded()) {
+      failover.recordReplyEnd();
+      link.recordReplyEnd(isComplete);
     }
   }
 
@@ -143,16 +150,57 @@ public final class SyncSession {
     SyncStream current = stream;
     if (current != null) {
       if (current.hasEnded()
-          || (failure instanceof NomadtreeException error && tryRecover(error, current.request))) {
+          || (failure instanceof NomadtreeException error
+              && (tryRecover(error, current.request) || tryDivideUpload(error, current)))) {
         return 0;
       }
-      if (isDroppedLink(failure) && current.hasAllVerdicts()) {
-        limits.recordDownloadDrop();
-      } else if (isDroppedLink(failure)) {
-        limits.recordUploadDrop(current.request.getSerializedSize());
+      if (failure instanceof IOException && !(failure instanceof ConnectException)) {
+        recordDrop(failure, current);
       }
     }
     return failover.recordFailure(toRetryable(failure));
+  }
+
+  /** Reads the estimate at the first call, when no other sync runs, and later writes changes. */
+  private void synchronizeEstimate() {
+    if (storedEstimate == null) {
+      storedEstimate = state.getState().getLink();
+      link = new LinkEstimator(storedEstimate);
+      failover.setTimeoutCount(storedEstimate.getTimeoutCount());
+      return;
+    }
+    LinkEstimate estimate = link.toEstimate().setTimeoutCount(failover.getTimeoutCount()).build();
+    if (!estimate.equals(storedEstimate)) {
+      try {
+        state.storeLinkEstimate(estimate);
+        storedEstimate = estimate;
+      } catch (StoreException e) {
+        // The estimate can be learned again, so a full disk must not fail the sync here.
+      }
+    }
+  }
+
+  private void recordDrop(Exception failure, SyncStream current) {
+    int sentBytes = current.request.getSerializedSize();
+    if (!current.hasFrame() && failure instanceof InterruptedIOException) {
+      link.recordUploadTimeout(sentBytes, failover.getCallMillis());
+    }
+    if (current.isQueued()) {
+      return;
+    }
+    if (current.hasAllVerdicts()) {
+      link.recordDownloadDrop();
+    } else {
+      link.recordUploadDrop(sentBytes);
+    }
+  }
+
+  /** Returns whether {@code error} rejects the request's size, and the next one is smaller. */
+  private boolean tryDivideUpload(NomadtreeException error, SyncStream current) {
+    return error.getCode() == ErrorCode.LIMIT_EXCEEDED
+        && !current.hasFrame()
+        && current.request.getTransactionsCount() > 1
+        && link.tryHalveUpload(current.request.getSerializedSize());
   }
 
   /**
@@ -198,12 +246,5 @@ public final class SyncSession {
       return true;
     }
     return false;
-  }
-
-  private static boolean isDroppedLink(Exception failure) {
-    return failure instanceof IOException
-        && !(failure instanceof ConnectException
-            || failure instanceof NoRouteToHostException
-            || failure instanceof UnknownHostException);
   }
 }

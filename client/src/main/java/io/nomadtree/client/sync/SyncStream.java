@@ -28,6 +28,8 @@ final class SyncStream {
   private List<ByteString> chunks = new ArrayList<>();
   private ByteString resumeToken;
   private int verdictCount;
+  private boolean hasFrame;
+  private boolean isQueued;
   private boolean hasEnded;
 
   SyncStream(
@@ -46,12 +48,23 @@ final class SyncStream {
     return hasEnded;
   }
 
+  boolean hasFrame() {
+    return hasFrame;
+  }
+
+  /** Returns whether the last frame reported that the sync waits in the node's queue. */
+  boolean isQueued() {
+    return isQueued;
+  }
+
   boolean hasAllVerdicts() {
     return verdictCount == entries.size();
   }
 
   /** Returns whether the frame made durable progress. Throws if the stream must be abandoned. */
   boolean processFrame(SyncFrame frame) {
+    hasFrame = true;
+    isQueued = frame.hasQueued();
     switch (frame.getKindCase()) {
       case VERDICTS -> {
         storeVerdicts(frame.getVerdicts());

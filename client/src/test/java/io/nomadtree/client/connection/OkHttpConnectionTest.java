@@ -12,6 +12,7 @@ import io.nomadtree.client.TestFrames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import java.io.IOException;
@@ -108,6 +109,29 @@ class OkHttpConnectionTest {
   }
 
   @Test
+  void waitsForTheFrameThatAQueueStatusAnnounces() throws IOException {
+    server.createContext(
+        "/v1/sync",
+        exchange -> {
+          try (OutputStream body = startReply(exchange, 200)) {
+            SyncFrame.newBuilder()
+                .setQueued(QueueStatus.newBuilder().setNextFrameMillis(60_000))
+                .build()
+                .writeDelimitedTo(body);
+            body.flush();
+            Thread.sleep(2500);
+            TestFrames.createEnd(5).writeDelimitedTo(body);
+          } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+          }
+        });
+
+    sync(LONG_TIMEOUT_MILLIS, 2000);
+
+    assertThat(frames).hasSize(2).endsWith(TestFrames.createEnd(5));
+  }
+
+  @Test
   void leavesASilentNodeOnceTheNextAnswersAndReusesThatConnection() throws IOException {
     List<InetSocketAddress> peers = new CopyOnWriteArrayList<>();
     server.createContext(
@@ -149,7 +173,7 @@ class OkHttpConnectionTest {
 
   private static Call createCall(String url, String nextUrl) {
     return new Call(
-        url, "token", LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, nextUrl);
+        url, "token", LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, 0, nextUrl);
   }
 
   private String getUrl() {

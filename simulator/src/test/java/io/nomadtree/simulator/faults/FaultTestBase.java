@@ -62,7 +62,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 abstract class FaultTestBase {
   /** A test starts many short-lived nodes, so start-up time matters more than peak speed. */
-  private static final List<String> JVM_OPTIONS = List.of("-Xms128m", "-XX:TieredStopAtLevel=1");
+  static final List<String> JVM_OPTIONS = List.of("-Xms128m", "-XX:TieredStopAtLevel=1");
 
   /** The port of a killed node looks free, so the tests of one JVM never share a port. */
   private static final Set<Integer> USED_PORTS = new HashSet<>();
@@ -276,7 +276,7 @@ abstract class FaultTestBase {
     return future;
   }
 
-  private static synchronized ClusterLayout createLayout(int nodeCount) throws IOException {
+  static synchronized ClusterLayout createLayout(int nodeCount) throws IOException {
     List<String> hosts = Collections.nCopies(nodeCount, "127.0.0.1");
     while (true) {
       ClusterLayout candidate =

@@ -63,6 +63,7 @@ final class RecordedDevice implements AutoCloseable {
   private final DeviceRecorder recorder;
   private final Connection connection = new RecordingConnection();
   private final Device device;
+  private final AtomicInteger requestCount = new AtomicInteger();
   private final AtomicInteger throttledRequestCount = new AtomicInteger();
   private volatile List<String> urls;
   private volatile String token;
@@ -92,6 +93,10 @@ final class RecordedDevice implements AutoCloseable {
 
   DeviceRecorder getRecorder() {
     return recorder;
+  }
+
+  int getRequestCount() {
+    return requestCount.get();
   }
 
   /** Returns how many sync requests got an error with Retry-After. */
@@ -256,6 +261,7 @@ final class RecordedDevice implements AutoCloseable {
     public void sync(Call call, SyncRequest request, Consumer<SyncFrame> frameConsumer)
         throws IOException {
       recorder.recordRequest(request);
+      requestCount.incrementAndGet();
       List<ByteString> chunks = new ArrayList<>();
       try {
         delegate.sync(

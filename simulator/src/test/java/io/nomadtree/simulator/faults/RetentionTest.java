@@ -3,6 +3,7 @@ package io.nomadtree.simulator.faults;
 import static io.nomadtree.simulator.faults.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
@@ -132,6 +133,25 @@ final class RetentionTest extends FaultTestBase {
     killAllNodes();
     cluster.startMissingNodes();
     assertFailsWith(ErrorCode.HISTORY_PRUNED, () -> office.readSnapshot(read.clone()));
+  }
+
+  @Test
+  void storeWithoutSubscriptionsHoldsNoHistoryWhileItSyncs() throws Exception {
+    RecordedDevice reader =
+        openDevice("reader", SalesTree.createRep("reader", 1), new MemoryStore());
+    reader.sync();
+    reader.sync();
+    long oldTimestamp =
+        office.commit(SalesTree.createEdit("/prices/sku-0", "price", 11)).getTimestamp();
+
+    waitUntil(
+        "every shard's horizon has passed the commit",
+        () -> {
+          reader.sync();
+          office.commit(SalesTree.createEdit("/prices/sku-0", "price", 12));
+          return office.getSdk().getServer().getStatus().getReplicasList().stream()
+              .allMatch(replica -> replica.getHorizon() > oldTimestamp);
+        });
   }
 
   @Test
