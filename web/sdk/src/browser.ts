@@ -1,12 +1,17 @@
 /** The entry point `@nomadtree/sdk/browser`: a storage in IndexedDB. */
 import { dequal } from "dequal";
-import { openDB, type IDBPDatabase } from "idb";
+import { openDB, type DBSchema, type IDBPDatabase, type IDBPObjectStore } from "idb";
 import { NomadtreeError } from "./model/errors.js";
 import type { Batch, Precondition, Storage } from "./store/storage.js";
+import { runWithTabLock } from "./sync/tab-lock.js";
 
 const RECORDS = "records";
 
-type Database = IDBPDatabase<{ [RECORDS]: { key: string; value: Uint8Array } }>;
+interface Schema extends DBSchema {
+  [RECORDS]: { key: string; value: Uint8Array };
+}
+type Database = IDBPDatabase<Schema>;
+type ReadStore = IDBPObjectStore<Schema, [typeof RECORDS], typeof RECORDS>;
 
 /**
  * An IndexedDB database that all tabs and workers of an origin can share. Web Locks order their
@@ -36,13 +41,13 @@ export class IndexedDbStorage implements Storage {
     return storage;
   }
 
-  async read(key: string): Promise<Uint8Array | undefined> {
-    return (await this.#getDatabase()).get(RECORDS, key);
+  read(key: string): Promise<Uint8Array | undefined> {
+    return this.#readRecords((store) => store.get(key));
   }
 
-  async readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
+  readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
     const range = IDBKeyRange.bound(firstKey, endKey, false, true);
-    return (await this.#getDatabase()).getAll(RECORDS, range, maxCount);
+    return this.#readRecords((store) => store.getAll(range, maxCount));
   }
 
   async write(batch: Batch, precondition: Precondition): Promise<void> {
@@ -84,6 +89,14 @@ export class IndexedDbStorage implements Storage {
     return navigator.locks.request(`${this.#name}/${name}`, { signal }, action);
   }
 
+  runPreemptible<T>(
+    name: string,
+    action: (lostSignal: AbortSignal) => Promise<T>,
+    signal: AbortSignal,
+  ): Promise<T> {
+    return runWithTabLock(`${this.#name}/${name}`, action, signal);
+  }
+
   setWriteListener(listener: () => void): void {
     this.#channel.onmessage = listener;
   }
@@ -91,6 +104,14 @@ export class IndexedDbStorage implements Storage {
   async close(): Promise<void> {
     this.#channel.close();
     (await this.#database)?.close();
+  }
+
+  /** Commits at once. The open transaction of a suspended tab blocks all writes for 60 s. */
+  async #readRecords<T>(sendRequest: (store: ReadStore) => Promise<T>): Promise<T> {
+    const transaction = (await this.#getDatabase()).transaction(RECORDS);
+    const request = sendRequest(transaction.store);
+    transaction.commit();
+    return (await Promise.all([request, transaction.done]))[0];
   }
 
   /** Reconnects after the browser closed the connection, as it does when it clears site data. */

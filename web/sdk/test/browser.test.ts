@@ -99,6 +99,29 @@ test("a tab that closes while it saves and syncs loses nothing that was saved", 
   expect(await remaining.tab.evaluate(({ total }) => total)).toBe(String(orderCount));
 });
 
+test("a tab that is suspended during a sync blocks no other, and resumes correctly", async () => {
+  const tree = await createTree();
+  const [suspended, active] = [await openTab(tree), await openTab(tree)];
+  await suspended.sync();
+  await suspended.tab.evaluate(({ addOne }) => addOne());
+  const devTools = await context.newCDPSession(suspended.page);
+  await devTools.send("Debugger.enable");
+  await devTools.send("DOMDebugger.setXHRBreakpoint", { url: "/v1/sync" });
+  const pause = new Promise((resolve) => devTools.once("Debugger.paused", resolve));
+  const interruptedSync = suspended.sync();
+  await pause;
+
+  await active.tab.evaluate(({ addOne }) => addOne());
+  const result = await active.tab.evaluate(({ device }) => device.sync({ timeoutMillis: 50_000 }));
+  await devTools.detach();
+
+  expect(result).toMatchObject({ isComplete: true, pendingCount: 0 });
+  expect(await interruptedSync).toMatchObject({ isComplete: true, pendingCount: 0 });
+  for (const { tab } of [suspended, active]) {
+    expect(await tab.evaluate(({ total }) => total)).toBe("2");
+  }
+});
+
 test("writes with strict durability, and keeps the outbox when the browser restarts", async () => {
   const tree = await createTree();
   const { tab, sync } = await openTab(tree);

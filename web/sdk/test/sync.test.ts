@@ -246,7 +246,7 @@ test("keeps the outbox through a logout, and renews a rejected token", async () 
   await rep.transact((tx) => tx.add(acme, "total", 5));
   await rep.resetCache();
 
-  tokens = ["expired", "expired"];
+  tokens = Array<string>(3).fill("expired");
   await expect(rep.sync()).rejects.toMatchObject({ code: "UNAUTHENTICATED" });
   tokens = ["expired"];
 

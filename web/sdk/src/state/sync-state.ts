@@ -1,5 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { dequal } from "dequal";
+import { LinkEstimateSchema, type LinkEstimate } from "../generated/nomadtree/client/store_pb.js";
 import {
   SyncRequestSchema,
   type SyncEnd,
@@ -34,7 +35,21 @@ const EMPTY = new Uint8Array();
 
 /** What a sync reads from and writes to a `LocalState`. Each method is atomic and durable. */
 export class SyncState {
+  /** Aborts if another tab has taken the sync lock. Every method then fails with its reason. */
+  lostLockSignal: AbortSignal | undefined;
+
   constructor(private readonly local: LocalState) {}
+
+  get linkEstimate(): LinkEstimate {
+    return this.local.store.state.link ?? create(LinkEstimateSchema);
+  }
+
+  /** Ignores a failure of the store, since the estimate can be learned again. */
+  async storeLinkEstimate(link: LinkEstimate): Promise<void> {
+    await this.local
+      .runExclusive(() => this.local.store.write({ state: { link } }))
+      .catch(ignoreStoreFailure);
+  }
 
   /** Whether the watermark covers every verdict, and nothing has to be resent. */
   get areVerdictsCovered(): boolean {
@@ -43,7 +58,7 @@ export class SyncState {
 
   /** Keeps the current key if a transaction has picked one meanwhile. */
   proposeHomeKey(homeKey: bigint): Promise<void> {
-    return this.local.runExclusive(() => {
+    return this.#runExclusive(() => {
       const { store } = this.local;
       return store.write({ state: { homeKey: store.state.homeKey || homeKey } });
     });
@@ -51,7 +66,7 @@ export class SyncState {
 
   /** Returns a request with the next transactions, of at most `maxBytes` unless it is one. */
   createUpload(maxBytes: number): Promise<Upload> {
-    return this.local.runExclusive(async () => {
+    return this.#runExclusive(async () => {
       const { outbox, store } = this.local;
       const { homeKey, subscriptions, cursor, resumeToken } = store.state;
       const entries = await outbox.selectUpload(maxBytes);
@@ -82,7 +97,7 @@ export class SyncState {
     newVerdicts: readonly Verdict[],
     resolutions: ReadonlyMap<TransactionId, Resolution>,
   ): Promise<void> {
-    return this.local.runExclusive(async () => {
+    return this.#runExclusive(async () => {
       if (this.local.store.state.homeKey !== homeKey) {
         throw new NomadtreeError("UNAVAILABLE", "the store was cleared during the upload");
       }
@@ -99,7 +114,7 @@ export class SyncState {
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */
   startResend(): Promise<boolean> {
-    return this.local.runExclusive(async () => {
+    return this.#runExclusive(async () => {
       const resendSequence = this.local.outbox.fullResendSequence;
       await this.local.store.write({ state: { resendSequence } });
       return resendSequence !== 0n;
@@ -108,7 +123,7 @@ export class SyncState {
 
   /** Schedules all retained transactions for upload to a restored cluster, and a full download. */
   enterEpoch(serverEpoch: number): Promise<void> {
-    return this.local.runExclusive(() => {
+    return this.#runExclusive(() => {
       const { store, outbox } = this.local;
       const resendSequence = outbox.fullResendSequence;
       return replicaLog.discardStagedChunks(store, {
@@ -126,7 +141,7 @@ export class SyncState {
     chunks: readonly Uint8Array[],
     resumeToken: Uint8Array,
   ): Promise<void> {
-    return this.local.runExclusive(() => {
+    return this.#runExclusive(() => {
       this.#checkUnchanged(position);
       return replicaLog.stageChunks(this.local.store, chunks, { resumeToken });
     });
@@ -134,7 +149,7 @@ export class SyncState {
 
   /** Makes the next download start anew: from the cursor, or with the whole scope. */
   restartDownload(keepsCursor: boolean): Promise<void> {
-    return this.local.runExclusive(() => {
+    return this.#runExclusive(() => {
       const { store } = this.local;
       const cursor = keepsCursor ? store.state.cursor : EMPTY;
       return replicaLog.discardStagedChunks(store, { cursor, resumeToken: EMPTY });
@@ -147,7 +162,7 @@ export class SyncState {
     chunks: readonly Uint8Array[],
     end: SyncEnd,
   ): Promise<void> {
-    return this.local.runExclusive(async () => {
+    return this.#runExclusive(async () => {
       this.#checkUnchanged(position);
       const { store, outbox, replica } = this.local;
       const isSameScope = dequal(store.state.scope, end.scope);
@@ -163,6 +178,13 @@ export class SyncState {
       // Both only free space, and run again after the next download.
       await outbox.deleteExpired(end.backupHorizon).catch(ignoreStoreFailure);
       await replicaLog.compactLog(store, replica).catch(ignoreStoreFailure);
+    });
+  }
+
+  #runExclusive<T>(action: () => Promise<T>): Promise<T> {
+    return this.local.runExclusive(() => {
+      this.lostLockSignal?.throwIfAborted();
+      return action();
     });
   }
 

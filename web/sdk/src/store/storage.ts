@@ -29,6 +29,16 @@ export interface Storage {
    */
   runLocked<T>(name: string, action: () => Promise<T>, signal?: AbortSignal): Promise<T>;
 
+  /**
+   * As `runLocked`, for a storage whose instances can be suspended. A waiter takes the lock from a
+   * suspended holder, whose `lostSignal` then aborts before it is granted any other lock.
+   */
+  runPreemptible?<T>(
+    name: string,
+    action: (lostSignal: AbortSignal) => Promise<T>,
+    signal: AbortSignal,
+  ): Promise<T>;
+
   /** Sets the listener for the writes of other instances, if the storage can be shared. */
   setWriteListener?(listener: () => void): void;
 

@@ -11,14 +11,16 @@ import { decodeErrorCode } from "../wire/verdict-codec.js";
 
 const PROTOBUF_TYPE = "application/x-protobuf";
 
-/** `fetch` reports no upload progress, so the first wait allows for a link of this speed. */
-const MIN_UPLOAD_BYTES_PER_MILLISECOND = 32;
-
 /** The destination of one request. */
 export interface Call {
   readonly url: string;
   readonly token: string;
-  readonly idleTimeoutMillis: number;
+  /** It is read before each wait for the node, so a consumer can change it between two frames. */
+  idleTimeoutMillis: number;
+  /** Added to the idle timeout until the reply begins, because `fetch` reports no upload progress. */
+  readonly uploadMillis: number;
+  /** Until the operation's timeout. It can be `Infinity`. */
+  readonly getRemainingMillis: () => number;
   readonly signal: AbortSignal;
   readonly fetch: typeof fetch;
 }
@@ -77,6 +79,26 @@ export async function* streamFrames<Desc extends DescMessage>(
   }
 }
 
+/** Returns whether the node answers a request without a body. */
+export async function isNodeReachable({
+  url,
+  fetch,
+  signal,
+  idleTimeoutMillis,
+}: Call): Promise<boolean> {
+  const probeSignal = AbortSignal.any([signal, AbortSignal.timeout(idleTimeoutMillis)]);
+  const probe = async () => {
+    const response = await fetch(joinUrl(url, "/health"), {
+      signal: probeSignal,
+      cache: "no-store",
+      redirect: "error",
+    });
+    await response.arrayBuffer();
+    return response.ok;
+  };
+  return waitUnlessAborted(probe(), probeSignal).catch(() => false);
+}
+
 async function* streamBody(call: Call, path: string, body: Uint8Array) {
   const request = createRequest(call, path, body);
   const controller = new AbortController();
@@ -100,7 +122,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
   try {
     const response = await waitForNode(
       call.fetch(request.url, { ...request.init, signal: controller.signal }),
-      call.idleTimeoutMillis + Math.round(body.length / MIN_UPLOAD_BYTES_PER_MILLISECOND),
+      call.idleTimeoutMillis + call.uploadMillis,
     );
     hasReplyStarted = true;
     if (response.status !== 200 || !isProtobuf(response)) {
@@ -132,19 +154,28 @@ function createRequest({ url, token }: Call, path: string, body: Uint8Array) {
     body: body as Uint8Array<ArrayBuffer>,
     redirect: "error",
   };
-  return { url: url.replace(/\/$/, "") + path, init };
+  return { url: joinUrl(url, path), init };
 }
 
-/** A reply of another type comes from a proxy or a captive portal, so it counts as transient. */
+function joinUrl(url: string, path: string): string {
+  return url.replace(/\/$/, "") + path;
+}
+
 async function parseError(response: Response): Promise<NomadtreeError> {
   const retryAfter = response.headers.get("Retry-After") ?? "";
   const detail = isProtobuf(response)
     ? fromBinary(ErrorDetailSchema, new Uint8Array(await response.arrayBuffer()))
-    : create(ErrorDetailSchema, {
-        code: ErrorCode.UNAVAILABLE,
-        message: `HTTP status ${response.status} without a nomadtree reply`,
-      });
+    : describeForeignReply(response.status);
   return new ServerError(detail, /^[0-9]{1,9}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0);
+}
+
+/** A reply from a proxy or a captive portal is transient, unless it rejects the size. */
+function describeForeignReply(status: number): ErrorDetail {
+  const [code, message] =
+    status === 413
+      ? [ErrorCode.LIMIT_EXCEEDED, "HTTP status 413: the request exceeds the size limit of a proxy"]
+      : [ErrorCode.UNAVAILABLE, `HTTP status ${status} without a nomadtree reply`];
+  return create(ErrorDetailSchema, { code, message });
 }
 
 function isProtobuf(response: Response): boolean {

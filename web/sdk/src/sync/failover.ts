@@ -27,8 +27,11 @@ export interface Endpoint {
 
 const DEFAULT_TIMEOUT_MILLIS = 30_000;
 /** The server sends a frame at least every second while it works. */
-const IDLE_TIMEOUT_MILLIS = 3000;
+export const MIN_IDLE_TIMEOUT_MILLIS = 3000;
 const MAX_IDLE_TIMEOUT_DOUBLINGS = 4;
+export const MAX_IDLE_TIMEOUT_MILLIS = MIN_IDLE_TIMEOUT_MILLIS << MAX_IDLE_TIMEOUT_DOUBLINGS;
+/** A token counts as rejected once this many nodes, or a majority, have rejected it. */
+const MAX_REJECTING_NODE_COUNT = 3;
 const MIN_BACKOFF_MILLIS = 40;
 const MAX_BACKOFF_MILLIS = 5000;
 const BACKOFF_DIVISOR = 3;
@@ -45,9 +48,13 @@ export function createEndpoint(options: ClientOptions): Endpoint {
 export class Failover {
   /** Describes the most recent transient failure. */
   lastFailure: string | undefined;
+  /** The timeouts that the idle timeout reflects. An operation can continue an earlier one's. */
+  timeoutCount = 0;
+  readonly #rejectingUrls = new Set<string>();
   #urlCount = 1;
+  #distinctUrlCount = 1;
+  #deadlineMillis = Infinity;
   #failureCount = 0;
-  #timeoutCount = 0;
   #firstFailureMillis = 0;
   #hasRenewedToken = false;
 
@@ -67,6 +74,7 @@ export class Failover {
     ownerSignal?: AbortSignal,
   ): Promise<T | undefined> {
     checkFormat(timeoutMillis >= 0, `timeoutMillis ${timeoutMillis} is not a number from 0`);
+    this.#deadlineMillis = performance.now() + timeoutMillis;
     const controller = new AbortController();
     const { signal } = controller;
     const abort = () => controller.abort();
@@ -93,20 +101,37 @@ export class Failover {
   recordProgress(): void {
     this.#failureCount = 0;
     this.#hasRenewedToken = false;
+    this.#rejectingUrls.clear();
+  }
+
+  /** Lowers the idle timeout as far as it still exceeds a complete request's `elapsedMillis`. */
+  recordReplyEnd(elapsedMillis: number): void {
+    const doublingCount = 32 - Math.clz32(elapsedMillis / MIN_IDLE_TIMEOUT_MILLIS);
+    this.timeoutCount = Math.min(this.timeoutCount, doublingCount * this.#urlCount);
   }
 
   async #runAttempt<T>(attempt: (call: Call) => Promise<T>, signal: AbortSignal) {
+    const startMillis = performance.now();
     let call: Call | undefined;
     try {
       call = await this.#createCall(signal);
       return await attempt(call);
     } catch (error) {
-      const isTransient = error instanceof NomadtreeError && error.isTransient;
-      if (isTransient && !signal.aborted) {
+      if (signal.aborted && error === signal.reason) {
+        return undefined;
+      }
+      if (!(error instanceof NomadtreeError)) {
+        throw error;
+      }
+      if (!error.isTransient && (await this.#handleRejection(error, call))) {
+        return undefined;
+      }
+      if (!signal.aborted) {
         this.lastFailure = `${call?.url ?? "token"}: ${error.message}`;
         await sleep(this.#recordFailure(error), signal);
-      } else if (!isTransient && error !== signal.reason && !(await this.#isRenewed(error, call))) {
-        throw error;
+      } else if (performance.now() - startMillis >= MIN_IDLE_TIMEOUT_MILLIS) {
+        // Otherwise operations with short timeouts would all wait for the same silent node.
+        this.#switchNode(error);
       }
       return undefined;
     }
@@ -118,12 +143,16 @@ export class Failover {
     const url = urls[urlIndex % urls.length];
     checkFormat(url !== undefined, "the list of node URLs is empty");
     this.#urlCount = urls.length;
+    this.#distinctUrlCount = new Set(urls).size;
     // If every node seems silent, the link is more probably slow.
-    const doublingCount = Math.floor(this.#timeoutCount / urls.length);
+    const doublingCount = Math.floor(this.timeoutCount / urls.length);
     return {
       url,
       token: await waitUnlessAborted(this.#getToken(), signal),
-      idleTimeoutMillis: IDLE_TIMEOUT_MILLIS << Math.min(doublingCount, MAX_IDLE_TIMEOUT_DOUBLINGS),
+      idleTimeoutMillis:
+        MIN_IDLE_TIMEOUT_MILLIS << Math.min(doublingCount, MAX_IDLE_TIMEOUT_DOUBLINGS),
+      uploadMillis: 0,
+      getRemainingMillis: () => this.#deadlineMillis - performance.now(),
       signal,
       // A browser's fetch throws if it is called as a method of another object.
       fetch: async (input, init) => (options.fetch ?? fetch)(input, init),
@@ -136,12 +165,9 @@ export class Failover {
     if (this.#failureCount++ === 0) {
       this.#firstFailureMillis = nowMillis;
     }
-    if (failure instanceof LinkError && failure.isTimeout) {
-      this.#timeoutCount++;
-    }
-    this.endpoint.urlIndex++;
+    this.#switchNode(failure);
     const hasUntriedUrl = this.#failureCount < this.#urlCount;
-    if (!hasUntriedUrl) {
+    if (!hasUntriedUrl && failure.isTransient) {
       this.onOutage?.(failure);
     }
     const outageMillis =
@@ -154,14 +180,36 @@ export class Failover {
     );
   }
 
-  /** Returns whether `error` rejected a token that the supplier has since replaced. */
-  async #isRenewed(error: unknown, call: Call | undefined): Promise<boolean> {
-    const isRejection = error instanceof NomadtreeError && error.code === "UNAUTHENTICATED";
-    if (!call || !isRejection || this.#hasRenewedToken) {
-      return false;
+  #switchNode(failure: NomadtreeError): void {
+    if (failure instanceof LinkError && failure.isTimeout) {
+      const maxCount = MAX_IDLE_TIMEOUT_DOUBLINGS * this.#urlCount;
+      this.timeoutCount = Math.min(this.timeoutCount + 1, maxCount);
     }
-    this.#hasRenewedToken = true;
-    return (await this.#getToken()) !== call.token;
+    this.endpoint.urlIndex++;
+  }
+
+  /**
+   * Throws a permanent `error`, unless another token or another node can succeed. Returns whether
+   * the supplier has replaced a rejected token.
+   */
+  async #handleRejection(error: NomadtreeError, call: Call | undefined): Promise<boolean> {
+    if (!call || error.code !== "UNAUTHENTICATED") {
+      throw error;
+    }
+    if (!this.#hasRenewedToken) {
+      this.#hasRenewedToken = true;
+      if ((await this.#getToken()) !== call.token) {
+        return true;
+      }
+    }
+    // One node can be wrong, because of its clock or its copy of the provider's keys.
+    const majorityCount = Math.floor(this.#distinctUrlCount / 2) + 1;
+    if (
+      this.#rejectingUrls.add(call.url).size >= Math.min(majorityCount, MAX_REJECTING_NODE_COUNT)
+    ) {
+      throw error;
+    }
+    return false;
   }
 
   async #getToken(): Promise<string> {

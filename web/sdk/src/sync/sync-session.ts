@@ -1,41 +1,70 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { dequal } from "dequal";
+import type { LinkEstimate } from "../generated/nomadtree/client/store_pb.js";
 import * as api from "../generated/nomadtree/v1/api_pb.js";
 import { NomadtreeError } from "../model/errors.js";
+import { MAX_TIMER_MILLIS } from "../model/waiting.js";
 import type { Verdict } from "../model/transaction.js";
 import type { SyncState, Upload } from "../state/sync-state.js";
-import { LinkError, sendRequest, ServerError, streamFrames, type Call } from "./connection.js";
+import {
+  isNodeReachable,
+  LinkError,
+  sendRequest,
+  ServerError,
+  streamFrames,
+  type Call,
+} from "./connection.js";
 import type { Failover } from "./failover.js";
+import { LinkEstimator } from "./link-estimator.js";
 import { SyncStream } from "./sync-stream.js";
-import type { TransferLimits } from "./transfer-limits.js";
 
 /** The requests of one sync. A session can be abandoned at any point. */
 export class SyncSession {
   /** The verdicts that this session received, in queue order. */
   readonly verdicts: Verdict[] = [];
+  readonly #link: LinkEstimator;
+  #storedEstimate: LinkEstimate;
   #hasStartedResend = false;
 
   constructor(
     private readonly state: SyncState,
     private readonly failover: Failover,
-    private readonly limits: TransferLimits,
     private readonly isUploadOnly: boolean,
-  ) {}
+  ) {
+    this.#storedEstimate = state.linkEstimate;
+    this.#link = new LinkEstimator(this.#storedEstimate);
+    failover.timeoutCount = this.#storedEstimate.timeoutCount;
+  }
+
+  /** Stores what the session has learned about the link, if that has changed. */
+  async storeEstimate(): Promise<void> {
+    const estimate = this.#link.toEstimate(this.failover.timeoutCount);
+    if (!dequal(estimate, this.#storedEstimate)) {
+      this.#storedEstimate = estimate;
+      await this.state.storeLinkEstimate(estimate);
+    }
+  }
 
   /** Sends one request, and returns whether the sync is complete. It needs the sync lock. */
   async sendNextRequest(call: Call): Promise<boolean> {
-    const upload = await this.state.createUpload(this.limits.uploadBytes);
+    await this.storeEstimate();
+    const upload = await this.state.createUpload(this.#link.uploadBytes);
     const { request, isLast } = upload;
     if (request.homeKey === 0n) {
       await this.#registerStore(call, request);
       return false;
     }
-    request.pageBytes = this.limits.pageBytes;
+    request.pageBytes = this.#link.pageBytes;
+    const remainingMillis = Math.max(1, Math.floor(call.getRemainingMillis()));
+    request.timeoutMillis = remainingMillis <= MAX_TIMER_MILLIS ? remainingMillis : 0;
     // The server may have committed any pending entry already. A download that contained the
     // effect of a pending transaction would show it twice.
     request.skipDownload = !isLast || this.isUploadOnly;
     try {
-      await this.#exchangeFrames(call, upload);
+      if (!(await this.#exchangeFrames(call, upload))) {
+        return false;
+      }
     } catch (error) {
       if (error instanceof NomadtreeError && (await this.#tryRecover(error, request))) {
         return false;
@@ -47,13 +76,10 @@ export class SyncSession {
       }
       throw error;
     }
-    this.limits.recordUpload();
     // A resumed download can have a watermark from before this session.
     const isReplicaCurrent = request.resumeToken.length === 0 && this.state.areVerdictsCovered;
     const isComplete = isLast && (this.isUploadOnly || isReplicaCurrent);
-    if (isComplete) {
-      this.limits.reset();
-    }
+    this.#link.recordReplyEnd(isComplete);
     return isComplete;
   }
 
@@ -68,14 +94,24 @@ export class SyncSession {
     this.failover.recordProgress();
   }
 
-  async #exchangeFrames(call: Call, upload: Upload): Promise<void> {
+  /** Returns false if the request was rejected for its size, and the next one is smaller. */
+  async #exchangeFrames(call: Call, upload: Upload): Promise<boolean> {
     const body = encodeUpload(upload);
     const stream = new SyncStream(upload, this.state, this.verdicts);
+    const syncCall = { ...call, uploadMillis: this.#link.getUploadMillis(body.length) };
+    const startMillis = performance.now();
+    const getElapsedMillis = () => performance.now() - startMillis;
+    let lastFrame: api.SyncFrame | undefined;
     try {
-      for await (const frame of streamFrames(call, "/v1/sync", body, api.SyncFrameSchema)) {
+      for await (const frame of streamFrames(syncCall, "/v1/sync", body, api.SyncFrameSchema)) {
+        if (!lastFrame) {
+          this.#link.recordReplyStart(body.length, getElapsedMillis());
+        }
+        lastFrame = frame;
+        syncCall.idleTimeoutMillis = call.idleTimeoutMillis + (frame.queued?.nextFrameMillis ?? 0);
         if (!stream.hasEnded && (await stream.processFrame(frame))) {
           this.failover.recordProgress();
-          this.limits.recordProgress();
+          this.#link.recordProgress();
         }
       }
       if (!stream.hasEnded) {
@@ -83,14 +119,47 @@ export class SyncSession {
       }
     } catch (error) {
       if (stream.hasEnded) {
-        return;
+        return true;
       }
-      if (error instanceof LinkError && !stream.hasAllVerdicts) {
-        this.limits.recordUploadDrop(body.length);
-      } else if (error instanceof LinkError && error.hasReplyStarted) {
-        this.limits.recordDownloadDrop();
+      const isTooLarge =
+        error instanceof ServerError && error.code === "LIMIT_EXCEEDED" && !lastFrame;
+      if (isTooLarge && upload.entries.length > 1 && this.#link.tryHalveUpload(body.length)) {
+        return false;
+      }
+      if (error instanceof LinkError && !error.hasReplyStarted) {
+        await this.#recordMissingReply(call, error, upload, body.length, getElapsedMillis());
+      } else if (error instanceof LinkError && !lastFrame?.queued && this.#link.recordDrop()) {
+        if (stream.hasAllVerdicts) {
+          this.#link.reducePages();
+        } else {
+          this.#link.reduceUploads(body.length);
+        }
       }
       throw error;
+    }
+    this.failover.recordReplyEnd(getElapsedMillis());
+    return true;
+  }
+
+  /**
+   * `fetch` does not tell a dropped upload from an outage, which must not shrink the batches, so a
+   * probe decides. After a long upload it would wait behind that upload's bytes, and is omitted.
+   */
+  async #recordMissingReply(
+    call: Call,
+    error: LinkError,
+    upload: Upload,
+    sentBytes: number,
+    elapsedMillis: number,
+  ): Promise<void> {
+    const link = this.#link;
+    if (error.isTimeout && link.isUploadLong(sentBytes, elapsedMillis)) {
+      link.recordUploadTimeout(sentBytes, elapsedMillis);
+    } else if (upload.entries.length > 0 && link.recordDrop() && (await isNodeReachable(call))) {
+      link.reduceUploads(sentBytes);
+      if (error.isTimeout) {
+        link.recordUploadTimeout(sentBytes, elapsedMillis);
+      }
     }
   }
 

@@ -6,7 +6,6 @@ import { SyncState } from "../state/sync-state.js";
 import type { Call } from "./connection.js";
 import { Failover, type Endpoint, type RequestOptions } from "./failover.js";
 import { SyncSession } from "./sync-session.js";
-import { TransferLimits } from "./transfer-limits.js";
 
 export interface SyncOptions extends RequestOptions {
   /** Only gets the verdicts. The replica and its watermark do not change. */
@@ -34,7 +33,6 @@ const SYNC_LOCK = "sync";
  * it. The lock is not held between requests, so a tab that waits out an outage blocks no other.
  */
 export class Synchronizer {
-  readonly #limits = new TransferLimits();
   readonly #closing = new AbortController();
   readonly #runningSyncs = new Set<Promise<unknown>>();
 
@@ -56,14 +54,21 @@ export class Synchronizer {
     const { local } = this;
     const failover = new Failover(this.endpoint, onOutage);
     const isUploadOnly = options.uploadOnly ?? false;
-    const session = new SyncSession(new SyncState(local), failover, this.#limits, isUploadOnly);
-    const sendNextRequest = async (call: Call) =>
-      (await local.storage.runLocked(
-        SYNC_LOCK,
-        () => session.sendNextRequest(call),
-        call.signal,
-      )) || undefined;
-    const running = failover.run(sendNextRequest, options, this.closingSignal);
+    const state = new SyncState(local);
+    const session = new SyncSession(state, failover, isUploadOnly);
+    const sendNextRequest = async (call: Call) => {
+      const send = (lostSignal?: AbortSignal) => {
+        state.lostLockSignal = lostSignal;
+        const signal = lostSignal ? AbortSignal.any([call.signal, lostSignal]) : call.signal;
+        return session.sendNextRequest({ ...call, signal });
+      };
+      const isComplete = await (local.storage.runPreemptible?.(SYNC_LOCK, send, call.signal) ??
+        local.storage.runLocked(SYNC_LOCK, () => send(), call.signal));
+      return isComplete || undefined;
+    };
+    const running = failover
+      .run(sendNextRequest, options, this.closingSignal)
+      .finally(() => session.storeEstimate());
     this.#runningSyncs.add(running);
     const isComplete = (await running.finally(() => this.#runningSyncs.delete(running))) ?? false;
     return {

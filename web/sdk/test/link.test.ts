@@ -1,0 +1,147 @@
+/** Slow links, proxies, queues and outages between a device and the real cluster. */
+import { create } from "@bufbuild/protobuf";
+import { sizeDelimitedEncode } from "@bufbuild/protobuf/wire";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { connect, createServer, type AddressInfo } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { expect, inject, onTestFinished, test } from "vitest";
+import { SyncFrameSchema } from "../src/generated/nomadtree/v1/api_pb.js";
+import { MemoryStorage, type Device, type NodeId } from "../src/index.js";
+import { FaultyLink } from "./faulty-link.js";
+import { createTree, openDevice, syncDevice } from "./fixtures.js";
+
+const SEGMENT_BYTES = 1400;
+
+/** Starts a TCP proxy of the first node, which uploads at 64 kbit/s once `isSlow` is set. */
+async function startShapedLink() {
+  const nodeUrl = new URL(inject("cluster").urls[0]);
+  const server = createServer((device) => {
+    const node = connect(Number(nodeUrl.port), nodeUrl.hostname);
+    const closeBoth = () => [device, node].forEach((socket) => socket.destroy());
+    node.on("error", closeBoth).pipe(device);
+    const forwardBytes = async () => {
+      for await (const part of device as AsyncIterable<Buffer>) {
+        for (let offset = 0; offset < part.length; offset += SEGMENT_BYTES) {
+          const segment = part.subarray(offset, offset + SEGMENT_BYTES);
+          await sleep(link.isSlow ? segment.length / 8 : 0);
+          node.write(segment);
+        }
+      }
+    };
+    void forwardBytes().then(closeBoth, closeBoth);
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  onTestFinished(() => void server.close());
+  const link = {
+    isSlow: false,
+    urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`],
+  };
+  return link;
+}
+
+async function queueOrders(device: Device, account: NodeId, count: number, byteCount: number) {
+  for (let index = 0; index < count; index++) {
+    const text = randomBytes(byteCount / 2).toString("hex");
+    await device.transact((tx) => tx.insert(account, "", { text }));
+  }
+}
+
+test("commits a large transaction at 64 kbit/s with what it learned before a restart", async () => {
+  const { openRep, acme } = await createTree();
+  const shaped = await startShapedLink();
+  const storage = new MemoryStorage();
+  const rep = await openRep({ urls: shaped.urls }, storage);
+  await queueOrders(rep, acme, 1, 100_000);
+  shaped.isSlow = true;
+  expect((await rep.sync({ timeoutMillis: 5000 })).verdicts).toEqual([]);
+  await rep.close();
+
+  const link = new FaultyLink();
+  const restarted = await openDevice({ urls: shaped.urls, fetch: link.fetch }, storage);
+
+  expect(await syncDevice(restarted)).toEqual(["committed"]);
+  expect(link.requests).toHaveLength(1);
+});
+
+test("divides an upload that a proxy rejects, and names the limit for one transaction", async () => {
+  const { openRep, acme } = await createTree();
+  const rep = await openRep({
+    fetch: async (url, init) =>
+      (init?.body as Uint8Array).length > 256 << 10
+        ? new Response("<h1>Too large</h1>", { status: 413 })
+        : fetch(url, init),
+  });
+  await queueOrders(rep, acme, 40, 50_000);
+
+  expect(await syncDevice(rep)).toEqual(Array(40).fill("committed"));
+
+  await queueOrders(rep, acme, 1, 300_000);
+  await expect(rep.sync()).rejects.toThrow(/size limit of a proxy/);
+  expect(rep.getPendingTransactions()).toHaveLength(1);
+});
+
+test("uploads the outbox in one request after an outage", async () => {
+  const { openRep, acme } = await createTree();
+  const link = new FaultyLink();
+  let remainingFailureCount = 0;
+  const rep = await openRep({
+    fetch: async (url, init) => {
+      const isDown = remainingFailureCount > 0;
+      remainingFailureCount -= isDown && init?.method === "POST" ? 1 : 0;
+      // The last failure's probe also meets the outage.
+      const isProbe = init?.method !== "POST";
+      return isDown || isProbe ? Promise.reject(new TypeError("no route")) : link.fetch(url, init);
+    },
+  });
+  await queueOrders(rep, acme, 20, 1000);
+  remainingFailureCount = 6;
+
+  expect(await syncDevice(rep)).toHaveLength(20);
+  expect(link.requests.at(-1)?.transactions).toHaveLength(20);
+});
+
+test("waits for as long as a queue status announces", async () => {
+  const { openRep } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  const status = create(SyncFrameSchema, {
+    kind: { case: "verdicts", value: {} },
+    queued: { position: 6000, nextFrameMillis: 60_000 },
+  });
+  link.requests.length = 0;
+  link.nextFaults.push(async (send) => {
+    const response = await send();
+    const body = new ReadableStream({
+      start: async (controller) => {
+        controller.enqueue(sizeDelimitedEncode(SyncFrameSchema, status));
+        await sleep(3500);
+        controller.enqueue(new Uint8Array(await response.arrayBuffer()));
+        controller.close();
+      },
+    });
+    return new Response(body, response);
+  });
+
+  await syncDevice(rep);
+
+  expect(link.requests).toHaveLength(1);
+  expect(link.requests[0]?.timeoutMillis).toBeGreaterThan(0);
+});
+
+test("syncs although one node rejects the token", async () => {
+  let rejectingUrl: unknown;
+  const rep = await openDevice({
+    fetch: (url, init) => {
+      const { origin } = new URL(url as string);
+      rejectingUrl ??= origin;
+      const headers = new Headers(init?.headers);
+      if (origin === rejectingUrl) {
+        headers.set("Authorization", "Bearer expired");
+      }
+      return fetch(url, { ...init, headers });
+    },
+  });
+
+  expect(await rep.sync({ timeoutMillis: 200_000 })).toMatchObject({ isComplete: true });
+});
