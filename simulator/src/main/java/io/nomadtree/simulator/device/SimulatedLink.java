@@ -11,6 +11,7 @@ import io.nomadtree.simulator.workload.FleetSettings.Link;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class SimulatedLink implements Connection {
   private long verdictDelayNanos;
   private long applyNanos;
   private int requestCount;
+  private int failedConnectCount;
   private int dropCount;
   private long uploadByteCount;
   private long downloadByteCount;
@@ -71,6 +73,7 @@ public final class SimulatedLink implements Connection {
         verdictDelayNanos / 1000,
         applyNanos / 1000,
         requestCount,
+        failedConnectCount,
         dropCount,
         uploadByteCount,
         downloadByteCount);
@@ -92,6 +95,11 @@ public final class SimulatedLink implements Connection {
       network.sync(call, request, frame -> receiveFrame(frame, frames, willDrop));
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    } catch (ConnectException e) {
+      // The request was not sent.
+      requestCount--;
+      failedConnectCount++;
+      throw e;
     } finally {
       waitNanos = measureWaitNanos();
       deliverFrames(frames, frameConsumer);

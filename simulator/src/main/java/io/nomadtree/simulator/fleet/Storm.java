@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.fleet;
 
 import io.nomadtree.server.cluster.LocalCluster;
+import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.plan.FleetPlan;
 import io.nomadtree.simulator.report.DeviceOutcome;
@@ -35,10 +36,12 @@ final class Storm {
   private final List<DeviceOutcome> outcomes = Collections.synchronizedList(new ArrayList<>());
   private final List<InjectedFault> faults = Collections.synchronizedList(new ArrayList<>());
   private final CountDownLatch drained = new CountDownLatch(1);
+  private final SlowReaders readers;
   private long startNanos;
   private double deviceCpuSeconds;
 
-  Storm(Testbed testbed, Progress progress) {
+  Storm(Testbed testbed, DeviceFactory devices, Progress progress) {
+    readers = new SlowReaders(testbed, devices, drained);
     workload = testbed.workload();
     cluster = testbed.cluster();
     this.progress = progress;
@@ -58,6 +61,7 @@ final class Storm {
     List<Parallel.Task> tasks = new ArrayList<>();
     tasks.add(() -> runFleet(fleet));
     tasks.add(() -> runOffice(office, rounds));
+    tasks.add(() -> readers.runReaders(startNanos));
     tasks.add(this::showProgress);
     workload.storm().faults().forEach(fault -> tasks.add(() -> injectFault(fault)));
     double startCpuSeconds = cluster.getServerCpuSeconds();
@@ -66,6 +70,7 @@ final class Storm {
     return new StormResult(
         List.copyOf(outcomes),
         List.copyOf(faults),
+        readers.getResult(),
         cluster.getServerCpuSeconds() - startCpuSeconds,
         deviceCpuSeconds);
   }

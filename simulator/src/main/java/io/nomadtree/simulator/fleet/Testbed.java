@@ -23,6 +23,7 @@ public record Testbed(LocalCluster cluster, Workload workload) {
             .withNodeCount(settings.nodeCount())
             .withShardCount(settings.shardCount())
             .withReplicaCount(settings.replicaCount())
+            .withTls(settings.usesTls())
             .withCpuList(settings.cpuList())
             .withJvmOptions(settings.jvmOptions());
     LocalCluster cluster = LocalCluster.start(workspace.resolve("cluster"), options);

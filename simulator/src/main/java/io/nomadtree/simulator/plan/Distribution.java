@@ -32,7 +32,9 @@ public final class Distribution {
 
   /** Returns {@code count} different indexes below {@code bound}, in random order. */
   public static int[] sampleDistinct(int count, int bound, RandomGenerator random) {
-    return random.ints(0, bound).distinct().limit(Math.min(count, bound)).toArray();
+    return bound == 0
+        ? new int[0]
+        : random.ints(0, bound).distinct().limit(Math.min(count, bound)).toArray();
   }
 
   public double getProbabilityBelow(int index) {

@@ -16,6 +16,8 @@ public record Report(
     long committedCount,
     long refusedCount,
     double syncsPerSecond,
+    double requestsPerSync,
+    double failedConnectsPerSync,
     double serverCpuSeconds,
     double deviceCpuSeconds,
     Percentiles syncLatencyMillis,
@@ -26,6 +28,7 @@ public record Report(
     Map<String, Map<String, Long>> backOfficeCounts,
     List<InjectedFault> faults,
     List<Double> commitGapMillis,
+    Readers readers,
     Check check,
     Map<String, Double> phaseSeconds,
     Workload workload,
@@ -45,6 +48,13 @@ public record Report(
       Percentiles startDelayMillis,
       Tally orders,
       Tally otherTransactions) {}
+
+  /**
+   * The slow and stalled readers. Those that neither completed nor were cut outlasted the storm.
+   *
+   * @param cutCount those whose download failed while they were reading
+   */
+  public record Readers(long startedCount, long completedCount, long cutCount, long byteCount) {}
 
   /** How orders survived conflicts, and why others failed. */
   public record Orders(long fallbackCount, long forwardedCount, Map<String, Long> failureCauses) {}

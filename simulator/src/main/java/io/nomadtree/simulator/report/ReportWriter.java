@@ -34,9 +34,11 @@ public final class ReportWriter {
         report.serverCpuSeconds());
     appendLine(
         text,
-        "Backlog: %s, at most %.0f devices",
+        "Backlog: %s, at most %.0f devices; %.2f requests and %.2f failed connects for each sync",
         report.backlog().isGrowing() ? "growing" : "not growing",
-        report.backlog().max());
+        report.backlog().max(),
+        report.requestsPerSync(),
+        report.failedConnectsPerSync());
     report.check().violations().stream().limit(10).forEach(line -> appendLine(text, "%s", line));
     appendLine(
         text,

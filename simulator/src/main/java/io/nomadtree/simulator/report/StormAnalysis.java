@@ -59,6 +59,8 @@ public final class StormAnalysis {
         transactions.committedCount(),
         transactions.refusedCount(),
         measureSyncsPerSecond(),
+        syncs.stream().mapToInt(sync -> sync.timing().requestCount()).average().orElse(0),
+        syncs.stream().mapToInt(sync -> sync.timing().failedConnectCount()).average().orElse(0),
         storm.serverCpuSeconds(),
         storm.deviceCpuSeconds(),
         fleet.waitMillis(),
@@ -69,6 +71,7 @@ public final class StormAnalysis {
         backOfficeCounts,
         storm.faults(),
         commitGapMillis,
+        storm.readers(),
         new Report.Check(
             check.violationCounts().getOrDefault(Promise.JUSTIFIED_REFUSAL, 0L),
             check.undecidedCount(),
@@ -93,6 +96,9 @@ public final class StormAnalysis {
           "%d syncs did not complete, such as that of %s (%s)"
               .formatted(
                   incomplete.size(), example.profile().getName(), example.outcome().error()));
+    }
+    if (storm.readers().cutCount() > 0) {
+      failures.add(storm.readers().cutCount() + " slow readers were cut off");
     }
     if (audit.lowestStock() < 0) {
       failures.add("stock fell to " + audit.lowestStock());

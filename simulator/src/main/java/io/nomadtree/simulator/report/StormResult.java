@@ -6,5 +6,6 @@ import java.util.List;
 public record StormResult(
     List<DeviceOutcome> outcomes,
     List<InjectedFault> faults,
+    Report.Readers readers,
     double serverCpuSeconds,
     double deviceCpuSeconds) {}

@@ -9,6 +9,7 @@ package io.nomadtree.simulator.report;
  * @param verdictWaitMicros the same, to the last verdict
  * @param verdictDelayMicros from the scheduled arrival to the last verdict, with the transfer time
  * @param applyMicros from the last byte until the device shows the new watermark
+ * @param failedConnectCount attempts that sent no request, which {@code requestCount} omits
  * @param uploadByteCount of the serialized requests, before compression
  */
 public record SyncTiming(
@@ -18,6 +19,7 @@ public record SyncTiming(
     long verdictDelayMicros,
     long applyMicros,
     int requestCount,
+    int failedConnectCount,
     int dropCount,
     long uploadByteCount,
     long downloadByteCount) {}

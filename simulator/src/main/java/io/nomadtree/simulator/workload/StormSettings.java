@@ -20,6 +20,7 @@ public record StormSettings(
     int maxConcurrentSyncCount,
     int syncTimeoutSeconds,
     List<Fault> faults,
+    List<ReaderSettings> readers,
     double pastReadShare) {
 
   public StormSettings {

@@ -56,7 +56,12 @@ public record Workload(
    * @param cpuList the cores of the nodes, as for taskset; empty means all
    */
   public record ClusterSettings(
-      int nodeCount, int shardCount, int replicaCount, String cpuList, List<String> jvmOptions) {
+      int nodeCount,
+      int shardCount,
+      int replicaCount,
+      boolean usesTls,
+      String cpuList,
+      List<String> jvmOptions) {
     public ClusterSettings {
       checkAtLeast("nodeCount", nodeCount, 1);
       checkAtLeast("shardCount", shardCount, 1);

@@ -107,7 +107,9 @@ class StormAnalysisTest {
         IntStream.range(0, 1000)
             .mapToObj(index -> createOutcome(index, getWaitMicros.applyAsLong(index)))
             .toList();
-    StormAnalysis analysis = new StormAnalysis(WORKLOAD, new StormResult(outcomes, faults, 0, 0));
+    StormAnalysis analysis =
+        new StormAnalysis(
+            WORKLOAD, new StormResult(outcomes, faults, new Report.Readers(0, 0, 0, 0), 0, 0));
     Report.Traffic traffic = analysis.measureTraffic(key -> (int) (key % 3), _ -> 0);
     return analysis.createReport(
         check,
@@ -123,7 +125,7 @@ class StormAnalysisTest {
     return new DeviceOutcome(
         index,
         "",
-        new SyncTiming(0, waitMicros, waitMicros, waitMicros, 0, 1, 0, 0, 0),
+        new SyncTiming(0, waitMicros, waitMicros, waitMicros, 0, 1, 0, 0, 0, 0),
         new UploadSummary(
             200,
             new Tally(3, 1, 0, 0, 0),
