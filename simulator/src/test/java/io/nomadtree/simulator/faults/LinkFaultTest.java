@@ -220,7 +220,7 @@ final class LinkFaultTest {
     HttpsURLConnection request =
         openRequest("/v1/nodes?node=" + path, cluster.getAdministratorToken());
 
-    assertThat(request.getResponseCode()).isEqualTo(404);
+    assertThat(request.getResponseCode()).isEqualTo(200);
   }
 
   @Test
