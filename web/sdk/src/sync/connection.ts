@@ -10,6 +10,7 @@ import { waitUnlessAborted } from "../model/waiting.js";
 import { decodeErrorCode } from "../wire/verdict-codec.js";
 
 const PROTOBUF_TYPE = "application/x-protobuf";
+const MAX_TIMER_DELAY_MILLIS = 250;
 
 /** The destination of one request. */
 export interface Call {
@@ -106,7 +107,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
   let hasReplyStarted = false;
   // The timer runs only while the SDK waits for the node, and not while it stores a frame.
   const waitForNode = async <T>(promise: Promise<T>, timeoutMillis = call.idleTimeoutMillis) => {
-    const timer = setTimeout(abort, timeoutMillis);
+    const cancelTimer = startIdleTimer(abort, timeoutMillis);
     try {
       return await waitUnlessAborted(promise, controller.signal);
     } catch (error) {
@@ -114,7 +115,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
       const message = isTimeout ? `the node was silent for ${timeoutMillis} ms` : getReason(error);
       throw new LinkError(message, { isTimeout, hasReplyStarted });
     } finally {
-      clearTimeout(timer);
+      cancelTimer();
     }
   };
   call.signal.throwIfAborted();
@@ -136,6 +137,22 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
     call.signal.removeEventListener("abort", abort);
     abort();
   }
+}
+
+/**
+ * Returns a function that cancels the timer. One that fires late means that this thread was busy or
+ * suspended, and the node's bytes can be waiting unread, so it starts once more.
+ */
+function startIdleTimer(onTimeout: () => void, timeoutMillis: number): () => void {
+  const dueMillis = performance.now() + timeoutMillis;
+  let timer = setTimeout(() => {
+    if (performance.now() - dueMillis < MAX_TIMER_DELAY_MILLIS) {
+      onTimeout();
+    } else {
+      timer = setTimeout(onTimeout, timeoutMillis);
+    }
+  }, timeoutMillis);
+  return () => clearTimeout(timer);
 }
 
 function createRequest({ url, token }: Call, path: string, body: Uint8Array) {
