@@ -10,15 +10,18 @@ import { waitUnlessAborted } from "../model/waiting.js";
 import { decodeErrorCode } from "../wire/verdict-codec.js";
 
 const PROTOBUF_TYPE = "application/x-protobuf";
-
-/** `fetch` reports no upload progress, so the first wait allows for a link of this speed. */
-const MIN_UPLOAD_BYTES_PER_MILLISECOND = 32;
+const MAX_TIMER_DELAY_MILLIS = 250;
 
 /** The destination of one request. */
 export interface Call {
   readonly url: string;
   readonly token: string;
-  readonly idleTimeoutMillis: number;
+  /** It is read before each wait for the node, so a consumer can change it between two frames. */
+  idleTimeoutMillis: number;
+  /** Added to the idle timeout until the reply begins, because `fetch` reports no upload progress. */
+  readonly uploadMillis: number;
+  /** Until the operation's timeout. It can be `Infinity`. */
+  readonly getRemainingMillis: () => number;
   readonly signal: AbortSignal;
   readonly fetch: typeof fetch;
 }
@@ -77,6 +80,26 @@ export async function* streamFrames<Desc extends DescMessage>(
   }
 }
 
+/** Returns whether the node answers a request without a body. */
+export async function isNodeReachable({
+  url,
+  fetch,
+  signal,
+  idleTimeoutMillis,
+}: Call): Promise<boolean> {
+  const probeSignal = AbortSignal.any([signal, AbortSignal.timeout(idleTimeoutMillis)]);
+  const probe = async () => {
+    const response = await fetch(joinUrl(url, "/health"), {
+      signal: probeSignal,
+      cache: "no-store",
+      redirect: "error",
+    });
+    await response.arrayBuffer();
+    return response.ok;
+  };
+  return waitUnlessAborted(probe(), probeSignal).catch(() => false);
+}
+
 async function* streamBody(call: Call, path: string, body: Uint8Array) {
   const request = createRequest(call, path, body);
   const controller = new AbortController();
@@ -84,7 +107,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
   let hasReplyStarted = false;
   // The timer runs only while the SDK waits for the node, and not while it stores a frame.
   const waitForNode = async <T>(promise: Promise<T>, timeoutMillis = call.idleTimeoutMillis) => {
-    const timer = setTimeout(abort, timeoutMillis);
+    const cancelTimer = startIdleTimer(abort, timeoutMillis);
     try {
       return await waitUnlessAborted(promise, controller.signal);
     } catch (error) {
@@ -92,7 +115,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
       const message = isTimeout ? `the node was silent for ${timeoutMillis} ms` : getReason(error);
       throw new LinkError(message, { isTimeout, hasReplyStarted });
     } finally {
-      clearTimeout(timer);
+      cancelTimer();
     }
   };
   call.signal.throwIfAborted();
@@ -100,7 +123,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
   try {
     const response = await waitForNode(
       call.fetch(request.url, { ...request.init, signal: controller.signal }),
-      call.idleTimeoutMillis + Math.round(body.length / MIN_UPLOAD_BYTES_PER_MILLISECOND),
+      call.idleTimeoutMillis + call.uploadMillis,
     );
     hasReplyStarted = true;
     if (response.status !== 200 || !isProtobuf(response)) {
@@ -114,6 +137,22 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
     call.signal.removeEventListener("abort", abort);
     abort();
   }
+}
+
+/**
+ * Returns a function that cancels the timer. One that fires late means that this thread was busy or
+ * suspended, and the node's bytes can be waiting unread, so it starts once more.
+ */
+function startIdleTimer(onTimeout: () => void, timeoutMillis: number): () => void {
+  const dueMillis = performance.now() + timeoutMillis;
+  let timer = setTimeout(() => {
+    if (performance.now() - dueMillis < MAX_TIMER_DELAY_MILLIS) {
+      onTimeout();
+    } else {
+      timer = setTimeout(onTimeout, timeoutMillis);
+    }
+  }, timeoutMillis);
+  return () => clearTimeout(timer);
 }
 
 function createRequest({ url, token }: Call, path: string, body: Uint8Array) {
@@ -132,19 +171,28 @@ function createRequest({ url, token }: Call, path: string, body: Uint8Array) {
     body: body as Uint8Array<ArrayBuffer>,
     redirect: "error",
   };
-  return { url: url.replace(/\/$/, "") + path, init };
+  return { url: joinUrl(url, path), init };
 }
 
-/** A reply of another type comes from a proxy or a captive portal, so it counts as transient. */
+function joinUrl(url: string, path: string): string {
+  return url.replace(/\/$/, "") + path;
+}
+
 async function parseError(response: Response): Promise<NomadtreeError> {
   const retryAfter = response.headers.get("Retry-After") ?? "";
   const detail = isProtobuf(response)
     ? fromBinary(ErrorDetailSchema, new Uint8Array(await response.arrayBuffer()))
-    : create(ErrorDetailSchema, {
-        code: ErrorCode.UNAVAILABLE,
-        message: `HTTP status ${response.status} without a nomadtree reply`,
-      });
+    : describeForeignReply(response.status);
   return new ServerError(detail, /^[0-9]{1,9}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0);
+}
+
+/** A reply from a proxy or a captive portal is transient, unless it rejects the size. */
+function describeForeignReply(status: number): ErrorDetail {
+  const [code, message] =
+    status === 413
+      ? [ErrorCode.LIMIT_EXCEEDED, "HTTP status 413: the request exceeds the size limit of a proxy"]
+      : [ErrorCode.UNAVAILABLE, `HTTP status ${status} without a nomadtree reply`];
+  return create(ErrorDetailSchema, { code, message });
 }
 
 function isProtobuf(response: Response): boolean {

@@ -3,6 +3,7 @@ package io.nomadtree.server.sync;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
@@ -19,11 +20,13 @@ import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * One sync request on the node that accepted it: the upload goes to the home shard in bounded
@@ -35,6 +38,7 @@ final class Sync {
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
   private final ReadServices services;
+  private final Duration maxWatermarkAge;
   private final Principal principal;
   private final SyncRequest request;
   private final List<SyncInput.SerializedTransaction> transactions;
@@ -47,8 +51,13 @@ final class Sync {
   private boolean isRevoked;
 
   private Sync(
-      ReadServices services, Principal principal, SyncInput input, NodeService.FrameSink sink) {
+      ReadServices services,
+      Duration maxWatermarkAge,
+      Principal principal,
+      SyncInput input,
+      NodeService.FrameSink sink) {
     this.services = services;
+    this.maxWatermarkAge = maxWatermarkAge;
     this.principal = principal;
     request = input.request();
     transactions = input.transactions();
@@ -56,7 +65,11 @@ final class Sync {
   }
 
   static CompletableFuture<Void> run(
-      ReadServices services, Principal principal, SyncInput input, NodeService.FrameSink sink) {
+      ReadServices services,
+      Duration maxWatermarkAge,
+      Principal principal,
+      SyncInput input,
+      NodeService.FrameSink sink) {
     SyncRequest request = input.request();
     if (request.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
       throw new NomadtreeException(
@@ -76,7 +89,8 @@ final class Sync {
               .formatted(request.getEpochOriginsCount(), Limits.MAX_EPOCH_ORIGINS));
     }
     KeepAliveSink keepAlive = new KeepAliveSink(sink, services.router().getScheduler());
-    CompletableFuture<Void> done = new Sync(services, principal, input, keepAlive).start();
+    CompletableFuture<Void> done =
+        new Sync(services, maxWatermarkAge, principal, input, keepAlive).start();
     keepAlive.start();
     return done.whenComplete((_, _) -> keepAlive.close());
   }
@@ -101,7 +115,8 @@ final class Sync {
             past -> {
               knownPast = past;
               minimumWatermark = Math.min(request.getMinimumWatermark(), past);
-              return Futures.repeat(Runnable::run, this::uploadNextChunk);
+              return Futures.repeat(Runnable::run, this::uploadNextChunk)
+                  .exceptionallyCompose(error -> skipHomeShard(download, Futures.toError(error)));
             })
         .thenCompose(
             _ -> {
@@ -116,8 +131,33 @@ final class Sync {
             });
   }
 
+  /**
+   * Goes on without the home shard if the device has nothing to upload, and the shard already has
+   * its pin, which also holds the history above any later watermark.
+   */
+  private CompletableFuture<Void> skipHomeShard(
+      CompletableFuture<Download> download, NomadtreeException error) {
+    if (!Futures.isShardUnavailable(error)
+        || !transactions.isEmpty()
+        || download.state() != Future.State.SUCCESS
+        || !download.resultNow().isRegistered()) {
+      return CompletableFuture.failedFuture(error);
+    }
+    return services
+        .clock()
+        .getEpochs()
+        .thenAccept(
+            current -> {
+              current.checkSyncEpoch(request.getEpoch());
+              epochs = current;
+            });
+  }
+
   /** A download that had to wait is admitted on the HTTP layer's thread, and must leave it. */
   private CompletableFuture<Void> runDownload(Download download) {
+    // An empty or idle scope has no newer commit, but its store's pin must still advance.
+    long oldestWatermark = knownPast - Timestamps.fromDurationMillis(maxWatermarkAge.toMillis());
+    minimumWatermark = Math.max(minimumWatermark, oldestWatermark);
     CompletableFuture<Void> admitted = sink.beginDownload();
     return admitted.thenComposeAsync(
         _ -> download.run(epochs, minimumWatermark, coveredShardIds, sink::send),

@@ -1,6 +1,7 @@
 package io.nomadtree.server.simulation;
 
 import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
@@ -100,6 +101,11 @@ public final class SimulatedProcess implements Environment, Transport {
   @Override
   public Executor getBulkPool() {
     return task -> scheduleTask(task, drawDelayMicros(2000));
+  }
+
+  @Override
+  public int getBulkThreadCount() {
+    return 2;
   }
 
   @Override
