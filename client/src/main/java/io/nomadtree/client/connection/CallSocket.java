@@ -2,7 +2,6 @@ package io.nomadtree.client.connection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.nomadtree.server.validation.Chain;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;

@@ -1,7 +1,6 @@
 package io.nomadtree.server.simulation;
 
 import com.google.protobuf.ByteString;
-import io.netty.channel.Channel;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;

@@ -2,7 +2,6 @@ package io.nomadtree.simulator.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nomadtree.cli.bulk.Report;
 import io.nomadtree.simulator.checker.CheckResult;
 import io.nomadtree.simulator.checker.Promise;
 import io.nomadtree.simulator.plan.FleetPlan;
