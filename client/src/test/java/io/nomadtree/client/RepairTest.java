@@ -14,6 +14,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.VerdictBatch;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,21 @@ class RepairTest extends DeviceTestBase {
     assertThat(secondCopies.get(0).transaction().getFirstAttempt()).isEqualTo(order);
     assertThat(secondCopies.get(0).insertedNodes()).containsExactly(line);
     assertThat(getRefusalIds()).isEmpty();
+  }
+
+  @Test
+  void retriesTheLatestAttemptOfAnEntryOfTheServersInbox() {
+    TransactionRecord first = device.getRefusals().get(0);
+    SavedTransaction amended =
+        device.retry(Retry.of(order, List.of(first)).skipOperation(2)).get(0);
+    syncWith(createVerdicts(createRefusal(amended.id(), 120)), createEnd(120));
+    TransactionRecord entry =
+        first.toBuilder().setLatestAttempt(device.getRefusals().get(0)).build();
+
+    for (TransactionId id : List.of(order, amended.id())) {
+      assertThat(Retry.of(id, List.of(entry)).getOriginals())
+          .containsExactly(amended.transaction());
+    }
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class Resolutions {
    * committed and nobody has resolved, in the order of the earliest attempts' verdicts.
    */
   public static List<TransactionRecord> listLatestAttempts(Collection<TransactionRecord> records) {
-    List<TransactionRecord> sorted = new ArrayList<>(records);
+    List<TransactionRecord> sorted = listAttempts(records);
     sorted.sort(Comparator.comparingLong(record -> record.getVerdict().getTimestamp()));
     Map<TransactionId, TransactionRecord> latestAttempts = new LinkedHashMap<>();
     Set<TransactionId> resolvedIds = new HashSet<>();
@@ -107,10 +107,21 @@ public final class Resolutions {
         .build();
   }
 
+  /** Returns {@code records}, and the attempts that entries of the server's inbox contain. */
+  private static List<TransactionRecord> listAttempts(Collection<TransactionRecord> records) {
+    List<TransactionRecord> attempts = new ArrayList<>(records);
+    for (TransactionRecord record : records) {
+      if (record.hasLatestAttempt()) {
+        attempts.add(record.getLatestAttempt());
+      }
+    }
+    return attempts;
+  }
+
   private static Map<TransactionId, TransactionId> mapFirstAttempts(
       Collection<TransactionRecord> records) {
     Map<TransactionId, TransactionId> firstAttempts = new HashMap<>();
-    for (TransactionRecord record : records) {
+    for (TransactionRecord record : listAttempts(records)) {
       firstAttempts.put(record.getTransaction().getId(), getFirstAttempt(record.getTransaction()));
     }
     return firstAttempts;

@@ -37,11 +37,11 @@ class DeviceSyncTest extends ClusterTestBase {
         .isEqualTo(cause.get("commitTimestamp"));
     assertThat(verdicts.get(0).at("/conflict/node").asText()).isEqualTo(rep.getId("~/west/acme"));
     assertThat(verdicts.subList(1, 3))
-        .allSatisfy(
-            verdict -> {
-              assertThat(verdict.get("dependsOn").asText()).isEqualTo(refused);
-              assertThat(verdict.get("conflict")).isEqualTo(verdicts.get(0).get("conflict"));
-            });
+        .map(verdict -> verdict.get("conflict"))
+        .containsOnly(verdicts.get(0).get("conflict"));
+    assertThat(verdicts.get(1).get("dependsOn").asText()).isEqualTo(refused);
+    // The office's write to the field that it reads comes before a failed predecessor's.
+    assertThat(verdicts.get(2).get("dependsOn").isNull()).isTrue();
     assertThat(rep.getChildNames("~/east")).isEmpty();
   }
 
