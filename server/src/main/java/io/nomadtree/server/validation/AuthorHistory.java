@@ -15,7 +15,7 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
   boolean isUnchanged(Fact fact, long base) {
     // A replayed operation relies on no predecessor, whose operations can have been pruned.
     long since = chain.isReplayed() ? chain.getCurrent().timestamp - 1 : base;
-    if (chain.findLastCommitted(fact, since, chain::isMispredicted) != null) {
+    if (chain.hasMispredicted(fact, since)) {
       return false;
     }
     return chain.isReplayed() ? isWrittenByTransaction(fact) : isWrittenByChain(fact, base);

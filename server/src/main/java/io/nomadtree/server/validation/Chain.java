@@ -131,6 +131,11 @@ public final class Chain {
   /** The operations that failed or are unpredicted, in order. */
   private final Deque<OwnOperation> divergentOperations = new ArrayDeque<>(0);
 
+  /** Those of them that failed or can be mispredicted. A guard that passes scans no others. */
+  private final Deque<OwnOperation> misleadingOperations = new ArrayDeque<>(0);
+
+  private final Map<Fact, Deque<OwnOperation>> misleadingOperationsByFact = new HashMap<>();
+
   private long lastPrunedTimestamp;
   private boolean isComplete;
   private int chunkLength;
@@ -278,7 +283,7 @@ public final class Chain {
   /** Returns the last operation of a failed pending predecessor that named {@code fact}. */
   @Nullable OwnOperation findLastFailed(Fact fact, Predicate<OwnOperation> condition) {
     return hasFailedPendingPredecessor()
-        ? findLast(getOperations(fact), own -> isFailedInView(own) && condition.test(own))
+        ? findLast(getMisleadingOperations(fact), own -> isFailedInView(own) && condition.test(own))
         : null;
   }
 
@@ -286,7 +291,27 @@ public final class Chain {
   @Nullable OwnOperation findLastCommitted(
       Fact fact, long base, Predicate<OwnOperation> condition) {
     requireOperationsAfter(base);
-    for (OwnOperation own : getOperations(fact).reversed()) {
+    return findLastCommitted(getOperations(fact), base, condition);
+  }
+
+  /** Returns whether a mispredicted operation above {@code base} named {@code fact}. */
+  boolean hasMispredicted(Fact fact, long base) {
+    requireOperationsAfter(base);
+    return findLastCommitted(getMisleadingOperations(fact), base, this::isMispredicted) != null;
+  }
+
+  /** Returns whether the view had an operation that failed or is mispredicted. */
+  boolean hasMisleadingOperation() {
+    requireOperationsAfter(getEffectiveBase());
+    updateIndex();
+    return findLast(
+            misleadingOperations, own -> isInView(own) && (own.hasFailed() || isMispredicted(own)))
+        != null;
+  }
+
+  private static @Nullable OwnOperation findLastCommitted(
+      Deque<OwnOperation> operations, long base, Predicate<OwnOperation> condition) {
+    for (OwnOperation own : operations.reversed()) {
       if (own.link().timestamp <= base) {
         break;
       }
@@ -318,7 +343,7 @@ public final class Chain {
   }
 
   /** Returns whether an own operation that took effect can have had another one in the view. */
-  boolean isMispredicted(OwnOperation own) {
+  private boolean isMispredicted(OwnOperation own) {
     return own.isForwarded() || own.hasUnexpectedOutcome(isCurrent(own));
   }
 
@@ -348,6 +373,11 @@ public final class Chain {
   private Deque<OwnOperation> getOperations(Fact fact) {
     updateIndex();
     return operationsByFact.getOrDefault(fact, new ArrayDeque<>(0));
+  }
+
+  private Deque<OwnOperation> getMisleadingOperations(Fact fact) {
+    updateIndex();
+    return misleadingOperationsByFact.getOrDefault(fact, new ArrayDeque<>(0));
   }
 
   private void loadPending() {
@@ -442,13 +472,19 @@ public final class Chain {
 
   private void index(Link link, int index, BiConsumer<Deque<OwnOperation>, OwnOperation> update) {
     OwnOperation own = new OwnOperation(link, index);
+    boolean isMisleading =
+        own.hasFailed() || own.isForwarded() || own.hasUnexpectedOutcome(/* isCurrent= */ false);
     for (Fact fact : own.listNamedFacts()) {
       update.accept(operationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
+      if (isMisleading) {
+        update.accept(
+            misleadingOperationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
+      }
     }
-    if (own.hasFailed()
-        || own.isForwarded()
-        || own.hasUnexpectedOutcome(/* isCurrent= */ false)
-        || own.isMergeWithChildren()) {
+    if (isMisleading) {
+      update.accept(misleadingOperations, own);
+    }
+    if (isMisleading || own.isMergeWithChildren()) {
       update.accept(divergentOperations, own);
     }
   }

@@ -34,10 +34,7 @@ record DiscardGuard(
   void checkSubtree(NodeId root, Observed observed) {
     try {
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
-      boolean needsAllFacts =
-          chain.isReplayed()
-              || chain.findLastDivergent(own -> own.hasFailed() || chain.isMispredicted(own))
-                  != null;
+      boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
       requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getBase()), observed);
     } catch (FailedGuard | Failure failure) {
       if (!hasHash(root, observed.hash())) {

@@ -38,6 +38,9 @@ final class EndingGuards {
   private final ReferenceGuard references;
   private final List<Expansion> expansions = new ArrayList<>(0);
 
+  /** No operation of the current transaction below this index sets a field of an ensured node. */
+  private int ensuredSetSearchIndex;
+
   EndingGuards(
       TreeFacts tree,
       TreeEffects effects,
@@ -57,6 +60,7 @@ final class EndingGuards {
 
   void beginTransaction() {
     expansions.clear();
+    ensuredSetSearchIndex = 0;
   }
 
   List<Expansion> getExpansions() {
@@ -112,9 +116,14 @@ final class EndingGuards {
   /** Released SDKs expanded mergeWithChildren on the device, and copied fields with sets. */
   private boolean hasSetEnsuredNode() {
     List<Operation> operations = chain.getCurrent().transaction.getOperationsList();
-    return operations.subList(0, chain.getOperationIndex()).stream()
-        .filter(operation -> operation.hasSet() || operation.hasRepoint())
-        .anyMatch(operation -> DecodedOperation.listNamedNodes(operation).getFirst().isEnsured());
+    for (; ensuredSetSearchIndex < chain.getOperationIndex(); ensuredSetSearchIndex++) {
+      Operation operation = operations.get(ensuredSetSearchIndex);
+      if ((operation.hasSet() || operation.hasRepoint())
+          && DecodedOperation.listNamedNodes(operation).getFirst().isEnsured()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Writes one tombstone for each partition, so the effects do not grow with the subtree. */

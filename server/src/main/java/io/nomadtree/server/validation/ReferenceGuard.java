@@ -3,18 +3,19 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Keeps a delete or merge from ending the target of a live reference that its author missed. */
 record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHistory author) {
-  /** Each source costs a lock on its partition, so a round reads only this many. */
-  private static final int SOURCES_PER_ROUND = 256;
+  /** Each source costs a lock on its partition, so a round at most doubles those read. */
+  private static final int MIN_SOURCES_PER_ROUND = 256;
 
   /** Returns the timestamp above which a reference can break the guard. */
   long getOldestUnseenTimestamp() {
@@ -30,17 +31,29 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
     List<TreeFacts.Reference> newestFirst = new ArrayList<>(references);
     newestFirst.sort(Comparator.comparing(TreeFacts.Reference::writer, Writer.ORDER).reversed());
     List<Fact> unseen = new ArrayList<>();
+    Map<NodeId, Map<NodeId, List<Fact>>> fieldsBySource = new HashMap<>();
     for (int i = 0; i < newestFirst.size(); i++) {
       TreeFacts.Reference reference = newestFirst.get(i);
       if (!unseen.isEmpty() && newestFirst.get(i - 1).writer().isAfter(reference.writer())) {
         break;
       }
       try {
-        unseen.addAll(listUnseenFields(reference, isDiscarded));
+        fieldsBySource
+            .computeIfAbsent(
+                reference.source(),
+                source -> remains(source, isDiscarded) ? readReferenceFields(source) : Map.of())
+            .getOrDefault(reference.target(), List.of())
+            .stream()
+            .filter(field -> isUnseen(field, reference.writer()))
+            .forEach(unseen::add);
       } catch (MissingFact missing) {
+        int endIndex = Math.min(newestFirst.size(), i + Math.max(i, MIN_SOURCES_PER_ROUND));
         MissingFact.forEach(
-            newestFirst.subList(i, Math.min(newestFirst.size(), i + SOURCES_PER_ROUND)),
-            later -> tree.listFieldNames(later.source()));
+            newestFirst.subList(i, endIndex).stream()
+                .map(TreeFacts.Reference::source)
+                .distinct()
+                .toList(),
+            tree::listFieldNames);
         throw missing;
       }
     }
@@ -52,30 +65,33 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
     }
   }
 
-  /** Returns the fields that still hold {@code reference}, if its author has not seen them. */
-  private List<Fact> listUnseenFields(
-      TreeFacts.Reference reference, Predicate<NodeId> isDiscarded) {
-    NodeId source = reference.source();
+  private boolean remains(NodeId source, Predicate<NodeId> isDiscarded) {
     if (tree.getHistory(source).isEmpty()) {
       tree.confirmAbsent(source);
     }
-    if (!history.isLive(source) || isDiscarded.test(source)) {
-      return List.of();
-    }
-    Value target = Values.ofLiveReference(reference.target());
-    List<Fact> unseen = new ArrayList<>(0);
+    return history.isLive(source) && !isDiscarded.test(source);
+  }
+
+  /** Returns the fields of the live {@code source} that hold a live reference, by target. */
+  private Map<NodeId, List<Fact>> readReferenceFields(NodeId source) {
+    Map<NodeId, List<Fact>> fieldsByTarget = new HashMap<>();
     BatchingTree.readFields(tree, source, tree.listFieldNames(source))
         .forEach(
             (name, value) -> {
-              Fact fact = Fact.ofField(source, name);
-              if (Values.areEqual(value, target)
-                  && !getWriter(fact).isAfter(reference.writer())
-                  && !reference.writer().isAfter(getWriter(fact))
-                  && !author.isUnchanged(fact, chain.getEffectiveBase())) {
-                unseen.add(fact);
+              if (Values.isLiveReference(value)) {
+                fieldsByTarget
+                    .computeIfAbsent(
+                        NodeId.of(value.getReference().getNode()), _ -> new ArrayList<>(1))
+                    .add(Fact.ofField(source, name));
               }
             });
-    return unseen;
+    return fieldsByTarget;
+  }
+
+  /** Returns whether {@code field} still holds what {@code writer} wrote, and is not unchanged. */
+  private boolean isUnseen(Fact field, Writer writer) {
+    return Writer.ORDER.compare(getWriter(field), writer) == 0
+        && !author.isUnchanged(field, chain.getEffectiveBase());
   }
 
   private Writer getWriter(Fact field) {
