@@ -184,6 +184,26 @@ class ProtocolScriptTest extends ScriptedTestBase {
     assertThat(outcomes).hasSize(2);
   }
 
+  @Test
+  void refusesAddToDeletedNodeOnlyIfSimultaneousEnsureReopensItLater() {
+    NodeId parent = insertOnShard(3, NodeId.ROOT);
+    SimulatedDevice other = addDeviceOnShard(1);
+    rep = addDeviceOnShard(2);
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int leadMillis = -RACE_MILLIS; leadMillis <= RACE_MILLIS; leadMillis += 5) {
+      String name = "child" + leadMillis;
+      NodeId child = shareEnsured(parent, name);
+      commit(office, tx -> tx.delete(child));
+      TransactionId ensure = other.getDevice().transact(tx -> tx.ensure(parent, name)).id();
+      TransactionId add = queue(tx -> tx.add(child, "count", 1));
+      race(other, leadMillis);
+      boolean isEnsureFirst = isDecidedFirst(other, ensure, add);
+      assertThat(getVerdict(add).hasConflict()).isNotEqualTo(isEnsureFirst);
+      outcomes.add(isEnsureFirst);
+    }
+    assertThat(outcomes).hasSize(2);
+  }
+
   /** Syncs {@code rival} and, {@code leadMillis} later, the rep, on slow disks. */
   private void race(SimulatedDevice rival, int leadMillis) {
     simulation.getNodes().forEach(node -> node.setSchedulerDelay("raft-log", 20));

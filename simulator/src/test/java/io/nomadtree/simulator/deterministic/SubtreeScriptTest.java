@@ -20,6 +20,15 @@ import org.junit.jupiter.api.Test;
 /** The guards of expectChildren and delete against the author's own queue. */
 class SubtreeScriptTest extends ScriptedTestBase {
   @Test
+  void commitsDeleteOfOwnMoveAfterUnseenDeleteOfSibling() {
+    NodeId notes = shareEnsured(bolt, "notes");
+    commit(office, tx -> tx.delete(notes));
+    queue(tx -> tx.move(contact, bolt));
+
+    assertCommitted(queue(tx -> tx.delete(bolt)));
+  }
+
+  @Test
   void downloadsOnlyLastIntervalOfNodeThatWasEnsuredTwice() {
     NodeId orders = NodeId.ofEnsured(acme, "orders");
     commit(office, tx -> tx.insert(tx.ensure(acme, "orders"), "old", Map.of()));

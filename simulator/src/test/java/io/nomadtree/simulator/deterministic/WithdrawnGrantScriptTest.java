@@ -131,6 +131,16 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
     assertInvalid(second, ErrorCode.HISTORY_PRUNED);
   }
 
+  @Test
+  void deniesDeleteOfOwnPendingNodeThatHoldsOtherData() {
+    queue(tx -> tx.move(contact, tx.insert(acme, "archive", Map.of())));
+    upload(rep);
+    TransactionId delete = queue(tx -> tx.delete(tx.resolve("/west/acme/archive")));
+    withdrawWest();
+
+    assertInvalid(delete, ErrorCode.NOT_AUTHORIZED);
+  }
+
   private void withdrawWest() {
     rep.setPrincipal(new Principal("west-rep", false, List.of("/east"), List.of(), List.of()));
   }
