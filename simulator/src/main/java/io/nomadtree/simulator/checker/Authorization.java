@@ -104,7 +104,7 @@ final class Authorization {
    * after {@code write}.
    */
   boolean canPossiblyRead(Write write, ModelNode node) {
-    List<Grants> allGrants = history.getGrantsOfAuthors(entry);
+    List<Grants> allGrants = history.getGrantsOfAuthors(entry, Long.MAX_VALUE);
     return LongStream.of(Long.MAX_VALUE, write.getTimestamp(), write.getTimestamp() - 1)
         .mapToObj(timestamp -> getPathAt(node, timestamp))
         .anyMatch(
@@ -151,7 +151,11 @@ final class Authorization {
     if (path != null) {
       byToken = checkGrants(sentGrants, sentGrants, requirement, path);
       byRecordedGrants =
-          checkGrants(history.getGrantsOfAuthors(entry), pinnedGrants, requirement, path);
+          checkGrants(
+              history.getGrantsOfAuthors(entry, entry.getVerdictTimeNanos()),
+              pinnedGrants,
+              requirement,
+              path);
     }
     Certainty byPin = byRecordedGrants.or(Certainty.of(isOwnPending(requirement.node()), true));
     return byToken

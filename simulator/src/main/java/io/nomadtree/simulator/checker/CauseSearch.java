@@ -88,10 +88,10 @@ final class CauseSearch {
   }
 
   /**
-   * Returns the other causes that are allowed because the guard can have held a shared counter
-   * lock: the writes of step 1 at {@code timestamp}, and those at or below the base.
+   * Returns the causes that a shared counter lock allows too. Under one, the server can miss the
+   * writes of concurrent uploads, but none that was acknowledged before this transaction was sent.
    */
-  List<Cause> listSharedLockCauses(long timestamp) {
+  List<Cause> listSharedLockCauses() {
     Operation operation = chain.getOperation();
     boolean isRangeGuard =
         failure.kind() == GuardFailure.BOUND_BROKEN
@@ -101,14 +101,19 @@ final class CauseSearch {
       return List.of();
     }
     Fact counter = failure.facts().iterator().next();
-    FactHistory history = tree.getHistory(counter);
-    return Stream.concat(
-            history.getVersions(Math.max(timestamp - 1, chain.getBase()), timestamp).stream(),
-            history.getVersions(chain.getEffectiveBase(), chain.getBase()).stream())
-        .filter(version -> isOtherChange(version) && isAdverse(counter, version))
-        .map(version -> createRefusal(List.of(version.write())))
-        .distinct()
-        .toList();
+    List<Cause> causes = new ArrayList<>();
+    for (Version version :
+        tree.getHistory(counter).getVersionsAbove(chain.getEffectiveBase()).reversed()) {
+      if (isOtherChange(version) && isAdverse(counter, version)) {
+        Write write = version.write();
+        causes.add(createRefusal(List.of(write)));
+        if (!write.isRelative()
+            || write.transaction().getVerdictTimeNanos() < chain.getEntry().getSendTimeNanos()) {
+          break;
+        }
+      }
+    }
+    return causes;
   }
 
   /** Step 1. */

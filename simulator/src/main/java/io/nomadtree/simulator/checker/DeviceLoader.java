@@ -6,10 +6,12 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ final class DeviceLoader {
   private final Findings findings;
   private final DeviceEntry device;
   private final Map<TransactionId, TransactionEntry> sentTransactions = new HashMap<>();
+
+  /** The last verdict that the device received for each transaction, of any epoch. */
+  private final Map<TransactionId, Verdict> lastVerdicts = new HashMap<>();
+
+  /** The commits of the device that this epoch lacks so far. */
+  private final Set<TransactionEntry> lostCommits = new LinkedHashSet<>();
 
   /** The tokens since the last completed sync. The last is the current one. */
   private final List<Grants> recentGrants = new ArrayList<>();
@@ -46,7 +54,7 @@ final class DeviceLoader {
   void addEvent(HistoryEvent event) {
     switch (event.getKindCase()) {
       case CREDENTIALS -> {
-        recentGrants.add(history.addCredentials(event.getCredentials()));
+        recentGrants.add(history.addCredentials(event.getCredentials(), getEarliestTime(event)));
         grantsByTimeNanos.put(event.getTimeNanos(), recentGrants.getLast());
       }
       case UPLOAD -> addUpload(event.getUpload(), getEarliestTime(event));
@@ -82,14 +90,34 @@ final class DeviceLoader {
       sentTransactions.put(sent.getId(), entry);
       if (canHaveEffect) {
         entry.addSend(sender, timeNanos);
-        entry.addUpload(
-            requestEpoch, upload.getFailedNoncesList().contains(sent.getId().getNonce()));
+        boolean isListedAsFailed = upload.getFailedNoncesList().contains(sent.getId().getNonce());
+        entry.addUpload(requestEpoch, isListedAsFailed);
+        checkFailedList(entry, isListedAsFailed);
       }
     }
     if (canHaveEffect) {
       history.addPinRequest(
           upload.getHomeKey(),
           new HistoryIndex.PinRequest(device, timeNanos, upload.getOldestBase()));
+    }
+  }
+
+  /** Checks that a resend after a restore is listed as failed if and only if it had failed. */
+  private void checkFailedList(TransactionEntry entry, boolean isListedAsFailed) {
+    Verdict last = lastVerdicts.get(entry.getId());
+    if (last != null
+        && requestEpoch != 0
+        && history.isCurrentEpoch(requestEpoch)
+        && !history.holdsVerdict(last)
+        && isListedAsFailed == (last.getStatus() == VerdictStatus.COMMITTED)) {
+      findings.report(
+          Promise.EXACTLY_ONCE,
+          "%s resends %s as %s, but its verdict was %s"
+              .formatted(
+                  device.getName(),
+                  entry,
+                  isListedAsFailed ? "failed" : "not failed",
+                  last.getStatus()));
     }
   }
 
@@ -103,10 +131,15 @@ final class DeviceLoader {
                   device.getName(), Identifiers.formatTransactionId(verdict.getTransaction())));
       return;
     }
+    lastVerdicts.put(entry.getId(), verdict);
     if (!history.holdsVerdict(verdict)) {
       entry.addLostVerdict(verdict.getEpoch());
+      if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+        lostCommits.add(entry);
+      }
       return;
     }
+    lostCommits.remove(entry);
     Verdict first = entry.hasVerdict() ? entry.getVerdict() : verdict;
     findings.addCount(Counter.REPEATED_VERDICTS, entry.hasVerdict() ? 1 : 0);
     boolean isEqual = Verdicts.areEqual(first, verdict);
@@ -153,6 +186,12 @@ final class DeviceLoader {
           "device " + device.getName() + " recorded the end of a sync without its start");
     }
     requireWatermark(replica, highestCommitTimestamp, "its own commit");
+    for (TransactionEntry lost : lostCommits) {
+      findings.report(
+          Promise.DURABLE_ORDER,
+          device.getName() + " completed a sync after a restore without resending " + lost);
+    }
+    lostCommits.clear();
     findings.addCount(Counter.SYNCS, 1);
     history.addObservation(
         new Observation.Replica(

@@ -6,14 +6,12 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,21 +30,11 @@ final class DisplayChecker {
   private final HistoryIndex history;
   private final ModelTree tree;
   private final Findings findings;
-  private final Set<TransactionId> committedFirstAttempts = new HashSet<>();
 
   DisplayChecker(HistoryIndex history, ModelTree tree, Findings findings) {
     this.history = history;
     this.tree = tree;
     this.findings = findings;
-  }
-
-  /** Checks that the work of a committed retry has not committed before. */
-  void checkAttempt(Chain chain) {
-    TransactionEntry first = chain.getEntry().getFirstAttempt();
-    if (!first.equals(chain.getEntry())
-        && (first.isCommitted() || !committedFirstAttempts.add(first.getId()))) {
-      report(chain, Promise.EXACTLY_ONCE, "another attempt of " + first + " has committed");
-    }
   }
 
   /** Checks the chain's next operation, before it is applied. */
@@ -261,7 +249,8 @@ final class DisplayChecker {
       return createDisplay(chain.getEntry(), chain.getTransaction(), chain.getIndex());
     }
     Operation original = operation.toBuilder().clearIsReplayed().build();
-    for (TransactionEntry attempt : history.listAttempts(chain.getEntry().getFirstAttempt())) {
+    for (TransactionEntry attempt :
+        history.listAttempts(chain.getTransaction().getFirstAttempt())) {
       Transaction content = attempt.decodeContent();
       int index = content.getOperationsList().indexOf(original);
       if (index >= 0) {

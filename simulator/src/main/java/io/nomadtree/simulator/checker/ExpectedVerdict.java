@@ -75,15 +75,12 @@ final class ExpectedVerdict {
   }
 
   /**
-   * Returns the verdicts that a shared counter lock allows as well. Of those that name a conflict,
-   * it lists only the ones at {@code conflictTimestamp}. Call it before the tree changes.
+   * Returns the verdicts that a shared counter lock allows too. Call it before the tree changes.
    */
-  List<Option> listSharedLockAlternatives(long conflictTimestamp) {
+  List<Option> listSharedLockAlternatives() {
     return causeSearch == null
         ? List.of()
-        : causeSearch.listSharedLockCauses(conflictTimestamp).stream()
-            .map(this::createGuardVerdict)
-            .toList();
+        : causeSearch.listSharedLockCauses().stream().map(this::createGuardVerdict).toList();
   }
 
   /** Adds the chain's next operation, before it is applied. */

@@ -25,13 +25,7 @@ final class FactHistory {
 
   /** Returns the versions above {@code timestamp}, oldest first. */
   List<Version> getVersionsAbove(long timestamp) {
-    return getVersions(timestamp, Long.MAX_VALUE);
-  }
-
-  /** Returns the versions with {@code afterTimestamp < timestamp <= lastTimestamp}. */
-  List<Version> getVersions(long afterTimestamp, long lastTimestamp) {
-    int start = countVersionsUpTo(afterTimestamp);
-    return versions.subList(start, Math.max(start, countVersionsUpTo(lastTimestamp)));
+    return versions.subList(countVersionsUpTo(timestamp), versions.size());
   }
 
   @Nullable Write findLastWrite() {

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +25,21 @@ final class HistoryIndex {
   private final Map<TransactionId, List<TransactionEntry>> transactions = new LinkedHashMap<>();
 
   private final Map<Credentials, Grants> grantsByCredentials = new HashMap<>();
-  private final Map<String, List<Grants>> grantsByAuthor = new HashMap<>();
+  private final Map<String, Map<Grants, Long>> firstUseTimesByAuthor = new HashMap<>();
   private final Map<Long, List<PinRequest>> pinRequestsByHomeKey = new HashMap<>();
   private final List<Observation> observations = new ArrayList<>();
   private final List<Resolution> resolutions = new ArrayList<>();
 
   private final Map<TransactionId, ViewEvent> views = new HashMap<>();
-  private final Map<TransactionEntry, List<TransactionEntry>> retriesByFirstAttempt =
-      new HashMap<>();
+
   private final Epochs epochs;
   private final int epoch;
 
   /** This epoch and its ancestors, each with the last timestamp that this one inherits. */
   private final Map<Integer, Long> epochLimits;
+
+  /** By the ID of their first attempt. Null until the replay meets a retry. */
+  private @Nullable Map<TransactionId, List<TransactionEntry>> attempts;
 
   HistoryIndex(Epochs epochs, int epoch) {
     this.epochs = epochs;
@@ -84,20 +88,21 @@ final class HistoryIndex {
     return views.get(id);
   }
 
-  /** Links {@code retry} to its first attempt, if the history has that. */
-  void addRetry(TransactionEntry retry, TransactionId firstAttemptId) {
-    TransactionEntry first = findTransaction(firstAttemptId);
-    if (first != null) {
-      retry.setFirstAttempt(first);
-      retriesByFirstAttempt.computeIfAbsent(first, _ -> new ArrayList<>()).add(retry);
+  /** Returns all attempts of one piece of work that were sent, also those that a restore lost. */
+  List<TransactionEntry> listAttempts(TransactionId firstAttempt) {
+    if (attempts == null) {
+      attempts = new HashMap<>();
+      for (TransactionEntry entry : transactions.values().stream().flatMap(List::stream).toList()) {
+        Transaction content = entry.decodeContent();
+        if (content.hasFirstAttempt()) {
+          attempts.computeIfAbsent(content.getFirstAttempt(), _ -> new ArrayList<>()).add(entry);
+        }
+      }
     }
-  }
-
-  /** Returns the attempts of one piece of work that have been replayed, newest first. */
-  List<TransactionEntry> listAttempts(TransactionEntry first) {
-    List<TransactionEntry> attempts = new ArrayList<>(List.of(first));
-    attempts.addAll(retriesByFirstAttempt.getOrDefault(first, List.of()));
-    return attempts.reversed();
+    return Stream.concat(
+            Stream.ofNullable(findTransaction(firstAttempt)),
+            attempts.getOrDefault(firstAttempt, List.of()).stream())
+        .toList();
   }
 
   /** Returns the entry for this ID and content, which it creates if there is none. */
@@ -140,23 +145,21 @@ final class HistoryIndex {
   }
 
   /** Returns the grants of {@code credentials}: the same object for equal credentials. */
-  Grants addCredentials(Credentials credentials) {
-    return grantsByCredentials.computeIfAbsent(
-        credentials,
-        _ -> {
-          Grants grants = new Grants(credentials);
-          grantsByAuthor.computeIfAbsent(grants.getAuthor(), _ -> new ArrayList<>()).add(grants);
-          return grants;
-        });
+  Grants addCredentials(Credentials credentials, long timeNanos) {
+    Grants grants = grantsByCredentials.computeIfAbsent(credentials, Grants::new);
+    firstUseTimesByAuthor
+        .computeIfAbsent(grants.getAuthor(), _ -> new LinkedHashMap<>())
+        .merge(grants, timeNanos, Math::min);
+    return grants;
   }
 
-  /** Returns every token that the senders of {@code entry} ever had. */
-  List<Grants> getGrantsOfAuthors(TransactionEntry entry) {
-    List<Grants> allGrants = new ArrayList<>();
-    for (TransactionEntry.Sender sender : entry.getSenders()) {
-      allGrants.addAll(grantsByAuthor.getOrDefault(sender.grants().getAuthor(), List.of()));
-    }
-    return allGrants;
+  /** Returns every token that the senders of {@code entry} had before {@code timeNanos}. */
+  List<Grants> getGrantsOfAuthors(TransactionEntry entry, long timeNanos) {
+    return entry.getSubjects().stream()
+        .flatMap(author -> firstUseTimesByAuthor.getOrDefault(author, Map.of()).entrySet().stream())
+        .filter(firstUse -> firstUse.getValue() < timeNanos)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   void addPinRequest(long homeKey, PinRequest request) {

@@ -3,7 +3,6 @@ package io.nomadtree.simulator.checker;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +31,12 @@ final class Replay {
     List<TransactionEntry> commits =
         entries.stream().filter(TransactionEntry::isCommitted).toList();
     VerdictChecker verdictChecker =
-        new VerdictChecker(history, tree, new DisplayChecker(history, tree, findings), findings);
+        new VerdictChecker(
+            history,
+            tree,
+            new DisplayChecker(history, tree, findings),
+            new RetryChecker(history, findings),
+            findings);
     RealTimeOrderChecker orderChecker = new RealTimeOrderChecker(commits, findings);
     FreshnessChecker freshness = new FreshnessChecker(commits, findings);
     ObservationChecker observationChecker =
@@ -51,7 +55,7 @@ final class Replay {
       Transaction transaction = entry.decodeContent();
       entry.setHeader(transaction);
       if (transaction.hasFirstAttempt()) {
-        history.addRetry(entry, transaction.getFirstAttempt());
+        entry.setFirstAttempt(history.findTransaction(transaction.getFirstAttempt()));
       }
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
@@ -122,7 +126,7 @@ final class Replay {
 
   private void checkBase(Chain chain) {
     TransactionEntry entry = chain.getEntry();
-    if (entry.getVerdict().getStatus() != VerdictStatus.INVALID
+    if (!Verdicts.isIndependentOfTree(entry.getVerdict())
         && entry.getTimestamp() <= chain.getBase()) {
       findings.report(
           Promise.EXACTLY_ONCE,
@@ -132,7 +136,7 @@ final class Replay {
 
   /** Checks the timestamp against that of the predecessor, and links the two entries. */
   private void linkPredecessor(TransactionEntry entry, Transaction transaction) {
-    boolean isInvalid = entry.getVerdict().getStatus() == VerdictStatus.INVALID;
+    boolean isInvalid = Verdicts.isIndependentOfTree(entry.getVerdict());
     TransactionEntry predecessor = findPredecessor(transaction);
     if (predecessor == null) {
       if (!isInvalid && transaction.getPredecessorNonce() != 0) {
@@ -143,7 +147,13 @@ final class Replay {
         findings.report(
             Promise.EXACTLY_ONCE, entry + " is not above its predecessor, " + predecessor);
       }
-    } else if (predecessor.hasVerdict() && entry.sharesStoreWith(predecessor)) {
+    } else if (!predecessor.hasVerdict()) {
+      if (!predecessor.canHaveUnknownVerdict()) {
+        findings.report(
+            Promise.DURABLE_ORDER,
+            entry + " follows " + predecessor + ", which was not resent after a restore");
+      }
+    } else if (entry.sharesStoreWith(predecessor)) {
       entry.setPredecessor(predecessor);
     }
   }
@@ -162,14 +172,26 @@ final class Replay {
       // All attempts count as resolved with the first.
       write = tree.findResolve(entry.getFirstAttempt().getId());
     }
-    if (write == null || !Verdicts.namesWrite(resolvedBy, write)) {
+    if (write == null
+        || !Verdicts.namesWrite(resolvedBy, write)
+        || resolution.getDismissed() != isDismissal(write)) {
       findings.reportAt(
           resolvedBy.getCommitTimestamp(),
           Promise.EXACTLY_ONCE,
-          "%s is not the operation that resolved transaction %s"
+          "%s is not the operation that %s transaction %s"
               .formatted(
                   Verdicts.formatOperation(resolvedBy),
+                  resolution.getDismissed() ? "dismissed" : "retried",
                   Identifiers.formatTransactionId(resolution.getTransaction())));
     }
+  }
+
+  private static boolean isDismissal(Write resolve) {
+    return resolve
+        .transaction()
+        .decodeContent()
+        .getOperations(resolve.operationIndex())
+        .getResolve()
+        .getDismissed();
   }
 }

@@ -54,6 +54,7 @@ final class TransactionEntry {
   private long storeSecret;
   private boolean namesPredecessor;
   private long effectiveBase;
+  private List<Write> conflictWrites = List.of();
   private @Nullable TransactionEntry firstAttempt;
 
   /** By operation index, the outcomes that differ from the operation's text. */
@@ -145,6 +146,15 @@ final class TransactionEntry {
 
   void setEffectiveBase(long timestamp) {
     effectiveBase = timestamp;
+  }
+
+  /** Returns the writes that its conflict can describe. */
+  List<Write> getConflictWrites() {
+    return conflictWrites;
+  }
+
+  void setConflictWrites(List<Write> writes) {
+    conflictWrites = writes;
   }
 
   /** Returns this entry unless it is a retry. */

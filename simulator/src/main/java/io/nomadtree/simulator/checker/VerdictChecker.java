@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * status that the server gave, so that one wrong verdict is one violation.
  */
 record VerdictChecker(
-    HistoryIndex history, ModelTree tree, DisplayChecker displays, Findings findings) {
+    HistoryIndex history,
+    ModelTree tree,
+    DisplayChecker displays,
+    RetryChecker retries,
+    Findings findings) {
 
   void replayTransaction(Chain chain) {
     TransactionEntry entry = chain.getEntry();
@@ -25,12 +29,12 @@ record VerdictChecker(
     ExpectedVerdict.Option match;
     if (entry.isCommitted()) {
       replayCommit(chain, expected);
-      match = findMatch(entry, expected, List.of());
+      match = findMatch(entry, expected);
     } else {
       tree.beginTrial();
       replayUntilFailure(chain, expected);
-      long conflictTimestamp = entry.getVerdict().getConflict().getCommitTimestamp();
-      match = findMatch(entry, expected, expected.listSharedLockAlternatives(conflictTimestamp));
+
+      match = findMatch(entry, expected);
       FailedGuard guard = expected.getFailedGuard();
       if (match != null && guard != null && entry.getVerdict().getGuardFailure() == guard.kind()) {
         displays.checkFailure(chain, guard, match.conflictWrites());
@@ -40,9 +44,10 @@ record VerdictChecker(
     if (match == null) {
       reportDifference(entry, expected);
     } else if (!match.conflictWrites().isEmpty()) {
+      entry.setConflictWrites(match.conflictWrites());
       checkConflictDetails(entry, authorization, match.conflictWrites());
     } else if (entry.getVerdict().hasDependsOn()) {
-      checkCopiedReason(entry);
+      checkCopiedReason(entry, authorization);
     }
     if (!history.isInherited(entry)) {
       countVerdict(entry.getVerdict(), chain.getTransaction());
@@ -50,7 +55,7 @@ record VerdictChecker(
   }
 
   private void replayCommit(Chain chain, ExpectedVerdict expected) {
-    displays.checkAttempt(chain);
+    retries.checkCommit(chain.getEntry(), chain.getTransaction());
     while (chain.getIndex() < chain.getTransaction().getOperationsCount()) {
       Outcome outcome = null;
       if (!ModelOperations.isMalformed(chain.getOperation())) {
@@ -79,16 +84,18 @@ record VerdictChecker(
   }
 
   private ExpectedVerdict.@Nullable Option findMatch(
-      TransactionEntry entry,
-      ExpectedVerdict expected,
-      List<ExpectedVerdict.Option> sharedLockAlternatives) {
+      TransactionEntry entry, ExpectedVerdict expected) {
     Verdict actual = Verdicts.normalize(entry.getVerdict());
     ExpectedVerdict.Option option = expected.getExpected();
     if (option.verdict().equals(actual)) {
       return option;
     }
     ExpectedVerdict.Option alternative =
-        Stream.concat(expected.getAlternatives().stream(), sharedLockAlternatives.stream())
+        Stream.concat(
+                expected.getAlternatives().stream(),
+                entry.isCommitted()
+                    ? Stream.empty()
+                    : expected.listSharedLockAlternatives().stream())
             .filter(candidate -> candidate.verdict().equals(actual))
             .findFirst()
             .orElse(null);
@@ -113,7 +120,7 @@ record VerdictChecker(
                 expected.getFailedGuard() == null ? "" : ", for " + expected.getFailedGuard()));
   }
 
-  private void checkCopiedReason(TransactionEntry entry) {
+  private void checkCopiedReason(TransactionEntry entry, Authorization authorization) {
     TransactionEntry predecessor =
         Objects.requireNonNull(history.findTransaction(entry.getVerdict().getDependsOn()));
     if (!Verdicts.haveSameReason(entry.getVerdict(), predecessor.getVerdict())) {
@@ -121,6 +128,11 @@ record VerdictChecker(
           entry,
           Promise.JUSTIFIED_REFUSAL,
           "its conflict or error differs from that of " + predecessor);
+    }
+    entry.setConflictWrites(predecessor.getConflictWrites());
+    if (!entry.getConflictWrites().isEmpty()
+        && !Verdicts.isRedacted(entry.getVerdict().getConflict())) {
+      checkConflictDetails(entry, authorization, entry.getConflictWrites());
     }
   }
 

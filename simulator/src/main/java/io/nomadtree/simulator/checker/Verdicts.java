@@ -38,6 +38,16 @@ final class Verdicts {
             || left.getConflict().equals(redact(right.getConflict())));
   }
 
+  /** Returns whether {@code verdict} is an error that the transaction's text or token causes. */
+  static boolean isIndependentOfTree(Verdict verdict) {
+    return !verdict.hasDependsOn()
+        && switch (verdict.getError().getCode()) {
+          case MALFORMED, LIMIT_EXCEEDED, FUTURE_TIMESTAMP, DEVICE_REVOKED, FAILED_BEFORE_RESTORE ->
+              true;
+          default -> false;
+        };
+  }
+
   static boolean isRedacted(CommittedOperation operation) {
     return operation.equals(redact(operation));
   }

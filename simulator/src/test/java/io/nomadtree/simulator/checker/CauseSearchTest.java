@@ -258,17 +258,15 @@ class CauseSearchTest {
   }
 
   @Test
-  void requiresNewestWriteUnlessCounterLockCanBeShared() {
-    Scenario.Upload unseen =
-        office.commit(
-            add(ACME, "stock", -4),
-            add(ACME, "stock", -4),
-            set(ACME, "phone", "3"),
-            set(ACME, "phone", "4"));
-    rep.send(addWithin(ACME, "stock", -5, "0", "")).refuse(BOUND_BROKEN, unseen.getOperation(0));
+  void acceptsOlderCauseOfBrokenBoundOnlyBesideConcurrentAddition() {
+    Scenario.Upload older = office.commit(add(ACME, "stock", -6));
+    Scenario.Upload concurrent = office.send(add(ACME, "stock", -1));
+    Scenario.Upload order = rep.send(addWithin(ACME, "stock", -5, "0", ""));
+    concurrent.commit();
+    order.refuse(BOUND_BROKEN, older.getOperation(0));
     scenario.assertPasses();
 
-    rep.send(set(ACME, "phone", "2")).refuse(VALUE_CHANGED, unseen.getOperation(2));
+    rep.send(addWithin(ACME, "stock", -5, "0", "")).refuse(BOUND_BROKEN, older.getOperation(0));
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
   }
 

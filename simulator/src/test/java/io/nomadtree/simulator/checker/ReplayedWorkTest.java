@@ -141,4 +141,16 @@ class ReplayedWorkTest {
     rep.send(order).commit();
     scenario.assertViolates(Promise.EXACTLY_ONCE, "has two verdicts");
   }
+
+  @Test
+  void reportsSyncAfterRestoreWithoutResend() {
+    rep.commit(insert(BOLT, "order"));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    rep.advanceBase();
+    rep.sync(
+        Subscription.newBuilder().setPath("/west/acme").setDepth(0).build(),
+        SETUP_TIMESTAMP,
+        createAcmeReplica(createField("phone", "1"), createField("stock", 10)));
+    scenario.assertViolates(Promise.DURABLE_ORDER, "without resending");
+  }
 }
