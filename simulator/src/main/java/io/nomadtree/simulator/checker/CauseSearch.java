@@ -67,8 +67,12 @@ final class CauseSearch {
   }
 
   Cause findCause() {
+    return findCause(this::isAdverse);
+  }
+
+  private Cause findCause(BiPredicate<Fact, Version> isAdverse) {
     Chain.OwnOperation ownCause = failure.ownCause();
-    Cause cause = ownCause == null ? findOtherWrite(facts, this::isAdverse) : null;
+    Cause cause = ownCause == null ? findOtherWrite(facts, isAdverse) : null;
     if (cause != null) {
       return cause;
     }
@@ -109,10 +113,11 @@ final class CauseSearch {
         causes.add(createRefusal(List.of(write)));
         if (!write.isRelative()
             || write.transaction().getVerdictTimeNanos() < chain.getEntry().getSendTimeNanos()) {
-          break;
+          return causes;
         }
       }
     }
+    causes.add(findCause((fact, version) -> !fact.equals(counter) && isAdverse(fact, version)));
     return causes;
   }
 

@@ -128,7 +128,17 @@ final class ExpectedVerdict {
 
   private void addResolve(TransactionId id) {
     TransactionEntry failed = history.findFailedBefore(id, entry);
-    Certainty isFound = failed == null ? Certainty.NO : authorization.checkResolve(failed);
+    // The server does not lock the absence of a verdict.
+    Certainty isFound =
+        failed == null
+            ? Certainty.NO
+            : authorization
+                .checkResolve(failed)
+                .and(
+                    Certainty.of(
+                        true,
+                        failed.getVerdictTimeNanos() < entry.getSendTimeNanos()
+                            || entry.isOrFollows(failed)));
     if (isFound != Certainty.CERTAINLY) {
       addError(ErrorCode.NOT_FOUND, isFound == Certainty.NO);
     }

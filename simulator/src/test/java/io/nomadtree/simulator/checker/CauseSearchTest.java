@@ -271,6 +271,33 @@ class CauseSearchTest {
   }
 
   @Test
+  void acceptsSearchThatMissesOnlyConcurrentAdditions() {
+    rep.evictEast();
+    Scenario.Upload concurrent = office.send(add(BOLT, "stock", -1));
+    Scenario.Upload order = rep.send(addWithin(BOLT, "stock", -5, "0", ""));
+    concurrent.commit();
+    order.reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+    scenario.assertPasses();
+
+    rep.send(addWithin(BOLT, "stock", -5, "0", ""))
+        .reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
+  }
+
+  @Test
+  void acceptsMissingTargetOfResolveOnlyBeforeItsVerdictIsAcknowledged() {
+    Scenario.Upload unseen = office.commit(set(ACME, "phone", "3"));
+    Scenario.Upload edit = rep.send(set(ACME, "phone", "2"));
+    Scenario.Upload early = office.send(resolve(edit.transaction.getId()));
+    edit.refuse(VALUE_CHANGED, unseen.getOperation(0));
+    early.reject(ErrorCode.NOT_FOUND);
+    scenario.assertPasses();
+
+    office.send(resolve(edit.transaction.getId())).reject(ErrorCode.NOT_FOUND);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
+  }
+
+  @Test
   void doesNotNameOwnEnsureOfUncarriedCounter() {
     rep.evictEast();
     ByteString counter = rep.commit(ensure(BOLT, "points")).getNodeId(0);
