@@ -344,12 +344,34 @@ The rate fell from about one in 15,000 to about one in 80,000. No fresh range of
 a failure, so the goal is missed. Each round still found a new kind, so more remain. Two failures of the run
 at 5239327 came from a change to the checker in the round before, and showed a real needless refusal.
 
-## Open
+## The last two seeds of the first design
 
 | Seed at its commit | Disagreement |
 |---|---|
 | 1507357 | A refusal names the merge that forwarded an `add` with `otherwise`. It should depend on a failed write to the field that the `add` named. The server's view has only the field that it was forwarded to |
 | 1115934 | Below the horizon, after a lost pin, a refusal names a `repoint` to the same value. Probably the version before it was pruned; not confirmed |
 
-In both, the transaction had to fail, and only the reason is wrong. The last commit, which changes only
-the checker and `CheckedGuards`, had no long run.
+In both, the transaction had to fail, and only the reason was wrong. Both are scripts now, rebuilt from
+these descriptions, because the seeds have shifted.
+
+| Seed | Script | Result under [the new contract](validation.md) |
+|---|---|---|
+| 1507357 | `OrderSafetyScriptTest.namesTheMergeThatForwardedAFallbackPredictedOnAFailedWrite` | The merge is the cause that the contract names |
+| 1115934 | `RetentionScriptTest.namesNoRepointToTheSameTargetWhosePreviousVersionIsPruned` | `HISTORY_PRUNED` |
+
+## After the redesign
+
+Of the older scripts, 7 are gone, because the SDK now rejects their guard behind an `otherwise`. About 25
+expect another verdict, mostly another cause. Two failed for a real reason, and changed the contract:
+
+| Effect | Cause |
+|---|---|
+| The line of a pending order was `NOT_AUTHORIZED` after a download had evicted the account | The inherited base had authorized it |
+| A broken bound was `invalid`, although another device had caused it | Its `add` to an absent field moved away from the bound, but decided the result of an own `min` |
+
+Each device records its view for the checker. A retry and its dependents are saved at once, so the view
+between them is read from a second device on a prefix of the outbox. The product needs no hook for it.
+
+`SmallHistory` starts a new cluster for each history. Sharing one would be cheaper, but a profile put the
+start at a small part of the cost. Most entries contain an operation that the SDK rejects, so rejected
+prefixes are cached.
