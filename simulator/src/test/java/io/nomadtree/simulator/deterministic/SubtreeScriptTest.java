@@ -161,7 +161,12 @@ class SubtreeScriptTest extends ScriptedTestBase {
   void namesNoFailedDeleteOfClaimantForTakenName() {
     rep.getDevice().subscribe("/east");
     sync(rep);
-    share(tx -> tx.insert(acme, "note", Map.of()));
+    // The write in the rep's scope puts the insert into its base, wherever the nodes are placed.
+    share(
+        tx -> {
+          tx.insert(acme, "note", Map.of());
+          tx.set(bolt, "stock", 9);
+        });
     queueRefused(tx -> tx.delete(contact));
     assertInvalid(queue(tx -> tx.rename(contact, "note")), ErrorCode.GUARD_FALSE_AT_BASE);
   }
