@@ -14,14 +14,15 @@ import java.util.Set;
 
 /**
  * Moves leaderships from nodes whose CPU is nearly saturated to followers with less load. It does
- * nothing while every node has capacity left. One instance serves one term of the {@link
+ * nothing while every node has capacity left. It compares a source's lowest recent load with a
+ * receiver's highest, so a burst moves nothing. One instance serves one term of the {@link
  * Controller}, and counts time in its ticks.
  */
 final class LoadBalancer {
-  private static final int BUSY_PERCENT = 80;
+  private static final int BUSY_PERCENT = 90;
 
-  /** Smaller differences are noise. */
-  private static final int MIN_DIFFERENCE_PERCENT = 10;
+  /** Healthy nodes under full load differ by less; see journal/load-balancer.md. */
+  private static final int MIN_DIFFERENCE_PERCENT = 25;
 
   /** The part of a node's CPU time that follows its leaderships. */
   private static final double LEADER_SHARE = 0.5;
@@ -56,8 +57,8 @@ final class LoadBalancer {
         .forEach(report -> startCooldowns(map, report, reportsByNodeId.keySet(), tick));
     List<NodeReport> busyReports =
         reportsByNodeId.values().stream()
-            .filter(report -> report.getCpuPercent() >= BUSY_PERCENT)
-            .sorted(Comparator.comparingInt(NodeReport::getCpuPercent).reversed())
+            .filter(report -> report.getMinCpuPercent() >= BUSY_PERCENT)
+            .sorted(Comparator.comparingInt(NodeReport::getMinCpuPercent).reversed())
             .toList();
     for (NodeReport source : busyReports) {
       if (tick >= nextTicksByNodeId.getOrDefault(source.getNode().getId(), 0L)) {
@@ -97,7 +98,7 @@ final class LoadBalancer {
       Map<Integer, NodeReport> reportsByNodeId,
       long tick) {
     List<Transfer> transfers = new ArrayList<>();
-    int sourcePercent = source.getCpuPercent();
+    int sourcePercent = source.getMinCpuPercent();
     long totalRate =
         source.getLeadersList().stream().mapToLong(LeaderReport::getRequestsPerSecond).sum();
     for (LeaderReport leader : source.getLeadersList()) {
@@ -111,10 +112,10 @@ final class LoadBalancer {
         NodeReport receiver = reportsByNodeId.get(nodeId);
         if (receiver != null
             && canReceive(map, source, receiver, tick)
-            && receiver.getCpuPercent() + movedPercent < sourcePercent) {
+            && receiver.getMaxCpuPercent() + movedPercent < sourcePercent) {
           double peakPercent =
-              Math.max(sourcePercent - movedPercent, receiver.getCpuPercent() + movedPercent);
-          transfers.add(new Transfer(shard, nodeId, peakPercent, receiver.getCpuPercent()));
+              Math.max(sourcePercent - movedPercent, receiver.getMaxCpuPercent() + movedPercent);
+          transfers.add(new Transfer(shard, nodeId, peakPercent, receiver.getMaxCpuPercent()));
         }
       }
     }
@@ -136,7 +137,7 @@ final class LoadBalancer {
   private boolean canReceive(
       ClusterMap.Builder map, NodeReport source, NodeReport receiver, long tick) {
     int nodeId = receiver.getNode().getId();
-    return receiver.getCpuPercent() <= source.getCpuPercent() - MIN_DIFFERENCE_PERCENT
+    return receiver.getMaxCpuPercent() <= source.getMinCpuPercent() - MIN_DIFFERENCE_PERCENT
         && !receiver.getNode().getHost().equals(source.getNode().getHost())
         && ClusterMaps.getNode(map, nodeId).getState() == ClusterNode.State.ACTIVE
         && tick >= nextTicksByNodeId.getOrDefault(nodeId, 0L);

@@ -1,8 +1,10 @@
 package io.nomadtree.server.topology;
 
 import io.nomadtree.server.runtime.Environment;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.Map;
 
 /**
@@ -12,10 +14,15 @@ import java.util.Map;
 final class LoadMeter {
   private static final double NEW_SAMPLE_WEIGHT = 0.4;
 
+  /** Longer than the bursts of garbage collection, flushes and most compactions. */
+  private static final int CPU_WINDOW_SECONDS = 10;
+
   private record Requests(long totalCount, double perSecond) {}
 
   private final Environment environment;
   private Map<Integer, Requests> requestsByGroupId = Map.of();
+  private final int[] recentCpuPercents = new int[CPU_WINDOW_SECONDS];
+  private int sampleIndex;
   private double cpuLoad;
 
   LoadMeter(Environment environment) {
@@ -24,6 +31,8 @@ final class LoadMeter {
 
   void update(Collection<GroupReplica> replicas) {
     cpuLoad = addSample(cpuLoad, environment.measureCpuLoad());
+    recentCpuPercents[sampleIndex] = (int) Math.round(100 * cpuLoad);
+    sampleIndex = (sampleIndex + 1) % CPU_WINDOW_SECONDS;
     Map<Integer, Requests> updated = new HashMap<>();
     for (GroupReplica replica : replicas) {
       int groupId = replica.getContext().groupId();
@@ -35,8 +44,8 @@ final class LoadMeter {
     requestsByGroupId = updated;
   }
 
-  int getCpuPercent() {
-    return (int) Math.round(100 * cpuLoad);
+  IntSummaryStatistics getRecentCpuPercents() {
+    return Arrays.stream(recentCpuPercents).summaryStatistics();
   }
 
   int getRequestsPerSecond(int groupId) {

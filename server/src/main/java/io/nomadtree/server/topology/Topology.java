@@ -214,7 +214,8 @@ public final class Topology {
             .setMapVersion(map.getVersion())
             .setNode(node.self())
             .setIsWarmingUp(node.environment().isWarmingUp())
-            .setCpuPercent(loadMeter.getCpuPercent());
+            .setMinCpuPercent(loadMeter.getRecentCpuPercents().getMin())
+            .setMaxCpuPercent(loadMeter.getRecentCpuPercents().getMax());
     for (GroupReplica replica : replicas.join().getAll()) {
       ReplicaStatus status = replica.getStatus();
       GroupConfiguration configuration = replica.getLog().getStatus().configuration();

@@ -35,7 +35,7 @@ class LoadBalancerTest {
 
   @Test
   void movesNothingWhileEveryNodeHasCapacity() {
-    balance(0, FIRST_LEADERS, 79, 5, 5);
+    balance(0, FIRST_LEADERS, 89, 5, 5);
 
     assertThat(listPreferredLeaders()).isEqualTo(FIRST_LEADERS);
     assertThat(balancer.holdsLeaders(0)).isFalse();
@@ -44,6 +44,15 @@ class LoadBalancerTest {
   @Test
   void movesNothingThatWouldOverloadTheReceiver() {
     balance(0, FIRST_LEADERS, 95, 80, 80);
+
+    assertThat(listPreferredLeaders()).isEqualTo(FIRST_LEADERS);
+  }
+
+  @Test
+  void movesNoSmallShardBetweenNodesWithSimilarLoad() {
+    ratesByShardId[1] = 1000;
+
+    balance(0, FIRST_LEADERS, 92, 75, 72);
 
     assertThat(listPreferredLeaders()).isEqualTo(FIRST_LEADERS);
   }
@@ -84,7 +93,10 @@ class LoadBalancerTest {
     Map<Integer, NodeReport> reports = new TreeMap<>();
     for (ClusterNode node : map.getNodesList()) {
       NodeReport.Builder report =
-          NodeReport.newBuilder().setNode(node).setCpuPercent(cpuPercents[node.getId() - 1]);
+          NodeReport.newBuilder()
+              .setNode(node)
+              .setMinCpuPercent(cpuPercents[node.getId() - 1])
+              .setMaxCpuPercent(cpuPercents[node.getId() - 1]);
       for (int shardId = 1; shardId <= leaders.size(); shardId++) {
         if (leaders.get(shardId - 1) == node.getId()) {
           report.addLeaders(

@@ -107,15 +107,32 @@ class ScalingScriptTest extends ScriptedTestBase {
     SimulatedDevice device = addDeviceOnShard(2);
     simulation.getNode(2).setCpuLoad(1);
     simulation.getNode(1).setCpuLoad(0.3);
-    long endMillis = simulation.getNowMillis() + 10_000;
-    while (simulation.getNowMillis() < endMillis) {
-      commit(device, tx -> tx.add(bolt, "stock", 1));
-    }
+    commitFor(device, 20_000);
 
     assertThat(cluster.getMap().getShards(2).getTargetNodeIds(0)).isEqualTo(3);
     assertThat(cluster.getReplicas())
         .filteredOn(replica -> replica.getShardId() == 2)
         .allMatch(replica -> replica.getLeaderNodeId() == 3);
+  }
+
+  @Test
+  void keepsTheLeadersWhileBurstsOfCpuLoadAlternateBetweenNodes() {
+    SimulatedDevice device = addDeviceOnShard(2);
+    for (int round = 0; round < 6; round++) {
+      for (SimulatedNode node : simulation.getNodes()) {
+        node.setCpuLoad(node.getNodeId() == 1 + round % 3 ? 1 : 0.4);
+      }
+      commitFor(device, 6000);
+
+      assertThat(cluster.getMap().getShards(2).getTargetNodeIds(0)).isEqualTo(2);
+    }
+  }
+
+  private void commitFor(SimulatedDevice device, long durationMillis) {
+    long endMillis = simulation.getNowMillis() + durationMillis;
+    while (simulation.getNowMillis() < endMillis) {
+      commit(device, tx -> tx.add(bolt, "stock", 1));
+    }
   }
 
   @Test
