@@ -70,6 +70,16 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} spends over 20% of its time collecting garbage"}
+      - alert: SlowDisk
+        expr: nomadtree_log_latency_seconds > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Log writes on {{ $labels.instance }} take {{ $value | humanizeDuration }}"}
+      - alert: PeerLinkDown
+        expr: nomadtree_relayed_peers > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches {{ $value }} peers only through another node"}
       - alert: WrongClock
         expr: abs(nomadtree_clock_error_seconds) > 1 and nomadtree_clock_confirmed == 1
         labels: {severity: warning}

@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** All Prometheus metrics of one node, as docs/operations.md lists them. Thread-safe. */
@@ -51,6 +53,18 @@ public final class NodeMetrics {
         "The size of the file system of the data directory.",
         directory::getTotalSpace);
     JvmMetrics.builder().register(registry);
+  }
+
+  /** Adds the gauges of faults that the cluster compensates for, but an operator has to repair. */
+  public void addDegradation(IntSupplier logLatencyMillis, LongSupplier relayedPeerCount) {
+    addGauge(
+        "nomadtree_log_latency_seconds",
+        "How long recent writes to the Raft log took to become durable.",
+        () -> Unit.millisToSeconds(logLatencyMillis.getAsInt()));
+    addGauge(
+        "nomadtree_relayed_peers",
+        "The peers that this node reaches only through another node.",
+        () -> (double) relayedPeerCount.getAsLong());
   }
 
   private void addClock(ClusterTime time) {

@@ -46,7 +46,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final int CLOSE_TIMEOUT_SECONDS = 2;
 
   private static final Set<Channel> RAFT_CONNECTION_CHANNELS =
-      EnumSet.of(Channel.RAFT, Channel.COMMIT, Channel.BULK, Channel.CLOCK);
+      EnumSet.of(Channel.RAFT, Channel.COMMIT, Channel.BULK, Channel.CLOCK, Channel.RELAY);
 
   /** A larger message, or one behind a larger backlog, takes its own channel's connection. */
   private static final int MAX_SHARED_MESSAGE_BYTES = 32 << 10;

@@ -11,6 +11,7 @@ import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.live.WatchService;
 import io.nomadtree.server.network.NettyTransport;
 import io.nomadtree.server.office.BackOffice;
+import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.shard.ShardKeys;
@@ -108,14 +109,15 @@ final class Node implements AutoCloseable {
                 tuning.computeStorageMemoryBytes(),
                 ShardKeys::isIdKey));
     shutdownSteps.add(environment);
-    NettyTransport transport =
+    NettyTransport connections =
         closeAtShutdown(
             new NettyTransport(
                 nodeId,
                 layout.listPeerAddresses(),
                 key.deriveKey("peers of " + layout.formatIdentity()),
                 configuration.tls()));
-    transport.listen(new InetSocketAddress(listenAddress, member.peerPort()));
+    connections.listen(new InetSocketAddress(listenAddress, member.peerPort()));
+    RelayTransport transport = RelayTransport.start(nodeId, environment, connections);
 
     RaftReplication replication =
         new RaftReplication(
@@ -134,7 +136,7 @@ final class Node implements AutoCloseable {
                 transport,
                 storage,
                 replication,
-                map -> addPeers(transport, map)),
+                map -> addPeers(connections, map)),
             key.deriveKey("service").toByteArray(),
             tuning.createSettings().withRestoreTarget(configuration.awaitsRestore()));
     shutdownSteps.add(
@@ -172,6 +174,7 @@ final class Node implements AutoCloseable {
             service.getTopology()::describeReplicas,
             service.getTime(),
             configuration.dataDirectory());
+    api.getMetrics().addDegradation(replication::getLogLatencyMillis, transport::countRelayedPeers);
     api.getMetrics().addPageCache(service.getReadServices().pages());
     monitor.start(api.getMetrics().getApi());
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), configuration.tls());

@@ -23,15 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowerSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerSupervisor.class);
-  private static final long RESPONSIVE_MILLIS = 500;
+  static final long RESPONSIVE_MILLIS = 500;
 
   /** The log is retained for a follower that has responded within this time. */
   private static final long RETENTION_TIMEOUT_MILLIS = 10_000;
-
-  /** The preferred leader must keep up for this long before it gets the leadership back. */
-  private static final long STABLE_MILLIS = 5000;
-
-  private static final long TRANSFER_RETRY_MILLIS = 20_000;
 
   private final ReplicaContext context;
   private final BackgroundQueue background;
@@ -40,20 +35,13 @@ final class FollowerSupervisor {
   private final Membership membership;
   private final RaftDriver driver;
   private final Reconfigurer reconfigurer;
+  private final LeaderPlacer leaderPlacer;
   private final int term;
   private final Map<Integer, SnapshotSender> snapshotSenders = new TreeMap<>();
   private final Set<Integer> admittingNodeIds = new HashSet<>();
-  private long earliestTransferMillis;
 
   /** The commit index at the last tick. A follower that has it now keeps up. */
   private long recentCommitIndex = Long.MAX_VALUE;
-
-  private long lastCurrentMillis;
-
-  /** The bounds of the latest period in which the preferred leader could have taken over. */
-  private long firstEligibleMillis;
-
-  private long lastEligibleMillis = Long.MIN_VALUE;
 
   FollowerSupervisor(
       ReplicaContext context,
@@ -70,8 +58,7 @@ final class FollowerSupervisor {
     this.driver = driver;
     term = driver.getLeaderTerm();
     reconfigurer = new Reconfigurer(context, membership, driver);
-    lastCurrentMillis = context.getMonotonicMillis();
-    earliestTransferMillis = lastCurrentMillis + STABLE_MILLIS;
+    leaderPlacer = new LeaderPlacer(context, log, membership, driver);
   }
 
   int getTerm() {
@@ -96,7 +83,7 @@ final class FollowerSupervisor {
     if (session != null) {
       recentCommitIndex = log.getCommitIndex();
       reconfigurer.advance(session, currentNodeIds);
-      returnLeadershipIfStable(currentNodeIds);
+      leaderPlacer.tick(currentNodeIds);
     }
   }
 
@@ -167,35 +154,6 @@ final class FollowerSupervisor {
           state.getAppliedIndex(),
           nodeId);
       snapshotSenders.put(nodeId, new SnapshotSender(context, background, log, state, nodeId));
-    }
-  }
-
-  private void returnLeadershipIfStable(Set<Integer> currentNodeIds) {
-    long nowMillis = context.getMonotonicMillis();
-    int preferredNodeId = membership.getPreferredLeaderNodeId();
-    boolean isCurrent = currentNodeIds.contains(preferredNodeId);
-    if (isCurrent) {
-      lastCurrentMillis = nowMillis;
-    }
-    if (nowMillis - lastCurrentMillis >= RESPONSIVE_MILLIS) {
-      earliestTransferMillis = Math.max(earliestTransferMillis, nowMillis + STABLE_MILLIS);
-    } else if (isCurrent
-        && nowMillis >= earliestTransferMillis
-        && preferredNodeId != context.nodeId()
-        && !driver.isWarmingUp(preferredNodeId)
-        && membership.getCommitted().getVoterNodeIdsList().contains(preferredNodeId)) {
-      transferAfterDelay(preferredNodeId, nowMillis);
-    }
-  }
-
-  private void transferAfterDelay(int nodeId, long nowMillis) {
-    if (nowMillis >= lastEligibleMillis + RESPONSIVE_MILLIS) {
-      firstEligibleMillis = nowMillis;
-    }
-    lastEligibleMillis = nowMillis;
-    if (nowMillis - firstEligibleMillis >= membership.getPlacement().getTransferDelayMillis()) {
-      earliestTransferMillis = nowMillis + TRANSFER_RETRY_MILLIS;
-      var _ = driver.transferLeadership(nodeId);
     }
   }
 }

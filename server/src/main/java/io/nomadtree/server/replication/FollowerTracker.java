@@ -53,6 +53,7 @@ final class FollowerTracker {
   private boolean isDeferralTimerSet;
   private boolean needsSnapshot;
   private boolean isWarmingUp;
+  private int logLatencyMillis;
 
   FollowerTracker(
       ReplicaContext context, ReplicaLog log, RaftNodeImpl node, int nodeId, long termStartIndex) {
@@ -87,6 +88,11 @@ final class FollowerTracker {
 
   boolean isWarmingUp() {
     return isWarmingUp;
+  }
+
+  /** Returns the {@link LogLatencyMeter} value in the follower's last ack. */
+  int getLogLatencyMillis() {
+    return logLatencyMillis;
   }
 
   /** A standby is not needed for the majority, so it gets its entries in batches. */
@@ -241,6 +247,7 @@ final class FollowerTracker {
   void onAck(AppendAck ack) {
     recordResponse(ack.getFlowSequence());
     isWarmingUp = ack.getIsWarmingUp();
+    logLatencyMillis = ack.getLogLatencyMillis();
     needsSnapshot &= state.matchIndex() < log.getBase().getIndex();
     // After an ack without progress, MicroRaft would leave new entries to the next heartbeat.
     if (!needsSnapshot

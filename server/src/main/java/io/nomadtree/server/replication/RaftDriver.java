@@ -386,9 +386,11 @@ final class RaftDriver {
                     .setQuerySequence(response.getQuerySequenceNumber())
                     .setFlowSequence(response.getFlowControlSequenceNumber())));
       }
-      case AppendEntriesSuccessResponse _ when context.environment().isWarmingUp() -> {
+      case AppendEntriesSuccessResponse _ -> {
         ReplicaMessage.Builder ack = MessageCodec.encode(message);
-        ack.getAppendAckBuilder().setIsWarmingUp(true);
+        ack.getAppendAckBuilder()
+            .setIsWarmingUp(context.environment().isWarmingUp())
+            .setLogLatencyMillis(log.getLatencyMillis());
         sendWhenDurable(targetNodeId, ack);
       }
       case PreVoteRequest _ when !elections.canCampaign() -> {}

@@ -95,6 +95,11 @@ public final class RaftReplication implements Replication {
     return StateStoreFactory.listGroupIds(engine);
   }
 
+  /** Returns how long recent log writes took to become durable. */
+  public int getLogLatencyMillis() {
+    return sharedLog.getLatencyMillis();
+  }
+
   private synchronized void fork(StateStore source, int groupId, boolean isFirstReplica) {
     boolean hasHadReplica =
         replicasByGroupId.containsKey(groupId)

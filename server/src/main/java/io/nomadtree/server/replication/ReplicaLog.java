@@ -77,6 +77,11 @@ final class ReplicaLog {
     return durableIndex;
   }
 
+  /** See {@link LogLatencyMeter}. */
+  int getLatencyMillis() {
+    return sharedLog.getLatencyMillis();
+  }
+
   /** Reads an entry after the base and up to the durable index. */
   Entry readEntry(long index) {
     return sharedLog

@@ -33,12 +33,13 @@ final class SharedLog {
 
   private record OpenedStore(LogStore store, boolean wasCorrupt) {}
 
-  private record PendingWrite(WriteBatch batch, Runnable onDurable) {}
+  private record PendingWrite(WriteBatch batch, long queuedMillis, Runnable onDurable) {}
 
   private final Environment environment;
   private final Scheduler writer;
   private final SyncMarker marker;
   private final LogStore store;
+  private final LogLatencyMeter latencyMeter = new LogLatencyMeter();
   private final long epoch;
   private final long rollbackEpoch;
 
@@ -85,6 +86,10 @@ final class SharedLog {
     return epoch;
   }
 
+  int getLatencyMillis() {
+    return latencyMeter.getLatencyMillis();
+  }
+
   long getRollbackEpoch() {
     return rollbackEpoch;
   }
@@ -104,7 +109,7 @@ final class SharedLog {
 
   /** Queues {@code batch}. {@code onDurable} runs on the log's scheduler and must not block. */
   synchronized void write(WriteBatch batch, Runnable onDurable) {
-    pendingWrites.add(new PendingWrite(batch, onDurable));
+    pendingWrites.add(new PendingWrite(batch, environment.getMonotonicMillis(), onDurable));
     if (pendingWrites.size() == 1) {
       writer.execute(this::commitPendingWrites);
     }
@@ -121,6 +126,7 @@ final class SharedLog {
     WriteBatch batch = new WriteBatch();
     writes.forEach(write -> batch.addAll(write.batch));
     commit(batch);
+    latencyMeter.recordCommit(writes.getFirst().queuedMillis, environment.getMonotonicMillis());
     writes.forEach(write -> write.onDurable.run());
   }
 

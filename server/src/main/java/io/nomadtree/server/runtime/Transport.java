@@ -15,7 +15,8 @@ public interface Transport {
     BULK,
     CLUSTER,
     MONITORING,
-    CLOCK
+    CLOCK,
+    RELAY
   }
 
   /** Called on a network thread, so it must not block. */

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.ClusterShard;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.replication.ReplicationOptions;
 import io.nomadtree.server.retention.RetentionPolicy;
@@ -82,16 +83,17 @@ final class SimulatedCluster {
     if (brokenNodeIds.contains(nodeId)) {
       return;
     }
+    RelayTransport transport = RelayTransport.start(nodeId, process, process);
     RaftReplication replication =
         new RaftReplication(
-            nodeId, process, process, process.getStorage(), process.getMarker(), options);
+            nodeId, process, transport, process.getStorage(), process.getMarker(), options);
     NodeCore core =
         new NodeCore(
             new NodeResources(
                 describeNode(nodeId),
                 foundingMap,
                 process,
-                process,
+                transport,
                 process.getStorage(),
                 new CountingReplication(replication, coverage),
                 _ -> {}),

@@ -1,0 +1,183 @@
+package io.nomadtree.server.relay;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.server.proto.RelayMessage;
+import io.nomadtree.server.proto.RelayedPayload;
+import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.storage.Messages;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Transport} that sends through a third node while the direct link to a peer loses
+ * messages. A node acknowledges each peer that it has heard from, twice a second. Without such an
+ * ack, the sender probes the peer through other nodes, and uses one that returns an ack. A peer
+ * that is down returns none, so its route stays direct.
+ */
+@SuppressWarnings("EnumOrdinal") // The peer protocol's version covers the order of the channels.
+public final class RelayTransport implements Transport {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RelayTransport.class);
+  private static final Channel[] CHANNELS = Channel.values();
+  private static final long TICK_MILLIS = 250;
+  private static final int TICKS_PER_ACK = 2;
+
+  /** How many relays are probed for one peer in one tick. */
+  private static final int MAX_PROBED_RELAY_COUNT = 3;
+
+  private final int nodeId;
+  private final Environment environment;
+  private final Transport direct;
+  private final Scheduler scheduler;
+  private final Map<Integer, PeerRoute> routesByNodeId = new ConcurrentHashMap<>();
+  private final Map<Channel, Receiver> receivers = new ConcurrentSkipListMap<>();
+  private long tickCount;
+
+  private RelayTransport(int nodeId, Environment environment, Transport direct) {
+    this.nodeId = nodeId;
+    this.environment = environment;
+    this.direct = direct;
+    scheduler = environment.createScheduler("relay");
+  }
+
+  /** All other users of {@code direct} must go through the result. */
+  public static RelayTransport start(int nodeId, Environment environment, Transport direct) {
+    RelayTransport transport = new RelayTransport(nodeId, environment, direct);
+    direct.setReceiver(Channel.RELAY, transport.new RelayReceiver());
+    transport.scheduler.execute(transport::tick);
+    return transport;
+  }
+
+  /** Returns how many peers this node reaches only through a relay. */
+  public long countRelayedPeers() {
+    return routesByNodeId.values().stream().filter(PeerRoute::isRelayed).count();
+  }
+
+  @Override
+  public void send(int targetNodeId, Channel channel, ByteString message) {
+    PeerRoute route = getRoute(targetNodeId);
+    route.recordSend();
+    int hopNodeId = route.getNextHopNodeId();
+    if (hopNodeId == targetNodeId) {
+      direct.send(targetNodeId, channel, message);
+    } else {
+      RelayedPayload.Builder payload =
+          RelayedPayload.newBuilder().setChannel(channel.ordinal()).setMessage(message);
+      sendVia(hopNodeId, targetNodeId, RelayMessage.newBuilder().setPayload(payload));
+    }
+  }
+
+  @Override
+  public void setReceiver(Channel channel, Receiver receiver) {
+    receivers.put(channel, receiver);
+    direct.setReceiver(
+        channel,
+        new Receiver() {
+          @Override
+          public void onMessage(int senderNodeId, ByteString message) {
+            getRoute(senderNodeId).recordReceipt(senderNodeId);
+            receiver.onMessage(senderNodeId, message);
+          }
+
+          @Override
+          public void onDisconnect(int peerNodeId) {
+            // The probes of a failed link keep failing, which says nothing about the peer.
+            if (!getRoute(peerNodeId).isRelayed()) {
+              receiver.onDisconnect(peerNodeId);
+            }
+          }
+        });
+  }
+
+  private PeerRoute getRoute(int peerNodeId) {
+    return routesByNodeId.computeIfAbsent(peerNodeId, PeerRoute::new);
+  }
+
+  private void sendVia(int hopNodeId, int targetNodeId, RelayMessage.Builder message) {
+    message.setSourceNodeId(nodeId).setTargetNodeId(targetNodeId);
+    direct.send(hopNodeId, Channel.RELAY, message.build().toByteString());
+  }
+
+  private void tick() {
+    scheduler.schedule(this::tick, TICK_MILLIS);
+    tickCount++;
+    List<PeerRoute> routes =
+        routesByNodeId.values().stream().filter(route -> route.getPeerNodeId() != nodeId).toList();
+    routes.forEach(this::updateRoute);
+    List<PeerRoute> relays =
+        routes.stream().filter(route -> !route.isRelayed() && !route.isSuspected()).toList();
+    for (PeerRoute route : routes) {
+      int hopNodeId = tickCount % TICKS_PER_ACK == 0 ? route.pollIncomingHopNodeId() : 0;
+      if (hopNodeId != 0) {
+        sendVia(hopNodeId, route.getPeerNodeId(), RelayMessage.newBuilder().setAck(true));
+      }
+      sendProbes(route, relays);
+    }
+  }
+
+  private void updateRoute(PeerRoute route) {
+    int peerNodeId = route.getPeerNodeId();
+    int previousHopNodeId = route.getNextHopNodeId();
+    if (route.updateNextHop()) {
+      // The receivers then resend what the failed hop has lost.
+      receivers.values().forEach(receiver -> receiver.onDisconnect(peerNodeId));
+    }
+    if (route.getNextHopNodeId() == previousHopNodeId) {
+      return;
+    }
+    if (route.isRelayed()) {
+      LOGGER.warn(
+          "The link to node {} has failed; relaying through node {}",
+          peerNodeId,
+          route.getNextHopNodeId());
+    } else {
+      LOGGER.info("Sending to node {} directly again", peerNodeId);
+    }
+  }
+
+  private void sendProbes(PeerRoute route, List<PeerRoute> relays) {
+    int peerNodeId = route.getPeerNodeId();
+    if (route.isSuspected() || route.isRelayed()) {
+      sendVia(peerNodeId, peerNodeId, RelayMessage.newBuilder().setProbe(true));
+    }
+    if (route.isSuspected()) {
+      long offset = environment.nextRandomLong();
+      for (int i = 0; i < Math.min(relays.size(), MAX_PROBED_RELAY_COUNT); i++) {
+        PeerRoute relay = relays.get(Math.floorMod(offset + i, relays.size()));
+        sendVia(relay.getPeerNodeId(), peerNodeId, RelayMessage.newBuilder().setProbe(true));
+      }
+    }
+  }
+
+  private final class RelayReceiver implements Receiver {
+    @Override
+    public void onMessage(int hopNodeId, ByteString bytes) {
+      RelayMessage message = Messages.parse(RelayMessage.parser(), bytes);
+      if (message.getTargetNodeId() != nodeId) {
+        direct.send(message.getTargetNodeId(), Channel.RELAY, bytes);
+        return;
+      }
+      int sourceNodeId = message.getSourceNodeId();
+      switch (message.getBodyCase()) {
+        case PAYLOAD -> {
+          getRoute(sourceNodeId).recordReceipt(hopNodeId);
+          Receiver receiver = receivers.get(CHANNELS[message.getPayload().getChannel()]);
+          if (receiver != null) {
+            receiver.onMessage(sourceNodeId, message.getPayload().getMessage());
+          }
+        }
+        case PROBE -> sendVia(hopNodeId, sourceNodeId, RelayMessage.newBuilder().setAck(true));
+        case ACK -> scheduler.execute(() -> getRoute(sourceNodeId).recordAck(hopNodeId));
+        case BODY_NOT_SET -> {}
+      }
+    }
+
+    @Override
+    public void onDisconnect(int peerNodeId) {}
+  }
+}

@@ -1,0 +1,52 @@
+package io.nomadtree.server.replication;
+
+import java.util.Arrays;
+
+/**
+ * How long a node's log writes wait to become durable: the median of the means of the last five
+ * seconds with writes. So one stall does not raise it, and a lasting change shows after three
+ * seconds. One thread records, and any thread can read.
+ */
+final class LogLatencyMeter {
+  private static final long INTERVAL_MILLIS = 1000;
+  private static final int INTERVAL_COUNT = 5;
+
+  private static final int MIN_SLOWDOWN_FACTOR = 4;
+
+  /** A smaller difference costs a sync less than a leadership transfer does. */
+  private static final int MIN_SLOWDOWN_MILLIS = 25;
+
+  private final int[] meanMillisByInterval = new int[INTERVAL_COUNT];
+  private int intervalIndex;
+  private long intervalStartMillis = Long.MIN_VALUE;
+  private long totalMillis;
+  private int sampleCount;
+  private volatile int latencyMillis;
+
+  static boolean isMuchSlower(int latencyMillis, int otherLatencyMillis) {
+    return latencyMillis >= (long) MIN_SLOWDOWN_FACTOR * otherLatencyMillis
+        && latencyMillis - otherLatencyMillis >= MIN_SLOWDOWN_MILLIS;
+  }
+
+  int getLatencyMillis() {
+    return latencyMillis;
+  }
+
+  /**
+   * Takes the monotonic times at which the oldest write of a group commit was queued and synced.
+   */
+  void recordCommit(long queuedMillis, long durableMillis) {
+    if (sampleCount++ == 0) {
+      intervalStartMillis = Math.max(intervalStartMillis, queuedMillis);
+    }
+    totalMillis += durableMillis - queuedMillis;
+    if (durableMillis - intervalStartMillis >= INTERVAL_MILLIS) {
+      meanMillisByInterval[intervalIndex] = (int) (totalMillis / sampleCount);
+      intervalIndex = (intervalIndex + 1) % INTERVAL_COUNT;
+      intervalStartMillis = durableMillis;
+      totalMillis = 0;
+      sampleCount = 0;
+      latencyMillis = Arrays.stream(meanMillisByInterval).sorted().toArray()[INTERVAL_COUNT / 2];
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.server.runtime.Transport.Channel;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Cuts the link between the nodes 1 and 2, which lead the shards 1 and 2. Durations are virtual.
+ */
+class CutLinkScriptTest extends ScriptedTestBase {
+  private NodeId remoteCounter;
+  private SimulatedDevice device;
+
+  @BeforeEach
+  void addDeviceThatWritesAnotherShard() {
+    remoteCounter = insertOnShard(2, NodeId.ROOT);
+    device = addDeviceOnShard(1);
+    simulation.runFor(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void commitsAcrossTheCutWithoutAnElection(boolean isCutFromFirst, boolean isCutFromSecond) {
+    List<Long> terms = listTerms();
+    if (isCutFromFirst) {
+      simulation.getNetwork().block(1, 2);
+    }
+    if (isCutFromSecond) {
+      simulation.getNetwork().block(2, 1);
+    }
+
+    assertThat(measureCommitMillis()).isLessThan(3000);
+    for (int i = 0; i < 30; i++) {
+      simulation.runFor(1000);
+      assertThat(measureCommitMillis()).isLessThan(200);
+    }
+    assertThat(listTerms()).isEqualTo(terms);
+    simulation.getNetwork().heal();
+  }
+
+  @Test
+  void stopsRelayingAfterTheLinkHasHealed() {
+    long healthyCount = countRelayMessagesInTenSeconds();
+    simulation.getNetwork().block(1, 2);
+    simulation.getNetwork().block(2, 1);
+    assertThat(countRelayMessagesInTenSeconds()).isGreaterThan(2 * healthyCount);
+
+    simulation.getNetwork().heal();
+    simulation.runFor(5000);
+
+    // Each of the three nodes acknowledges two peers twice a second.
+    assertThat(List.of(healthyCount, countRelayMessagesInTenSeconds()))
+        .allSatisfy(count -> assertThat(count).isBetween(110L, 126L));
+  }
+
+  @Test
+  void followsACutThatMovesToTheLinkOfTheRelay() {
+    simulation.getNetwork().block(1, 2);
+    measureCommitMillis();
+
+    simulation.getNetwork().heal();
+    simulation.getNetwork().block(1, 3);
+
+    assertThat(measureCommitMillis()).isLessThan(5000);
+    simulation.getNetwork().heal();
+  }
+
+  private long measureCommitMillis() {
+    long startMillis = simulation.getNowMillis();
+    commit(device, tx -> tx.add(remoteCounter, "count", 1));
+    return simulation.getNowMillis() - startMillis;
+  }
+
+  private long countRelayMessagesInTenSeconds() {
+    long initialCount = simulation.getNetwork().getMessageCount(Channel.RELAY);
+    simulation.runFor(10_000);
+    return simulation.getNetwork().getMessageCount(Channel.RELAY) - initialCount;
+  }
+
+  private List<Long> listTerms() {
+    return cluster.getReplicas().stream().map(ReplicaStatus::getTerm).toList();
+  }
+}
