@@ -170,7 +170,12 @@ class SubtreeScriptTest extends ScriptedTestBase {
   void dependsOnFailedDeleteOfClaimantOfTakenName() {
     rep.getDevice().subscribe("/east");
     sync(rep);
-    share(tx -> tx.insert(acme, "note", Map.of()));
+    // The write in the rep's scope puts the insert into its base, wherever the nodes are placed.
+    share(
+        tx -> {
+          tx.insert(acme, "note", Map.of());
+          tx.set(bolt, "stock", 9);
+        });
     TransactionId failed = queueRefused(tx -> tx.delete(contact));
     assertDepends(queue(tx -> tx.rename(contact, "note")), failed);
   }
