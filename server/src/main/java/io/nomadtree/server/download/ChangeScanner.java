@@ -13,7 +13,6 @@ import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.storage.Messages;
-import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.ChangeLog;
 import io.nomadtree.server.tree.EncodedBlockWrite;
@@ -130,20 +129,13 @@ final class ChangeScanner {
 
   /** Returns a summary of at least the changes above {@code since} in the task's scope, or null. */
   @Nullable NetChanges loadSummary(long since) {
-    boolean isPartial = !carriesWholePartition();
+    boolean isPartial = !task.carriesWholePartition(reader);
     NetChanges summary = reader.loadNetChanges(placementKey, since, to, isPartial);
     if (summary == null || !isPartial) {
       return summary;
     }
     KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
     return summary.select(reader, task.node(), kept::getScope, since, to);
-  }
-
-  /** A node that was moved out of its partition's first subtree is a top node too. */
-  private boolean carriesWholePartition() {
-    Header creation = reader.getHistory(task.node()).headers().getFirst();
-    return task.scope().carriesWholeSubtree()
-        && Ancestry.getLocalParent(task.node(), creation) == null;
   }
 
   void addLogTask(ScanTask.Kind kind, long since, ChangeLog.@Nullable Position position) {

@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.EncodedScanTask;
 import io.nomadtree.server.proto.EncodedScanTasks;
 import io.nomadtree.server.proto.EncodedScope;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.tree.Ancestry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -76,6 +77,12 @@ record ScanTask(
 
   ScanTask continueAs(Kind nextKind, @Nullable ByteString nextPosition) {
     return new ScanTask(nextKind, node, previous, scope, nextPosition);
+  }
+
+  /** Returns whether the node began its partition, and the scope has all nodes below it. */
+  boolean carriesWholePartition(Ancestry ancestry) {
+    return scope.carriesWholeSubtree()
+        && Ancestry.getLocalParent(node, ancestry.getHistory(node).headers().getFirst()) == null;
   }
 
   /** Returns the position of a task that reads a partition's changes. */

@@ -225,6 +225,15 @@ public final class EdgeReader {
     return links;
   }
 
+  /** Returns the link from a partition to one child. */
+  public Link getLink(long placementKey, NodeId child, long from, long to) {
+    byte[] prefix =
+        TreeKeys.createLinkPrefix().addLong(placementKey).addBytes(child.toByteArray()).build();
+    cursor.seek(prefix);
+    StoredLink after = readLink(prefix, to);
+    return new Link(child, readLink(prefix, from), after);
+  }
+
   private @Nullable StoredLink readLink(byte[] linkPrefix, long timestamp) {
     cursor.advanceTo(TreeKeys.getVersionBound(linkPrefix, timestamp));
     StoredLink link = cursor.isWithin(linkPrefix) ? cursor.parseValue(StoredLink.parser()) : null;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.auth.Principal;
 import java.util.ArrayList;
@@ -70,6 +71,19 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
     }
   }
 
+  @Test
+  void readsFewLinksOutsideTheScope() {
+    SimulatedDevice device = addReader(createSubscription("").addExcludedPaths(getPath("/orders")));
+    insertLinkedOrders(2000);
+    commit(office, tx -> tx.set(contact, "phone", "2"));
+    sync(device);
+
+    commit(office, tx -> tx.set(contact, "phone", "3"));
+    long initialStepCount = countCursorSteps();
+    sync(device);
+    assertThat(countCursorSteps() - initialStepCount).isLessThan(500);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void followsRandomChangesAcrossTheEdgesOfScopes(int seed) {
@@ -86,6 +100,7 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
             addReader(createSubscription("/notes/b")),
             addReader(createSubscription("")));
     placeOrders(ORDER_COUNT);
+    insertLinkedOrders(70);
     for (int round = 0; round < 120; round++) {
       for (int i = random.nextInt(4); i >= 0; i--) {
         office.getDevice().transact(tx -> changeRandomNode(tx, random));
@@ -106,7 +121,8 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
     String name = NAMES.get(random.nextInt(NAMES.size()));
     if (nodes.size() < 6 || (nodes.size() < 12 && random.nextInt(5) == 0)) {
       tx.set(tx.ensure(parent, "ensured-" + name), "count", random.nextInt());
-      tx.insert(tx.insert(parent, "", Map.of("count", 1)), name, Map.of());
+      Placement placement = random.nextInt(4) == 0 ? Placement.SPREAD : Placement.INHERIT;
+      tx.insert(tx.insert(parent, "", Map.of("count", 1), placement), name, Map.of());
       return;
     }
     TreeNode node = tx.snapshot().getNode(nodes.get(random.nextInt(2, nodes.size())));
@@ -136,6 +152,14 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
             || List.of(parent, node.parent()).stream()
                 .flatMap(owner -> tx.snapshot().getChildren(owner).stream())
                 .noneMatch(other -> other.name().equals(name) && !other.id().equals(node.id())));
+  }
+
+  private void insertLinkedOrders(int count) {
+    commit(
+        office,
+        tx ->
+            IntStream.range(0, count)
+                .forEach(_ -> tx.insert(orders, "", Map.of(), Placement.NEAR)));
   }
 
   private void placeOrders(int count) {

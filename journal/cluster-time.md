@@ -1,0 +1,71 @@
+# The cluster's time
+
+## Problem
+
+One follower's clock was set a day ahead for 3 s while a first sync ran through it. Afterwards a read at
+an instant one second after a commit returned the old value with status 200, and every later commit was
+dated tomorrow. A jump to 2100 left the cluster at the highest timestamp, in 2092.
+
+Three places trusted one wall clock. `ClusterClock.getKnownPast` took it as a past timestamp, and a new
+device's registration read the tree there. `ReadGate` made that read a durable ceiling. `Leadership`
+issued timestamps from it. A hybrid logical clock keeps the maximum, so the worst clock won for good.
+
+## Preventing it
+
+None of the other options was built.
+
+| Option | Verdict |
+|---|---|
+| Stop a node whose offset exceeds a bound | A wrong clock becomes a node failure, and timestamps issued before the detection stay |
+| Reject timestamps that are too far above the receiver's clock | One clock that is behind then rejects right ones |
+| One node gives the time | It can be the wrong one, and is a global dependency |
+| **Each node bounds the time by a majority of readings** | Chosen |
+
+A reading is an interval, because of its round trip. With a right majority, the time lies between the
+highest value that a majority has reached and the lowest that a majority has not exceeded. A node keeps
+an offset from its monotonic clock and moves it only into those bounds. That one rule gives the median
+when all answer, and holds the time when one node is down and another is wrong.
+
+Readings are not simultaneous. If node 1 is corrected just as node 2 goes wrong, an old reading of the
+first and a new one of the second form a majority that never existed. So a step needs readings that were
+requested a second after its first sign (`ignoresClocksThatAreWrongInTurn`).
+
+The ceiling was a second cause: it was logged 1 s above the timestamp read, and a new leader starts
+there, so leader changes in quick succession could add up their leads. It is now 1 s above the time.
+
+## Repairing it
+
+Devices hold timestamps as bases and cursors, so none can be rewritten.
+
+| Option | Verdict |
+|---|---|
+| Store a date with each commit | Reads at an instant then need a second index on each shard, and histories a date in every version |
+| Wait until the time catches up | A day of wrong reads, or 65 years |
+| **A piecewise mapping from timestamps to dates** | Chosen. One small record on the root's shard, which the clock messages spread |
+
+From 2092 only 2.2 years of timestamps are left, so a correction also has a scale: there, a millisecond
+takes 32 steps of the counter instead of 1,024, which lasts 52 years. A quarter of the rest is reserved,
+because the same fault can come again.
+
+The true dates of the commits that ran ahead are lost. The first plan resolved an instant in that period
+to the state before the jump, which is again an old value with status 200. The resolver now looks up the
+next verdict, and fails if that is undated.
+
+The correction is automatic, because an operator's command would leave wrong dates until someone runs it.
+The price: a majority that steps *back* looks exactly like one that was repaired, and the correction then
+declares true history undated. If the clocks return, the planner withdraws it. That needs the same leader
+to see both steps.
+
+## What remains
+
+- While a majority is wrong, dates follow it. A jump of over 30 days also makes devices drop the commits
+  that they retain for a restore.
+- If all clocks were an hour ahead for a day, only the last hour's commits are known to be misdated.
+- With 32 steps a millisecond, over 32,000 transactions a second would run ahead again and cause
+  further corrections. This is arithmetic, not a measurement.
+
+## Tests that had to change
+
+`commitsWriteAboveEarlierReadFromShardWithFastClock` made one shard's timestamps lead by setting one
+clock, which no longer has an effect. It now sets all clocks, lets only one node read the others, and
+asserts that the lead exists.
