@@ -30,6 +30,10 @@ Readings are not simultaneous. If node 1 is corrected just as node 2 goes wrong,
 first and a new one of the second form a majority that never existed. So a step needs readings that were
 requested a second after its first sign (`ignoresClocksThatAreWrongInTurn`).
 
+The first version let a leader that had no readings yet commit on its logical counter, on the guess that
+an election always outlasts a clock exchange. `RestoreScenario` disproved it: a new cluster's first commit
+was dated 2025, so its device dropped it as older than the 30 days that it retains. Uploads now wait.
+
 The ceiling was a second cause: it was logged 1 s above the timestamp read, and a new leader starts
 there, so leader changes in quick succession could add up their leads. It is now 1 s above the time.
 

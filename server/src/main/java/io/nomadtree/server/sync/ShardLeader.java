@@ -31,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 /** The services of a shard for one term of leadership. Confined to the shard's scheduler. */
 final class ShardLeader {
   private static final ShardResponse EMPTY = ShardResponse.getDefaultInstance();
+  private static final long TIME_POLL_MILLIS = 20;
+  private static final long MAX_TIME_WAIT_MILLIS = 2000;
 
   /** What the leaders on one node share. */
   record Shared(
@@ -78,7 +80,25 @@ final class ShardLeader {
 
   /** The future can complete on any thread, and need not complete once the term has ended. */
   CompletableFuture<ShardResponse> admit(ShardRequest request) {
-    return splitter.admit(request);
+    return request.hasUpload()
+        ? admitWhenTimeIsKnown(request, MAX_TIME_WAIT_MILLIS)
+        : splitter.admit(request);
+  }
+
+  /** A commit without the time would get an old date, and its device would not retain it. */
+  private CompletableFuture<ShardResponse> admitWhenTimeIsKnown(
+      ShardRequest request, long remainingMillis) {
+    if (leadership.getTime().isKnown()) {
+      return splitter.admit(request);
+    }
+    if (remainingMillis <= 0) {
+      return CompletableFuture.failedFuture(
+          Futures.createUnavailable("the leader has not read a majority of the nodes' clocks"));
+    }
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    leadership.schedule(() -> delay.complete(null), TIME_POLL_MILLIS);
+    return delay.thenCompose(
+        _ -> admitWhenTimeIsKnown(request, remainingMillis - TIME_POLL_MILLIS));
   }
 
   /** Any thread can call it. */

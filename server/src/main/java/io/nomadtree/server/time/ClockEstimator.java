@@ -54,7 +54,7 @@ final class ClockEstimator {
   }
 
   private OptionalLong confirmedOffsetMillis = OptionalLong.empty();
-  private OptionalLong stepStartMillis = OptionalLong.empty();
+  private OptionalLong doubtStartMillis = OptionalLong.empty();
 
   /** Starts from a peer's confirmed time, unless this process has one. */
   void adoptOffset(long offsetMillis) {
@@ -73,17 +73,24 @@ final class ClockEstimator {
       Collection<Reading> readings, int clockCount, long ownOffsetMillis, long nowMillis) {
     int majority = clockCount / 2 + 1;
     if (readings.size() < majority) {
-      stepStartMillis = OptionalLong.empty();
+      doubtStartMillis = OptionalLong.empty();
       return new Estimate(confirmedOffsetMillis, confirmedOffsetMillis.isPresent(), false);
     }
     Bounds bounds = Bounds.of(readings, majority);
     if (confirmedOffsetMillis.isEmpty()) {
-      return bounds.isNarrow() ? confirm(bounds.clamp(ownOffsetMillis)) : doubt(bounds.lower);
+      if (bounds.isNarrow()) {
+        return confirm(bounds.clamp(ownOffsetMillis));
+      }
+      // The readings of further clocks usually end the disagreement.
+      doubtStartMillis = OptionalLong.of(doubtStartMillis.orElse(nowMillis));
+      return nowMillis < doubtStartMillis.getAsLong() + STEP_DELAY_MILLIS
+          ? Estimate.UNKNOWN
+          : doubt(bounds.lower);
     }
     long previous = confirmedOffsetMillis.getAsLong();
     if (isStep(bounds, previous)) {
-      long startMillis = stepStartMillis.orElse(nowMillis);
-      stepStartMillis = OptionalLong.of(startMillis);
+      long startMillis = doubtStartMillis.orElse(nowMillis);
+      doubtStartMillis = OptionalLong.of(startMillis);
       List<Reading> laterReadings =
           readings.stream()
               .filter(reading -> reading.requestMillis >= startMillis + STEP_DELAY_MILLIS)
@@ -102,7 +109,7 @@ final class ClockEstimator {
 
   private Estimate confirm(long offsetMillis) {
     confirmedOffsetMillis = OptionalLong.of(offsetMillis);
-    stepStartMillis = OptionalLong.empty();
+    doubtStartMillis = OptionalLong.empty();
     return new Estimate(confirmedOffsetMillis, true, true);
   }
 

@@ -103,7 +103,7 @@ public final class ClockExchange implements Transport.Receiver {
         send(members.get(nextMemberIndex), ClockMessage.newBuilder().setRequest(request));
       }
     }
-    scheduler.schedule(this::tick, isTimeKnown() ? TICK_MILLIS : INITIAL_TICK_MILLIS);
+    scheduler.schedule(this::tick, time.isKnown() ? TICK_MILLIS : INITIAL_TICK_MILLIS);
   }
 
   private ClockReply.Builder createReply(ClockRequest request) {
@@ -164,10 +164,6 @@ public final class ClockExchange implements Transport.Receiver {
     time.setEstimate(
         estimator.update(
             readingsByNodeId.values(), members.size(), wallClockMillis - nowMillis, nowMillis));
-  }
-
-  private boolean isTimeKnown() {
-    return time.getEstimate().offsetMillis().isPresent();
   }
 
   private void logClockError() {

@@ -31,6 +31,11 @@ public final class ClusterTime {
     return unixMillis.isEmpty() ? 1 : current.toTimestamp(unixMillis.getAsLong() + delayMillis);
   }
 
+  /** Returns false from the start of the process until it has a basis for timestamps. */
+  public boolean isKnown() {
+    return estimate.offsetMillis().isPresent();
+  }
+
   public long getCurrentTimestamp() {
     return getTimestampAfter(0);
   }

@@ -9,8 +9,10 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.server.time.ClusterTime;
@@ -96,6 +98,22 @@ class ClockScriptTest extends ScriptedTestBase {
     simulation.getNode(3).start();
     simulation.runFor(5000);
     assertAllDated(commits);
+  }
+
+  @Test
+  void commitsNothingBeforeTheTimeIsKnown() {
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNetwork().dropMessages((channel, _) -> channel == Transport.Channel.CLOCK);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    TransactionId id = queue(tx -> tx.set(bolt, "stock", 1));
+    rep.startSync(0);
+    simulation.runFor(10_000);
+    assertThat(rep.getDevice().findVerdict(id)).isNull();
+
+    simulation.getNetwork().dropMessages((_, _) -> false);
+    long startMillis = getTrueMillis();
+    assertThat(Timestamps.toUnixMillis(getVerdict(id).getTimestamp()))
+        .isBetween(startMillis - 50, getTrueMillis() + DATE_TOLERANCE_MILLIS);
   }
 
   @ParameterizedTest
