@@ -66,6 +66,20 @@ final class DisplayChecker {
       if (!committed.hasValue(fact, value) && !isShown(chain, display, fact, value)) {
         reportUnseen(chain, "overwrites", fact);
       }
+      checkConsent(chain, display, fact);
+    }
+  }
+
+  /** A retry's write that is not replayed is a consent, so it must have observed the new view. */
+  private void checkConsent(Chain chain, Display display, Fact fact) {
+    Operation operation = chain.getOperation();
+    SetField set = operation.hasRepoint() ? operation.getRepoint() : operation.getSet();
+    if (chain.getTransaction().hasFirstAttempt()
+        && !operation.getIsReplayed()
+        && set.hasObserved()
+        && display.getView().isLive(fact.nodeId())
+        && !display.getView().hasValue(fact, set.getObserved())) {
+      reportUnseen(chain, "claims consent to", fact);
     }
   }
 

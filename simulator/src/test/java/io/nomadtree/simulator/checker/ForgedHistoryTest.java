@@ -33,6 +33,21 @@ class ForgedHistoryTest {
   private final Scenario.Device rep = scenario.addDevice("rep");
 
   @Test
+  void rejectsRetryThatCopiesOperationWithoutReplayFlag() {
+    Scenario.Upload unseen = office.commit(set(ACME, "phone", "3"));
+    Scenario.Upload edit =
+        rep.send(set(ACME, "phone", "2")).refuse(VALUE_CHANGED, unseen.getOperation(0));
+    rep.advanceBase();
+    rep.send(
+            rep.save(resolve(edit.transaction.getId())).toBuilder()
+                .setFirstAttempt(edit.transaction.getId())
+                .addOperations(edit.transaction.getOperations(0))
+                .build())
+        .commit();
+    scenario.assertLoses("claims consent");
+  }
+
+  @Test
   void rejectsInvalidOrderJudgedBelowItsBase() {
     ByteString account = office.commit(insert(BOLT, "account")).getNodeId(0);
     rep.evictEast();
