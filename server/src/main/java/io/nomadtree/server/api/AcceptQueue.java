@@ -55,6 +55,11 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
     }
     while (remainingWindow > 0 && !queue.isEmpty()) {
       Channel channel = queue.removeLast().channel;
+      // After a pause, the kernel's backlog is full of these.
+      if (SocketTransport.isClosedByClient(channel)) {
+        closeUnregistered(channel);
+        continue;
+      }
       connections.addConnection(channel, () -> context.fireChannelRead(channel));
       // During a shutdown, the next handler closes the channel instead of registering it.
       if (channel.isOpen()) {
@@ -75,8 +80,12 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
             });
   }
 
-  /** {@link Channel#close} needs an event loop, which the channel does not have yet. */
   private void closeOldest() {
-    queue.removeFirst().channel.unsafe().closeForcibly();
+    closeUnregistered(queue.removeFirst().channel);
+  }
+
+  /** {@link Channel#close} needs an event loop, which the channel does not have yet. */
+  private static void closeUnregistered(Channel channel) {
+    channel.unsafe().closeForcibly();
   }
 }

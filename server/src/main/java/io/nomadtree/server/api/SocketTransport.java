@@ -1,10 +1,13 @@
 package io.nomadtree.server.api;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.impl.transports.TransportInternal;
@@ -23,7 +26,19 @@ final class SocketTransport {
   /** Without TCP_NOTSENT_LOWAT, this also bounds the bytes in flight, and so the throughput. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
 
+  private static final int TCP_ESTABLISHED = 1;
+
   private SocketTransport() {}
+
+  /** Returns whether the client is known to have closed an accepted connection. */
+  static boolean isClosedByClient(Channel channel) {
+    try {
+      return channel instanceof EpollSocketChannel socket
+          && socket.tcpInfo().state() != TCP_ESTABLISHED;
+    } catch (ChannelException _) {
+      return true;
+    }
+  }
 
   /** Uses epoll on Linux. */
   static Transport createTransport(Supplier<ChannelHandler> acceptHandlerFactory) {
