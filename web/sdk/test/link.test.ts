@@ -7,8 +7,9 @@ import { connect, createServer, type AddressInfo } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, inject, onTestFinished, test } from "vitest";
 import { SyncFrameSchema } from "../src/generated/nomadtree/v1/api_pb.js";
+import { ErrorCode } from "../src/generated/nomadtree/v1/error_pb.js";
 import { MemoryStorage, type Device, type NodeId } from "../src/index.js";
-import { FaultyLink } from "./faulty-link.js";
+import { FaultyLink, replyWithFrames } from "./faulty-link.js";
 import { createTree, openDevice, syncDevice } from "./fixtures.js";
 
 const SEGMENT_BYTES = 1400;
@@ -127,6 +128,19 @@ test("waits for as long as a queue status announces", async () => {
 
   expect(link.requests).toHaveLength(1);
   expect(link.requests[0]?.timeoutMillis).toBeGreaterThan(0);
+});
+
+test("does not queue again in the last 2 s of its timeout", async () => {
+  const link = new FaultyLink();
+  const rep = await (await createTree()).openRep(link);
+  link.requests.length = 0;
+  link.fault = replyWithFrames(
+    { kind: { case: "verdicts", value: {} }, queued: { position: 6000 } },
+    { kind: { case: "error", value: { code: ErrorCode.OVERLOADED, message: "it was queued" } } },
+  );
+
+  expect((await rep.sync({ timeoutMillis: 1900 })).lastFailure).toContain("it was queued");
+  expect(link.requests).toHaveLength(1);
 });
 
 test("syncs although one node rejects the token", async () => {

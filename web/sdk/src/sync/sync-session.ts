@@ -3,6 +3,7 @@ import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { dequal } from "dequal";
 import type { LinkEstimate } from "../generated/nomadtree/client/store_pb.js";
 import * as api from "../generated/nomadtree/v1/api_pb.js";
+import { ErrorCode } from "../generated/nomadtree/v1/error_pb.js";
 import { NomadtreeError } from "../model/errors.js";
 import { MAX_TIMER_MILLIS } from "../model/waiting.js";
 import type { Verdict } from "../model/transaction.js";
@@ -18,6 +19,9 @@ import {
 import type { Failover } from "./failover.js";
 import { LinkEstimator } from "./link-estimator.js";
 import { SyncStream } from "./sync-stream.js";
+
+/** A node ends a queued sync this long before its timeout, which is too short to queue again. */
+const QUEUE_TIMEOUT_DELAY_MILLIS = 2000;
 
 /** The requests of one sync. A session can be abandoned at any point. */
 export class SyncSession {
@@ -115,6 +119,14 @@ export class SyncSession {
       for await (const frame of streamFrames(syncCall, "/v1/sync", body, api.SyncFrameSchema)) {
         if (!lastFrame) {
           this.#link.recordReplyStart(body.length, getElapsedMillis());
+        }
+        const { kind } = frame;
+        if (
+          lastFrame?.queued &&
+          kind.case === "error" &&
+          kind.value.code === ErrorCode.OVERLOADED
+        ) {
+          throw new ServerError(kind.value, QUEUE_TIMEOUT_DELAY_MILLIS);
         }
         lastFrame = frame;
         syncCall.idleTimeoutMillis = call.idleTimeoutMillis + (frame.queued?.nextFrameMillis ?? 0);

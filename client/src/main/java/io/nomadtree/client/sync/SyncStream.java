@@ -1,6 +1,7 @@
 package io.nomadtree.client.sync;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.client.connection.RetryAfterException;
 import io.nomadtree.client.state.SyncState;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.core.NomadtreeException;
@@ -21,6 +22,9 @@ import java.util.function.Consumer;
  * until a resume token makes them worth staging, so a short download is a single write.
  */
 final class SyncStream {
+  /** A node ends a queued sync this long before its timeout, which is too short to queue again. */
+  private static final long QUEUE_TIMEOUT_DELAY_MILLIS = 2000;
+
   final SyncRequest request;
   private final List<OutboxEntry> entries;
   private final SyncState state;
@@ -64,6 +68,9 @@ final class SyncStream {
   /** Returns whether the frame made durable progress. Throws if the stream must be abandoned. */
   boolean processFrame(SyncFrame frame) {
     hasFrame = true;
+    if (isQueued && frame.getError().getCode() == ErrorCode.OVERLOADED) {
+      throw new RetryAfterException(frame.getError(), QUEUE_TIMEOUT_DELAY_MILLIS);
+    }
     isQueued = frame.hasQueued();
     switch (frame.getKindCase()) {
       case VERDICTS -> {

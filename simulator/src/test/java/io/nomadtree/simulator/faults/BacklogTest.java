@@ -31,6 +31,7 @@ final class BacklogTest extends FaultTestBase {
     AtomicInteger frameCount = new AtomicInteger();
     waiting.setFrameListener(_ -> frameCount.incrementAndGet());
     int expectedRequestCount = waiting.getRequestCount() + 1;
+    int expectedAbandonedCount = leaving.getRequestCount() + 1;
     awaitPreferredLeaders();
 
     Future<List<Verdict>> blockingSync;
@@ -51,6 +52,7 @@ final class BacklogTest extends FaultTestBase {
     assertAllCommitted(blockingSync.get(), 1);
     assertAllCommitted(waitingSync.get(), 1);
     assertThat(abandoned.lastFailure()).contains("the sync was queued");
+    assertThat(leaving.getRequestCount()).isEqualTo(expectedAbandonedCount);
     office.sync();
     assertThat(office.readDecimal("/territory-3/account-0", "balance")).isZero();
   }
