@@ -1,0 +1,44 @@
+# Three assumptions about MicroRaft and RocksDB
+
+Each was checked against the library: MicroRaft 0.9 in its sources, and RocksDB 11.8 by experiment and
+in the sources of earlier versions. All three were wrong. None could give a wrong answer or lose an
+acknowledged entry.
+
+## Learners count in the heartbeat quorum
+
+`LeaderState.quorumResponseTimestamp` sorts the response times of all followers, and takes the one at
+the quorum's size. Commits and leadership confirmations count only voters, so answers stayed right.
+But a leader that heard only a learner kept its role and kept sending heartbeats, so its voters never
+elected another, and the shard stood until the fault ended.
+
+| Option | Result |
+|---|---|
+| Hide the learners' responses from MicroRaft | Its flow control and log retention need them |
+| Count the responsive voters in `RaftDriver`, once in a tick | Chosen |
+
+The first test passed without the fix. The leader still took the silent voters for current for 500 ms,
+and promoted the learner, which raised the quorum to three. The tests now keep it a learner.
+
+## A store exception terminates the node
+
+`RaftLog` wraps it in a `RaftNodeFatalException`, and `failNode` logs it. `RaftNodeImpl.handle` swallows
+what is rethrown, so the replica stayed silent for good in a process that looked healthy. Any other
+throwable in a task is logged, and the node goes on with whatever it had changed.
+
+No input is known that makes `RaftStorage` throw, since it only queues work, so its test removes a field
+by reflection, and there is none on real processes. `RaftDriver` now checks after every task, before it
+writes or sends, that the node is not terminated and that both logs have the same term and last index.
+Otherwise the process stops. Restarting only the replica was rejected: its `ReplicaLog` can hold half
+of the failed change.
+
+## `rocksdb.background-errors` is cumulative
+
+A flush waited for compaction only while that property was 0. So after one failed compaction, such as
+for lack of space, flushes never waited again, and the sorted runs had no bound.
+
+Comparing with the value at the start of the wait is not enough: a database that a corrupt file has
+stopped starts no further compaction, so the value stays, and the wait never ends. The wait therefore
+also writes an empty batch, which such a database refuses with its error.
+
+The first tests hung. Their files had one key each, which RocksDB moves to another level without
+reading them.
