@@ -96,7 +96,12 @@ final class ChangedSubtrees {
 
   /** Returns the parent of {@code node}, or null if the edges above it need no mark. */
   private @Nullable NodeId markEdge(Ancestry ancestry, NodeId node, Batch.Mark mark) {
-    Header header = ancestry.getHistory(node).getAt(mark.pathTimestamp);
+    NodeHistory history = ancestry.getHistory(node);
+    Header header = history.getAt(mark.pathTimestamp);
+    if (header == null && !history.isEmpty()) {
+      // The commit that moved the node has also created it, so it left its first position.
+      header = history.headers().getFirst();
+    }
     NodeId parent = header == null ? null : Ancestry.getLocalParent(node, header);
     if (parent == null) {
       return null;

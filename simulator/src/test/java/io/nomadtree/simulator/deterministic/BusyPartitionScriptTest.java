@@ -84,6 +84,19 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
     assertThat(countCursorSteps() - initialStepCount).isLessThan(500);
   }
 
+  @Test
+  void omitsNodeThatOneCommitInsertsAndMovesOutOfScope() {
+    SimulatedDevice device = addReader(createSubscription("/notes/a"));
+    placeOrders(ORDER_COUNT);
+    NodeId carriedNote = office.getDevice().read(view -> view.getChildren(notes)).getFirst().id();
+    commit(office, tx -> tx.move(tx.insert(carriedNote, "", Map.of()), orders));
+
+    sync(device);
+
+    List<TreeNode> children = device.getDevice().read(view -> view.getChildren(carriedNote));
+    assertThat(children).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void followsRandomChangesAcrossTheEdgesOfScopes(int seed) {
