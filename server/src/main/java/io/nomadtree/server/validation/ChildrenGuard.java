@@ -43,6 +43,7 @@ record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeReso
 
     boolean isProven =
         observedHash.isEmpty()
+            && chain.findLastDivergent(OwnOperation::isMergeWithChildren) == null
             && edges.stream().allMatch(edge -> author.isUnchanged(edge, chain.getEffectiveBase()))
             && facts.stream().allMatch(fact -> chain.findLastFailed(fact, _ -> true) == null);
     if (!isProven) {

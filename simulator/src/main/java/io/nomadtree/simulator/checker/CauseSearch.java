@@ -223,7 +223,7 @@ final class CauseSearch {
    * cause.
    */
   private @Nullable Cause findExpansionCause(List<Chain.OwnOperation> operations) {
-    if (operations.stream().noneMatch(own -> own.getOperation().getMerge().getWithChildren())
+    if (!chain.hasOwnExpansion()
         && chain.listEarlierOperations().stream()
             .noneMatch(own -> own.getOutcome().isForwarded())) {
       return null;

@@ -224,6 +224,12 @@ final class Chain {
     return operations;
   }
 
+  /** Returns whether the author's view held an own {@code mergeWithChildren}. */
+  boolean hasOwnExpansion() {
+    return listOwnOperations().stream()
+        .anyMatch(own -> own.getOperation().getMerge().getWithChildren());
+  }
+
   /** Returns the operation of {@code write}, which is an own one. */
   OwnOperation getOwnOperation(Write write) {
     TransactionEntry writer = write.transaction();

@@ -188,9 +188,7 @@ final class DisplayChecker {
     }
     // An own mergeWithChildren can hide a value in the view, and leave it in place at its commit.
     Predicate<Operation> isNoExpansion = own -> !own.getMerge().getWithChildren();
-    if (!chain.listOwnOperations().stream()
-            .map(Chain.OwnOperation::getOperation)
-            .allMatch(isNoExpansion)
+    if (chain.hasOwnExpansion()
         && display
             .reconstructView(chain.getEffectiveBase(), false, isNoExpansion)
             .hasValue(fact, value)) {

@@ -254,7 +254,8 @@ final class Evaluation {
     readsHistory = true;
     if (!expect.getObservedHash().isEmpty()
         || !chain.isUnchanged(edges, chain.getEffectiveBase())
-        || chain.findFailedWriter(facts, _ -> true) != null) {
+        || chain.findFailedWriter(facts, _ -> true) != null
+        || chain.hasOwnExpansion()) {
       addFailure(FailedGuard.of(GuardFailure.CHILDREN_CHANGED, facts));
     }
     return operation;

@@ -8,6 +8,7 @@ import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.addWithin;
 import static io.nomadtree.simulator.checker.Operations.delete;
 import static io.nomadtree.simulator.checker.Operations.ensure;
+import static io.nomadtree.simulator.checker.Operations.expectChildren;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
@@ -79,6 +80,16 @@ class DisplayCheckerTest {
     rep.commit(delete(ACME_CONTACT));
     scenario.assertLoses("discards the existence");
     scenario.assertViolates(Promise.SERIALIZABLE, "depends_on");
+  }
+
+  @Test
+  void reportsUnobservedReadOfChildrenBehindOwnMergeWithChildren() {
+    office.commit(delete(ACME_NOTE), delete(ACME_ORDERS));
+    rep.commit(mergeWithChildren(ACME, BOLT));
+    rep.observeNothing();
+    rep.commit(expectChildren(BOLT));
+    scenario.assertLoses("validates");
+    scenario.assertViolates(Promise.SERIALIZABLE, "CHILDREN_CHANGED");
   }
 
   @Test
