@@ -141,7 +141,8 @@ final class DisplayChecker {
                 reportUnseen(chain, "ends the target of", fact);
               }
             });
-    if (operation.hasMerge() && !operation.getMerge().getWithChildren()) {
+    // Only the first SDKs, which observed nothing, copied fields for a merge.
+    if (operation.hasMerge() && operation.getMerge().getObservedHash().isEmpty()) {
       checkCopies(chain, display, committed);
     }
   }

@@ -134,11 +134,7 @@ final class ExpectedVerdict {
             ? Certainty.NO
             : authorization
                 .checkResolve(failed)
-                .and(
-                    Certainty.of(
-                        true,
-                        failed.getVerdictTimeNanos() < entry.getSendTimeNanos()
-                            || entry.isOrFollows(failed)));
+                .and(Certainty.of(true, failed.getVerdictTimeNanos() < entry.getSendTimeNanos()));
     if (isFound != Certainty.CERTAINLY) {
       addError(ErrorCode.NOT_FOUND, isFound == Certainty.NO);
     }
