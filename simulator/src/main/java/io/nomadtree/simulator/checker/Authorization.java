@@ -152,10 +152,7 @@ final class Authorization {
       byToken = checkGrants(sentGrants, sentGrants, requirement, path);
       byRecordedGrants =
           checkGrants(
-              history.getGrantsOfAuthors(entry, entry.getVerdictTimeNanos()),
-              pinnedGrants,
-              requirement,
-              path);
+              history.listPossiblyRecordedGrants(entry, base), pinnedGrants, requirement, path);
     }
     Certainty byPin = byRecordedGrants.or(Certainty.of(isOwnPending(requirement.node()), true));
     return byToken

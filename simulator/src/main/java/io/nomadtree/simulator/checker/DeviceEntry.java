@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +20,12 @@ final class DeviceEntry {
 
   /** The first watermark that the device received with each token. */
   private final Map<Grants, Long> firstWatermarks = new LinkedHashMap<>();
+
+  /** Every token, in the order of use. */
+  private final List<Grants> tokens = new ArrayList<>();
+
+  /** By watermark, how many of the tokens had been replaced before its download began. */
+  private final Map<Long, Integer> replacedTokenCounts = new HashMap<>();
 
   DeviceEntry(String name) {
     this.name = name;
@@ -41,8 +48,26 @@ final class DeviceEntry {
         .toList();
   }
 
-  void addWatermark(long watermark, Grants grants) {
-    firstWatermarks.putIfAbsent(grants, watermark);
+  void addToken(Grants grants) {
+    tokens.add(grants);
+  }
+
+  /** {@code recentGrants} are the last tokens, one of which the download used. */
+  void addWatermark(long watermark, List<Grants> recentGrants) {
+    recentGrants.forEach(grants -> firstWatermarks.putIfAbsent(grants, watermark));
+    replacedTokenCounts.putIfAbsent(watermark, tokens.size() - recentGrants.size());
+  }
+
+  /** Returns the tokens that it had given up before the download of {@code base}, for good. */
+  List<Grants> listGrantsWithdrawnBefore(long base) {
+    int count = replacedTokenCounts.getOrDefault(base, 0);
+    List<Grants> withdrawn = new ArrayList<>(tokens.subList(0, count));
+    withdrawn.removeAll(tokens.subList(count, tokens.size()));
+    return withdrawn;
+  }
+
+  boolean hasUsed(Grants grants) {
+    return tokens.contains(grants);
   }
 
   /** Returns the grants that the server can have recorded with a pin at or below {@code base}. */

@@ -55,6 +55,7 @@ final class DeviceLoader {
     switch (event.getKindCase()) {
       case CREDENTIALS -> {
         recentGrants.add(history.addCredentials(event.getCredentials(), getEarliestTime(event)));
+        device.addToken(recentGrants.getLast());
         grantsByTimeNanos.put(event.getTimeNanos(), recentGrants.getLast());
       }
       case UPLOAD -> addUpload(event.getUpload(), getEarliestTime(event));
@@ -170,7 +171,7 @@ final class DeviceLoader {
     }
     requireWatermark(replica, watermark, "its previous watermark");
     watermark = Math.max(watermark, replica.getWatermark());
-    recentGrants.forEach(grants -> device.addWatermark(replica.getWatermark(), grants));
+    device.addWatermark(replica.getWatermark(), recentGrants);
     if (!replica.getCompletesSync()) {
       history.addObservation(
           new Observation.Replica(

@@ -162,6 +162,25 @@ final class HistoryIndex {
         .toList();
   }
 
+  /** Returns the tokens that the server can have recorded for {@code base} of {@code entry}. */
+  List<Grants> listPossiblyRecordedGrants(TransactionEntry entry, long base) {
+    List<Grants> grants = new ArrayList<>(getGrantsOfAuthors(entry, entry.getVerdictTimeNanos()));
+    // A clone shares the pin, and can have recorded a token that the sender had given up.
+    List<DeviceEntry> devices =
+        pinRequestsByHomeKey.getOrDefault(entry.getId().getHomeKey(), List.of()).stream()
+            .map(PinRequest::device)
+            .distinct()
+            .toList();
+    grants.removeIf(
+        token ->
+            devices.stream()
+                .allMatch(
+                    device ->
+                        !device.hasUsed(token)
+                            || device.listGrantsWithdrawnBefore(base).contains(token)));
+    return grants;
+  }
+
   void addPinRequest(long homeKey, PinRequest request) {
     pinRequestsByHomeKey.computeIfAbsent(homeKey, _ -> new ArrayList<>()).add(request);
   }

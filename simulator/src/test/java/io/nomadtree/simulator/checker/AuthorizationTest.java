@@ -247,6 +247,22 @@ class AuthorizationTest {
   }
 
   @Test
+  void reportsCommitUnderGrantThatWasWithdrawnBeforeBase() {
+    syncAcme();
+    rep.recorder.recordCredentials(
+        Credentials.newBuilder().setAuthor("rep").addReadPaths("/west").build());
+    syncAcme();
+    office.commit(add(BOLT, "stock", 1));
+    rep.sync(
+        ACME_ALONE,
+        scenario.getLastTimestamp(),
+        createAcmeReplica(createField("phone", "1"), createField("stock", 10)));
+    rep.advanceBase();
+    rep.commit(insert(ACME_ORDERS, ""));
+    scenario.assertViolates(Promise.ACCESS_CONTROL, "NOT_AUTHORIZED");
+  }
+
+  @Test
   void reportsResolveOfOtherSubjectsTransaction() {
     Scenario.Upload refused = scenario.refuseAfter(scenario.addDevice("manager"), office);
     rep.send(resolve(refused.transaction.getId())).reject(ErrorCode.NOT_FOUND);
