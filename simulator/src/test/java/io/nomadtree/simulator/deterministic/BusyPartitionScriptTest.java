@@ -116,7 +116,11 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
     insertLinkedOrders(70);
     for (int round = 0; round < 120; round++) {
       for (int i = random.nextInt(4); i >= 0; i--) {
-        office.getDevice().transact(tx -> changeRandomNode(tx, random));
+        int changeCount = 1 + random.nextInt(4);
+        office
+            .getDevice()
+            .transact(
+                tx -> IntStream.range(0, changeCount).forEach(_ -> changeRandomNode(tx, random)));
       }
       devices.get(random.nextInt(devices.size())).startSync(0);
       sync(office);
@@ -142,6 +146,8 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
     int choice = random.nextInt(12);
     if (choice == 0) {
       tx.delete(node.id());
+    } else if (choice == 11) {
+      tx.move(tx.insert(node.id(), "", Map.of("count", 1)), parent);
     } else if (choice < 6 && canMove(tx, node, parent, choice == 1 ? name : node.name())) {
       if (choice == 1) {
         tx.rename(node.id(), name);
