@@ -231,7 +231,10 @@ final class Evaluator {
     Resolution resolution =
         Resolution.newBuilder()
             .setTransaction(id)
-            .setResolvedBy(writer.toCommittedOperation(ByteString.EMPTY))
+            // The other operations of a retry have the first attempt's author.
+            .setResolvedBy(
+                writer.toCommittedOperation(ByteString.EMPTY).toBuilder()
+                    .setAuthor(upload.request().getSubject()))
             .setDismissed(resolve.getDismissed())
             .build();
     chunkResolutions.put(id, resolution);

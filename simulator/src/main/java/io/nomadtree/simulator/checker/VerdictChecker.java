@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -177,9 +178,13 @@ record VerdictChecker(
             || (write.isExpansion()
                 && node != null
                 && node.streamVersions().anyMatch(version -> version.write().equals(write)));
+    TransactionEntry authored =
+        write.kind() == OperationKind.RESOLVE
+            ? write.transaction()
+            : write.transaction().getFirstAttempt();
     return isWrittenNode
         && conflict.getKind() == write.kind()
-        && write.transaction().getFirstAttempt().getSubjects().contains(conflict.getAuthor());
+        && authored.getSubjects().contains(conflict.getAuthor());
   }
 
   private void countVerdict(Verdict verdict, Transaction transaction) {
