@@ -238,11 +238,12 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     }
   }
 
-  /** A write at or below the base was hidden by the failed predecessor that lowered the base. */
+  /** A write at or below the base was hidden by the predecessor that lowered the base. */
   private Failure createRefusal(GuardFailure guard, Writer writer, NodeId node) {
-    return writer.timestamp() > chain.getBase()
-        ? Failure.createRefusal(guard, writer.toCommittedOperation(node.toBytes()))
-        : createDependent(guard, Objects.requireNonNull(chain.findLowestFailedLink()));
+    Chain.Link failed = writer.timestamp() > chain.getBase() ? null : chain.findLowestFailedLink();
+    return failed != null && failed.getEffectiveBase() == chain.getEffectiveBase()
+        ? createDependent(guard, failed)
+        : Failure.createRefusal(guard, writer.toCommittedOperation(node.toBytes()));
   }
 
   private static Failure createDependent(GuardFailure guard, Chain.Link failed) {

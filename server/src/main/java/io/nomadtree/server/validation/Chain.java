@@ -111,7 +111,7 @@ public final class Chain {
       redirects.computeIfAbsent(index, _ -> new LinkedHashMap<>()).put(from, to);
     }
 
-    private long getEffectiveBase() {
+    long getEffectiveBase() {
       return failure != null && failure.hasEffectiveBase()
           ? Math.min(base, failure.getEffectiveBase())
           : base;
@@ -219,11 +219,18 @@ public final class Chain {
     return hasLostView || getCurrent().transaction.getOperations(operationIndex).getIsReplayed();
   }
 
-  /** Returns the lowest base of the current transaction and of the failed work in its view. */
+  /** Returns the lowest base of the current transaction and of the work that hid values from it. */
   public long getEffectiveBase() {
     if (effectiveBase == UNKNOWN) {
       Link lowest = findLowestFailedLink();
       effectiveBase = Math.min(getBase(), lowest == null ? getBase() : lowest.getEffectiveBase());
+      // A copy of the store can have committed a pending predecessor below the watermark.
+      for (Link link : links) {
+        if (link.timestamp > getBase()) {
+          break;
+        }
+        effectiveBase = isPending(link) ? Math.min(effectiveBase, link.base) : effectiveBase;
+      }
     }
     return effectiveBase;
   }

@@ -256,10 +256,10 @@ final class CauseSearch {
     if (writes.getFirst().getTimestamp() > chain.getBase()) {
       return new Conflict(writes);
     }
-    return new Dependency(
-        chain.getFailedPredecessors().stream()
-            .filter(predecessor -> predecessor.getEffectiveBase() == chain.getEffectiveBase())
-            .findFirst()
-            .orElseThrow());
+    return chain.getFailedPredecessors().stream()
+        .filter(predecessor -> predecessor.getEffectiveBase() == chain.getEffectiveBase())
+        .<Cause>map(Dependency::new)
+        .findFirst()
+        .orElseGet(() -> new Conflict(writes));
   }
 }

@@ -89,7 +89,11 @@ final class Chain {
     for (TransactionEntry predecessor : failedPredecessors) {
       lowestBase = Math.min(lowestBase, predecessor.getEffectiveBase());
     }
-    effectiveBase = lowestBase;
+    effectiveBase =
+        Math.min(
+            lowestBase,
+            entry.getLowestCoveredBase(
+                getBase(), Integer.toUnsignedLong(transaction.getPendingPredecessorCount())));
   }
 
   TransactionEntry getEntry() {

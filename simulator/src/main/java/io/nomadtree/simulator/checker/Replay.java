@@ -59,7 +59,7 @@ final class Replay {
       }
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
-      entry.setEffectiveBase(chain.getEffectiveBase());
+      entry.setBases(chain.getBase(), chain.getEffectiveBase());
       checkBase(chain);
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);

@@ -53,7 +53,9 @@ final class TransactionEntry {
   // The replay computes the rest.
   private long storeSecret;
   private boolean namesPredecessor;
+  private long base;
   private long effectiveBase;
+  private @Nullable TransactionEntry otherBasePredecessor;
   private List<Write> conflictWrites = List.of();
   private @Nullable TransactionEntry firstAttempt;
 
@@ -144,8 +146,33 @@ final class TransactionEntry {
     return effectiveBase;
   }
 
-  void setEffectiveBase(long timestamp) {
-    effectiveBase = timestamp;
+  void setBases(long newBase, long newEffectiveBase) {
+    base = newBase;
+    effectiveBase = newEffectiveBase;
+    otherBasePredecessor = skipPredecessorsAt(newBase);
+  }
+
+  /**
+   * Returns the lowest of {@code watermark} and the bases of those of the last {@code count}
+   * predecessors that were decided at or below it. Only a copy of the store can have uploaded them.
+   */
+  long getLowestCoveredBase(long watermark, long count) {
+    long lowestBase = watermark;
+    for (TransactionEntry entry = skipPredecessorsAt(watermark);
+        entry != null && chainIndex - entry.chainIndex <= count;
+        entry = entry.predecessor) {
+      if (entry.getTimestamp() <= watermark) {
+        lowestBase = Math.min(lowestBase, entry.base);
+      }
+    }
+    return lowestBase;
+  }
+
+  /** Returns the newest predecessor before the run of those whose base is {@code watermark}. */
+  private @Nullable TransactionEntry skipPredecessorsAt(long watermark) {
+    return predecessor != null && predecessor.base == watermark
+        ? predecessor.otherBasePredecessor
+        : predecessor;
   }
 
   /** Returns the writes that its conflict can describe. */

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.TransactionId;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,20 @@ class SaveDuringSyncScriptTest extends ScriptedTestBase {
         cluster.call((node, operator) -> node.read(operator, request)).getNodesList().getLast();
     assertThat(getNumber("/east/bolt/4711/1", "price")).isEqualTo(12);
     assertThat(pinned.getFields(0).getValue().getDecimal()).isEqualTo("12");
+  }
+
+  @Test
+  void editDoesNotOverwriteAValueHiddenByAPendingWriteThatACloneCommitted() {
+    rep.delayNextRequest(5000);
+    rep.startSync(0);
+    queue(tx -> tx.set(acme, "phone", "first"));
+    sync(fleet.addClone(rep));
+    sync(office);
+    TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "office"));
+    fleet.awaitSyncs(List.of(rep));
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("first");
+
+    assertRefused(queue(tx -> tx.set(acme, "phone", "second")), GuardFailure.VALUE_CHANGED, edit);
   }
 
   @Test

@@ -54,6 +54,7 @@ final class SimulatedDevice {
   private Simulation simulation;
   private SimulatedCluster cluster;
   private long savedCount;
+  private long nextRequestDelayMillis;
   private Principal principal;
   private Device device;
   private SyncSession session;
@@ -210,6 +211,11 @@ final class SimulatedDevice {
     return copy;
   }
 
+  /** Makes the next request reach its node {@code delayMillis} after the SDK has created it. */
+  void delayNextRequest(long delayMillis) {
+    nextRequestDelayMillis = delayMillis;
+  }
+
   void startSync(double dropProbability) {
     startSync(SyncSession.Mode.UPLOAD_AND_DOWNLOAD, dropProbability);
   }
@@ -254,7 +260,14 @@ final class SimulatedDevice {
                 simulation.schedule(() -> sendNextRequest(current, dropProbability), delayMillis);
               }
             });
-    link.open(cluster.findNode(request.call().url()), principal);
+    SimulatedLink opened = link;
+    Runnable send = () -> opened.open(cluster.findNode(request.call().url()), principal);
+    if (nextRequestDelayMillis == 0) {
+      send.run();
+    } else {
+      simulation.schedule(send, nextRequestDelayMillis);
+      nextRequestDelayMillis = 0;
+    }
   }
 
   /** Reads all pages, from any node. A read that fails is abandoned. */
