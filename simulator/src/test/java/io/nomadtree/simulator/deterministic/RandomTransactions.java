@@ -289,7 +289,9 @@ public final class RandomTransactions {
     for (TreeNode child : transaction.snapshot().getChildren(node)) {
       if (child.id().isEnsured()) {
         NodeId copy = transaction.ensure(into, child.name());
-        child.fields().forEach((name, value) -> transaction.set(copy, name, value));
+        for (String name : child.fields().keySet()) {
+          transaction.set(copy, name, transaction.readValidated(child.id(), name));
+        }
       } else {
         transaction.move(child.id(), into);
       }
