@@ -12,6 +12,10 @@ final class RunTotals {
 
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
 
+  Map<String, Long> getCounts() {
+    return counts;
+  }
+
   /** Prints the history too, if a single run is replayed. */
   void addRun(RunResult result) {
     if (Long.getLong("seedCount", 0) == 1) {

@@ -34,6 +34,10 @@ import java.util.function.BiConsumer;
  */
 final class SmallHistory {
   private static final int CREATED_NODE = 4;
+
+  /** A prime above the number of histories, so consecutive seeds visit each of them once. */
+  private static final long STRIDE = 1_000_000_007;
+
   private static final String FIELD = "count";
 
   /**
@@ -87,7 +91,7 @@ final class SmallHistory {
   private int lastActionIndex;
 
   /** Selects the history with {@code index}, from 0 to below {@link #countHistories}. */
-  SmallHistory(long index) {
+  private SmallHistory(long index) {
     long remainder = index;
     int scheduleIndex = 0;
     while (remainder >= countHistories(SCHEDULES.get(scheduleIndex))) {
@@ -100,12 +104,22 @@ final class SmallHistory {
     }
   }
 
-  static long countHistories() {
+  private static long countHistories() {
     return SCHEDULES.stream().mapToLong(SmallHistory::countHistories).sum();
   }
 
   /** Returns null if the history is impossible, because an SDK rejects one of its operations. */
-  RunResult run() {
+  static RunResult run(long seed) {
+    long historyCount = countHistories();
+    SmallHistory history = new SmallHistory(seed % historyCount * STRIDE % historyCount);
+    try {
+      return history.runSchedule();
+    } catch (AssertionError e) {
+      throw new AssertionError(history + ": " + e.getMessage(), e);
+    }
+  }
+
+  private RunResult runSchedule() {
     if (REJECTED_PREFIXES.contains(getPrefix(0)) || REJECTED_PREFIXES.contains(getPrefix(1))) {
       return null;
     }

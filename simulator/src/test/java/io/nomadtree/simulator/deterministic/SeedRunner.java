@@ -1,0 +1,111 @@
+package io.nomadtree.simulator.deterministic;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import io.nomadtree.server.rpc.Futures;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a range of seeds on all cores, outside JUnit. It continues after a failure, and prints one
+ * line for each. docs/testing.md shows its use.
+ */
+public final class SeedRunner {
+  private static final int MAX_MESSAGE_LENGTH = 600;
+  private static final Map<String, LongFunction<RunResult>> SCENARIOS =
+      Map.of(
+          "full", Scenario::run,
+          "conflict", ConflictScenario::run,
+          "restore", RestoreScenario::run,
+          "resend", ResendScenario::run,
+          "small", SmallHistory::run);
+
+  private final ThreadLocal<Long> currentSeed = new ThreadLocal<>();
+  private final AtomicLong failureCount = new AtomicLong();
+  private final RunTotals totals = new RunTotals();
+  private final String scenarioName;
+
+  private SeedRunner(String scenarioName) {
+    this.scenarioName = scenarioName;
+  }
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
+      System.err.println(
+          "usage: run-seeds full|conflict|restore|resend|small FIRST_SEED SEED_COUNT");
+      System.exit(2);
+    }
+    long firstSeed = Long.parseLong(arguments[1]);
+    long seedCount = Long.parseLong(arguments[2]);
+    System.setProperty("seedCount", Long.toString(seedCount));
+    SeedRunner runner = new SeedRunner(arguments[0]);
+    runner.captureErrorLog();
+    runner.runSeeds(firstSeed, seedCount);
+    System.out.printf(
+        "DONE %s firstSeed=%d seedCount=%d failureCount=%s %s%n",
+        arguments[0], firstSeed, seedCount, runner.failureCount, runner.totals.getCounts());
+    System.exit(runner.failureCount.get() == 0 ? 0 : 1);
+  }
+
+  /** A pool task reports an invariant violation as a logged error, and the request is retried. */
+  private void captureErrorLog() {
+    ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.OFF);
+    AppenderBase<ILoggingEvent> appender =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            reportFailure("logged error: " + event.getFormattedMessage());
+          }
+        };
+    appender.start();
+    Logger logger = (Logger) LoggerFactory.getLogger(Futures.class);
+    logger.setLevel(Level.ERROR);
+    logger.addAppender(appender);
+  }
+
+  private void runSeeds(long firstSeed, long seedCount) {
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .forEach(
+            _ -> {
+              for (long seed = nextSeed.getAndIncrement();
+                  seed < firstSeed + seedCount;
+                  seed = nextSeed.getAndIncrement()) {
+                runSeed(seed, /* printsStackTrace= */ seedCount == 1);
+              }
+            });
+  }
+
+  private void runSeed(long seed, boolean printsStackTrace) {
+    currentSeed.set(seed);
+    try {
+      RunResult result = SCENARIOS.get(scenarioName).apply(seed);
+      if (result != null) {
+        totals.addRun(result);
+      }
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      if (printsStackTrace) {
+        e.printStackTrace(System.out);
+      }
+      // A summary of the checker lists its violations last.
+      String message = e.toString();
+      reportFailure(message.substring(message.indexOf("\n- ") + 1));
+    }
+  }
+
+  private void reportFailure(String message) {
+    failureCount.incrementAndGet();
+    String line = message.replaceAll("\\s+", " ");
+    System.out.printf(
+        "FAILED %s %d: %s%n",
+        scenarioName,
+        currentSeed.get(),
+        line.substring(0, Math.min(line.length(), MAX_MESSAGE_LENGTH)));
+  }
+}
