@@ -5,6 +5,6 @@ import picocli.CommandLine.Command;
 /** The group of {@code nomadtree token} commands. */
 @Command(
     name = "token",
-    description = "Issue tokens for devices and administrators.",
-    subcommands = TokenIssueCommand.class)
+    description = "Issue and end the tokens of devices and administrators.",
+    subcommands = {TokenIssueCommand.class, TokenEndCommand.class})
 final class TokenCommand {}

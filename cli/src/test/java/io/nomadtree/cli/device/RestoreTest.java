@@ -211,6 +211,18 @@ class RestoreTest extends RestoreTestBase {
         .isEqualTo(verdict);
   }
 
+  @Test
+  void endedTokensStayEndedAfterRestore() throws IOException {
+    CommandResult.runCommand("token", "end", "--subject", "rep", "--cluster", clusterDirectory)
+        .assertSuccess();
+
+    restoreCluster(createBackup("backup"), createLayout(1, 2));
+
+    assertThat(rep.send("{'command':'sync'}").at("/error/code").asText())
+        .isEqualTo("UNAUTHENTICATED");
+    office.commit(formatAdd(1));
+  }
+
   private Verdict uploadTransaction(Transaction.Builder transaction) throws IOException {
     ClientOptions options = ClientOptions.of(cluster.getUrls(), "");
     List<Verdict> verdicts = new ArrayList<>();

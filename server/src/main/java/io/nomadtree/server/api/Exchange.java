@@ -25,6 +25,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * body, decode it, call the service, reply. It is created and started on the event loop.
  */
 final class Exchange {
+  /** The routes with which an operator examines and repairs a cluster whose shards are down. */
+  private static final Pattern DIAGNOSTIC_PATHS =
+      Pattern.compile("/metrics|/v1/(status|force-rejoin|cluster/[a-z-]+)");
+
   private static final String BEARER_PREFIX = "Bearer ";
 
   /** What all exchanges of a node share. {@code codecPool} takes work off the event loops. */
@@ -213,7 +218,8 @@ final class Exchange {
           new NomadtreeException(
               ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing"));
     }
-    return resources.tokenVerifier.verifyToken(getToken());
+    return resources.tokenVerifier.verifyToken(
+        getToken(), DIAGNOSTIC_PATHS.matcher(request.path()).matches());
   }
 
   private String getToken() {

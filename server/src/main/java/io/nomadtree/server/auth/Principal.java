@@ -18,6 +18,11 @@ public record Principal(
     List<String> writePaths,
     List<String> addPaths) {
 
+  /** Returns {@code subject}, or throws {@code MALFORMED} if no token can have it. */
+  public static String checkSubject(String subject) {
+    return TokenClaims.checkSubject(subject);
+  }
+
   public static Principal createAdministrator(String subject) {
     return new Principal(subject, true, List.of(), List.of(), List.of());
   }

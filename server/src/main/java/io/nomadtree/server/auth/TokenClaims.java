@@ -18,6 +18,9 @@ final class TokenClaims {
   private static final String WRITE = "nomadtree_write";
   private static final String ADD = "nomadtree_add";
 
+  /** The claim {@code iat} has whole seconds, which do not order a token and its replacement. */
+  static final String ISSUED_MILLIS = "nomadtree_issued";
+
   private TokenClaims() {}
 
   /** Throws {@link NomadtreeException} if the subject or a path is invalid. */
@@ -43,6 +46,15 @@ final class TokenClaims {
         normalizePaths(claims.getStringListClaim(ADD)));
   }
 
+  /** Returns the Unix time of the token's issue, or 0 if it has none. */
+  static long getIssuedMillis(JWTClaimsSet claims) throws ParseException {
+    Long millis = claims.getLongClaim(ISSUED_MILLIS);
+    if (millis != null) {
+      return millis;
+    }
+    return claims.getIssueTime() == null ? 0 : claims.getIssueTime().toInstant().toEpochMilli();
+  }
+
   private static void addPaths(JWTClaimsSet.Builder claims, String name, List<String> paths) {
     if (!paths.isEmpty()) {
       claims.claim(name, normalizePaths(paths));
@@ -60,7 +72,7 @@ final class TokenClaims {
     return List.copyOf(normalizedPaths);
   }
 
-  private static String checkSubject(@Nullable String subject) {
+  static String checkSubject(@Nullable String subject) {
     if (subject == null
         || subject.isEmpty()
         || subject.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES

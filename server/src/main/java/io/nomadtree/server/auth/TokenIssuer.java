@@ -29,10 +29,12 @@ public final class TokenIssuer {
 
   /** Returns a token, or throws {@link NomadtreeException} if {@code principal} is invalid. */
   public String issueToken(Principal principal, Duration lifetime) {
+    Instant now = Instant.now();
     JWTClaimsSet claims =
         TokenClaims.toClaims(principal)
             .issuer(ISSUER)
-            .expirationTime(Date.from(Instant.now().plus(lifetime)))
+            .claim(TokenClaims.ISSUED_MILLIS, now.toEpochMilli())
+            .expirationTime(Date.from(now.plus(lifetime)))
             .build();
     SignedJWT jwt = new SignedJWT(HEADER, claims);
     try {

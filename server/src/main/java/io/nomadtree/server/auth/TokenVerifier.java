@@ -40,7 +40,7 @@ public final class TokenVerifier {
   /** Bounds how long a cached token outlives the removal of its key from the provider. */
   private static final Duration CACHE_DURATION = Duration.ofMinutes(10);
 
-  private record VerifiedToken(Principal principal, Instant expiry) {}
+  private record VerifiedToken(Principal principal, Instant expiry, TokenIdentity identity) {}
 
   private interface SignatureCheck {
     JWTClaimsSet getVerifiedClaims() throws BadJOSEException, JOSEException, ParseException;
@@ -49,6 +49,7 @@ public final class TokenVerifier {
   private final InstantSource clock;
   private final ClusterTokens clusterTokens;
   private final KeyRetriever keyRetriever;
+  private final @Nullable EndedTokens endedTokens;
   private final @Nullable JWTProcessor<SecurityContext> oidcProcessor;
   private final Cache<String, VerifiedToken> cache =
       Caffeine.newBuilder()
@@ -58,8 +59,18 @@ public final class TokenVerifier {
           .executor(Runnable::run)
           .build();
 
+  /** Creates a verifier outside a cluster, which knows of no ended token. */
   public TokenVerifier(
       ClusterKey clusterKey, @Nullable OidcConfiguration oidc, InstantSource clock) {
+    this(clusterKey, oidc, clock, null);
+  }
+
+  public TokenVerifier(
+      ClusterKey clusterKey,
+      @Nullable OidcConfiguration oidc,
+      InstantSource clock,
+      @Nullable EndedTokens endedTokens) {
+    this.endedTokens = endedTokens;
     this.clock = clock;
     clusterTokens = new ClusterTokens(clusterKey);
     keyRetriever = new KeyRetriever(clock);
@@ -68,13 +79,29 @@ public final class TokenVerifier {
 
   /**
    * Returns the principal of {@code token}. The future fails with {@code UNAUTHENTICATED}, or with
-   * {@code UNAVAILABLE} if the provider's keys cannot be fetched.
+   * {@code UNAVAILABLE} if the provider's keys or the ended tokens cannot be fetched.
    */
   public CompletableFuture<Principal> verifyToken(String token) {
+    return verifyToken(token, /* isDiagnostic= */ false);
+  }
+
+  /** With {@code isDiagnostic}, it uses the last known ended tokens while no shard answers. */
+  public CompletableFuture<Principal> verifyToken(String token, boolean isDiagnostic) {
+    return verifyClaims(token)
+        .thenCompose(
+            verified ->
+                endedTokens == null
+                    ? CompletableFuture.completedFuture(verified.principal)
+                    : endedTokens
+                        .checkToken(verified.identity, isDiagnostic)
+                        .thenApply(_ -> verified.principal));
+  }
+
+  private CompletableFuture<VerifiedToken> verifyClaims(String token) {
     try {
       if (ClusterTokens.hasClusterHeader(token)) {
         return CompletableFuture.completedFuture(
-            checkExpiry(verify(() -> clusterTokens.verifySignature(token))));
+            checkExpiry(verify(token, () -> clusterTokens.verifySignature(token))));
       }
       VerifiedToken cached = cache.getIfPresent(token);
       if (cached != null) {
@@ -89,7 +116,7 @@ public final class TokenVerifier {
       }
       return CompletableFuture.supplyAsync(
           () -> {
-            VerifiedToken verified = verify(() -> processOidcToken(processor, jwt));
+            VerifiedToken verified = verify(token, () -> processOidcToken(processor, jwt));
             cache.put(token, verified);
             return checkExpiry(verified);
           },
@@ -129,11 +156,13 @@ public final class TokenVerifier {
     }
   }
 
-  private static VerifiedToken verify(SignatureCheck check) {
+  private static VerifiedToken verify(String token, SignatureCheck check) {
     try {
       JWTClaimsSet claims = check.getVerifiedClaims();
       return new VerifiedToken(
-          TokenClaims.toPrincipal(claims), claims.getExpirationTime().toInstant());
+          TokenClaims.toPrincipal(claims),
+          claims.getExpirationTime().toInstant(),
+          TokenIdentity.of(token, claims));
 
     } catch (KeySourceException e) {
       throw new NomadtreeException(
@@ -144,11 +173,11 @@ public final class TokenVerifier {
     }
   }
 
-  private Principal checkExpiry(VerifiedToken token) {
+  private VerifiedToken checkExpiry(VerifiedToken token) {
     if (!clock.instant().isBefore(token.expiry)) {
       throw new NomadtreeException(ErrorCode.UNAUTHENTICATED, "token expired at " + token.expiry);
     }
-    return token.principal;
+    return token;
   }
 
   private static JWTProcessor<SecurityContext> createOidcProcessor(

@@ -14,12 +14,16 @@ import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoreQuery;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
+import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.shard.TokenEndings;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
@@ -28,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -40,13 +45,19 @@ public final class InspectionService {
 
   private final Leadership leadership;
   private final ReadGate gate;
+  private final BooleanSupplier awaitsRestore;
   private final FeedReader feed;
   private final ConsumerRegistry consumers;
   private final ChangePublisher changes;
   private final IdempotencySecret idempotencySecret;
 
   public InspectionService(
-      Leadership leadership, ReadGate gate, Coordinator coordinator, ShardRouter router) {
+      Leadership leadership,
+      ReadGate gate,
+      Coordinator coordinator,
+      ShardRouter router,
+      BooleanSupplier awaitsRestore) {
+    this.awaitsRestore = awaitsRestore;
     this.leadership = leadership;
     this.gate = gate;
     feed = new FeedReader(leadership, gate, coordinator);
@@ -118,6 +129,20 @@ public final class InspectionService {
                 DeviceRecord device = Messages.load(DeviceRecord.parser(), store, key);
                 return device == null ? response : response.setStore(device);
               });
+      case TOKEN_ENDINGS -> {
+        boolean isProvisional = awaitsRestore.getAsBoolean();
+        TokenEndings endings = leadership.getState().getTokenEndings();
+        yield leadership
+            .confirm()
+            .thenApply(_ -> endings.getList(request.getTokenEndings()).toBuilder())
+            .thenApply(list -> response.setTokenEndings(list.setAwaitsRestore(isProvisional)));
+      }
+      case END_TOKENS -> {
+        ShardWrites.Builder writes = ShardWrites.newBuilder();
+        ShardState.addPut(
+            writes, ShardKeys.getTokenEndingKey(request.getEndTokens()), ByteString.EMPTY);
+        yield leadership.append(ShardEntry.newBuilder().setWrites(writes)).thenApply(_ -> response);
+      }
       case DEVICES ->
           readLatest(
               store ->

@@ -7,7 +7,9 @@ import io.nomadtree.server.api.ApiServer;
 import io.nomadtree.server.api.CorsPolicy;
 import io.nomadtree.server.api.Routes;
 import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.TokenVerifier;
+import io.nomadtree.server.inspection.TokenEndingSource;
 import io.nomadtree.server.live.WatchService;
 import io.nomadtree.server.network.NettyTransport;
 import io.nomadtree.server.office.BackOffice;
@@ -167,7 +169,10 @@ final class Node implements AutoCloseable {
                 new TokenVerifier(
                     key,
                     configuration.oidc(),
-                    () -> Instant.ofEpochMilli(service.getTime().estimateUnixMillis())),
+                    () -> Instant.ofEpochMilli(service.getTime().estimateUnixMillis()),
+                    new EndedTokens(
+                        new TokenEndingSource(service.getReadServices().router())::readEndings,
+                        environment::getMonotonicMillis)),
                 Objects.requireNonNullElseGet(configuration.limits(), ApiLimits::createDefault)));
     api.getMetrics()
         .addProcess(

@@ -3,6 +3,7 @@ package io.nomadtree.server.shard;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.PreparedRound;
+import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.tree.TreeKeys;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ import java.util.List;
  * 11 subject                    empty: the subject is revoked
  * 12                            RetentionSamples
  * 13                            the key of the last StoredChunk that is pruned
+ * 14 TokenEnding               empty
  * 30                            EpochState
  * 32                            SplitRecord
  * 33                            the last SplitRecord whose foreign records are deleted
@@ -117,6 +119,14 @@ public final class ShardKeys {
 
   public static byte[] getRevocationPrefix() {
     return new byte[] {11};
+  }
+
+  public static byte[] getTokenEndingKey(TokenEnding ending) {
+    return new KeyBuilder(getTokenEndingPrefix()).addBytes(ending.toByteArray()).build();
+  }
+
+  public static byte[] getTokenEndingPrefix() {
+    return new byte[] {14};
   }
 
   /** Returns the subject in the key of a device or a revocation. */

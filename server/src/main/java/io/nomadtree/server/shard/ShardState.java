@@ -35,6 +35,7 @@ public final class ShardState {
   private final KeyValueStore store;
   private final TreeCaches caches;
   private final Revocations revocations;
+  private final TokenEndings tokenEndings;
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
   private volatile TreeStore tree;
   private volatile Epochs epochs;
@@ -45,6 +46,7 @@ public final class ShardState {
     this.store = store;
     this.caches = caches;
     revocations = new Revocations(store);
+    tokenEndings = new TokenEndings(store);
     EpochState epochState = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
     epochs = epochState == null ? Epochs.INITIAL : new Epochs(epochState);
     ShardCounters stored = Messages.load(ShardCounters.parser(), store, ShardKeys.getCountersKey());
@@ -90,6 +92,10 @@ public final class ShardState {
 
   public boolean isRevoked(String subject) {
     return revocations.isRevoked(subject);
+  }
+
+  public TokenEndings getTokenEndings() {
+    return tokenEndings;
   }
 
   /** Throws unless a reader that is already open sees all history above {@code timestamp}. */
@@ -186,6 +192,7 @@ public final class ShardState {
       byte[] key = writes.getPutKeys(i).toByteArray();
       batch.put(key, writes.getPutValues(i));
       revocations.recordWrite(key, true);
+      tokenEndings.recordPut(key);
     }
     for (ByteString deleted : writes.getDeletedKeysList()) {
       byte[] key = deleted.toByteArray();

@@ -64,8 +64,9 @@ final class ShardLeader {
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate);
     pruner = new Pruner(leadership);
-    inspection = new InspectionService(leadership, gate, coordinator, router);
     backups = new BackupService(leadership, gate, shared.isRestoreTarget);
+    inspection =
+        new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
@@ -122,7 +123,9 @@ final class ShardLeader {
     if (request.hasUpload()) {
       meter.recordUpload(request.getUpload().getHomeKey());
     }
-    if (backups.awaitsRestore() && !request.hasBackup()) {
+    if (backups.awaitsRestore()
+        && !request.hasBackup()
+        && !request.getInspection().hasTokenEndings()) {
       return CompletableFuture.failedFuture(
           Futures.createUnavailable("the cluster serves once its restore has finished"));
     }

@@ -17,6 +17,8 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.proto.TokenEnding;
+import io.nomadtree.server.proto.TokenEndingList;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -45,6 +47,8 @@ class OidcTest {
   private HttpServer provider;
   private TokenVerifier verifier;
 
+  private final TokenEndingList.Builder endings = TokenEndingList.newBuilder();
+
   @BeforeEach
   void startProvider() throws Exception {
     provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -60,7 +64,10 @@ class OidcTest {
     URI url = URI.create("http://localhost:" + provider.getAddress().getPort() + "/keys");
     verifier =
         new TokenVerifier(
-            clusterKey, new OidcConfiguration(url, ISSUER, AUDIENCE), InstantSource.system());
+            clusterKey,
+            new OidcConfiguration(url, ISSUER, AUDIENCE),
+            InstantSource.system(),
+            new EndedTokens(_ -> CompletableFuture.completedFuture(endings.build()), () -> 0));
   }
 
   @AfterEach
@@ -91,6 +98,33 @@ class OidcTest {
     assertThat(verifier.verifyToken(signToken(rotatedKey, createClaims())).get().subject())
         .isEqualTo("rep-1");
     assertThat(verifier.verifyToken(clusterToken)).isCompletedWithValue(administrator);
+  }
+
+  @Test
+  void rejectsEndedTokensByIssueTimeAndByFingerprint() throws Exception {
+    Instant cutoff = Instant.ofEpochSecond(Instant.now().getEpochSecond());
+    JWTClaimsSet.Builder current = createClaims().issueTime(Date.from(cutoff));
+    String accepted = signToken(KEY, current);
+    String lost = signToken(KEY, current.jwtID("lost"));
+    endings
+        .setDigest(1)
+        .addEndings(
+            TokenEnding.newBuilder()
+                .setSubject("rep-1")
+                .setIssuedBeforeMillis(cutoff.toEpochMilli()))
+        .addEndings(
+            TokenEnding.newBuilder()
+                .setSubject("rep-1")
+                .setFingerprint(TokenIdentity.parse(lost).computeFingerprint()));
+
+    assertThat(verifier.verifyToken(accepted).get().subject()).isEqualTo("rep-1");
+    assertClaimsRejected(
+        createClaims().issueTime(Date.from(cutoff.minusSeconds(1))), "issued before");
+    assertClaimsRejected(createClaims(), "issued before");
+    assertRejected(verifier, lost, ErrorCode.UNAUTHENTICATED, "ended this token");
+
+    // The second use finds the token in the cache.
+    assertRejected(verifier, lost, ErrorCode.UNAUTHENTICATED, "ended this token");
   }
 
   @Test

@@ -1,0 +1,80 @@
+package io.nomadtree.server.office;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.server.auth.EndedTokens;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.auth.TokenIdentity;
+import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.json.Json;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.TokenEnding;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+
+/** The request that ends one token, or a subject's earlier tokens. */
+final class TokenRequests {
+  /** An ending cannot be undone, so one in the future would lock the subject out until then. */
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(1);
+
+  /** Leaves slack for the different rates of the nodes' monotonic clocks. */
+  private static final long PROPAGATION_MILLIS = EndedTokens.LEASE_MILLIS * 11 / 10;
+
+  private TokenRequests() {}
+
+  /** Returns once no node accepts the tokens. */
+  static ObjectNode endTokens(ClusterAccess cluster, Arguments request) {
+    cluster.checkAdministrator();
+    TokenEnding ending = parseEnding(cluster, request);
+    if (ending.getSubject().equals(cluster.principal().subject())) {
+      throw Arguments.createMalformed(
+          "subject \"%s\" is the caller's own; use an administrator token of another subject"
+              .formatted(ending.getSubject()));
+    }
+    cluster.callAll(InspectionRequest.newBuilder().setEndTokens(ending));
+    cluster.sleep(PROPAGATION_MILLIS);
+    return Json.createObject()
+        .put("subject", ending.getSubject())
+        .put(
+            "issuedBefore",
+            ending.hasFingerprint()
+                ? null
+                : Instant.ofEpochMilli(ending.getIssuedBeforeMillis()).toString());
+  }
+
+  private static TokenEnding parseEnding(ClusterAccess cluster, Arguments request) {
+    if (!request.hasValue("token")) {
+      return TokenEnding.newBuilder()
+          .setSubject(Principal.checkSubject(request.getText("subject")))
+          .setIssuedBeforeMillis(parseIssuedBefore(cluster, request).toEpochMilli())
+          .build();
+    }
+    if (request.hasValue("subject") || request.hasValue("issuedBefore")) {
+      throw Arguments.createMalformed("\"token\" excludes \"subject\" and \"issuedBefore\"");
+    }
+    TokenIdentity token = TokenIdentity.parse(request.getText("token"));
+    return TokenEnding.newBuilder()
+        .setSubject(token.subject())
+        .setFingerprint(token.computeFingerprint())
+        .build();
+  }
+
+  private static Instant parseIssuedBefore(ClusterAccess cluster, Arguments request) {
+    Instant now = Instant.ofEpochMilli(cluster.reads().clock().getTime().estimateUnixMillis());
+    String text = request.getText("issuedBefore", now.toString());
+    Instant instant;
+    try {
+      instant = Instant.parse(text);
+    } catch (DateTimeParseException _) {
+      throw Arguments.createMalformed(
+          "\"issuedBefore\" is \"%s\"; expected an instant such as 2027-01-07T08:00:00Z"
+              .formatted(text));
+    }
+    if (!instant.isAfter(Instant.EPOCH) || instant.isAfter(now.plus(MAX_CLOCK_LEAD))) {
+      throw Arguments.createMalformed(
+          "\"issuedBefore\" is %s; expected an instant after 1970 and up to the cluster's time, %s"
+              .formatted(instant, now));
+    }
+    return instant;
+  }
+}

@@ -1,0 +1,69 @@
+package io.nomadtree.server.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nomadtree.server.proto.TokenEnding;
+import io.nomadtree.server.proto.TokenEndingList;
+import io.nomadtree.server.rpc.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class EndedTokensTest {
+  private static final TokenIdentity TOKEN = new TokenIdentity("rep", 1000, "header.payload");
+  private static final TokenEndingList EMPTY = TokenEndingList.getDefaultInstance();
+  private static final TokenEndingList ENDED =
+      TokenEndingList.newBuilder()
+          .setDigest(1)
+          .addEndings(TokenEnding.newBuilder().setSubject("rep").setIssuedBeforeMillis(1001))
+          .build();
+
+  private final List<CompletableFuture<TokenEndingList>> reads = new ArrayList<>();
+  private long nowMillis;
+  private final EndedTokens tokens =
+      new EndedTokens(
+          _ -> {
+            reads.add(new CompletableFuture<>());
+            return reads.getLast();
+          },
+          () -> nowMillis);
+
+  @Test
+  void acceptsNothingByReplyThatWasRequestedBeforeTheLease() {
+    CompletableFuture<Void> early = tokens.checkToken(TOKEN, false);
+    nowMillis += EndedTokens.LEASE_MILLIS;
+    reads.getFirst().complete(EMPTY);
+    CompletableFuture<Void> late = tokens.checkToken(TOKEN, false);
+
+    assertThat(early).isCompleted();
+    assertThat(late).isNotDone();
+    reads.getLast().complete(ENDED);
+    assertThatThrownBy(late::join).hasMessageContaining("issued before");
+    assertThat(tokens.checkToken(new TokenIdentity("rep", 1001, "other"), false)).isCompleted();
+  }
+
+  @Test
+  void refreshesWithoutDelayingRequestsAndKeepsListWithSameDigest() {
+    var _ = tokens.checkToken(TOKEN, false);
+    reads.getFirst().complete(ENDED);
+    nowMillis += EndedTokens.LEASE_MILLIS / 2;
+
+    assertThat(tokens.checkToken(new TokenIdentity("other", 0, "other"), false)).isCompleted();
+    assertThat(tokens.checkToken(TOKEN, false)).isCompletedExceptionally();
+    assertThat(reads).hasSize(2);
+    reads.getLast().complete(ENDED.toBuilder().clearEndings().build());
+    assertThat(tokens.checkToken(TOKEN, false)).isCompletedExceptionally();
+  }
+
+  @Test
+  void admitsOnlyDiagnosticRequestsWhileNoShardAnswers() {
+    CompletableFuture<Void> sync = tokens.checkToken(TOKEN, false);
+    tokens.checkToken(TOKEN, /* isDiagnostic= */ true).join();
+
+    assertThat(sync).isNotDone();
+    reads.getFirst().completeExceptionally(Futures.createUnavailable("no leader"));
+    assertThatThrownBy(sync::join).hasMessageContaining("no leader");
+  }
+}
