@@ -176,6 +176,41 @@ test("shows each refusal beside its conflict, and retries and dismisses", async 
   ]);
 });
 
+test("shows what a retry would overwrite, and keeps one card for all attempts", async () => {
+  const setPhone = (phone: string) =>
+    commitInOffice(`{"op":"set","node":"/consent","field":"phone","value":"${phone}"}`);
+  await commitInOffice(`{"op":"insert","parent":"/","name":"consent"}`);
+  const token = await issueToken(cluster, "consent-rep", "--write", "/consent");
+  const rep = await Device.open(new MemoryStorage(), { urls: cluster.urls, token });
+  onTestFinished(() => rep.close());
+  await rep.subscribe(["/consent"]);
+  await rep.sync({ timeoutMillis: Infinity });
+  await rep.transact((tx) => tx.set(tx.resolve("/consent"), "phone", "from-rep"));
+  await setPhone("first");
+  await rep.sync({ timeoutMillis: Infinity });
+  await openPage("Inbox");
+  await submitSearch("Exact device name", "consent-rep");
+  const card = page.getByRole("article").filter({ hasText: "consent-rep" });
+  const retryButton = card.getByRole("button", { name: "Retry" });
+  await expectText(card.getByLabel("Conflicting operation"), "phone = first");
+
+  await setPhone("second");
+  await retryButton.click();
+  await expectText(card.getByLabel("Conflicts of the retry"), "It overwrites second");
+  expect(await retryButton.isDisabled()).toBe(true);
+
+  await setPhone("third");
+  await card.getByLabel("Allow 0").check();
+  await retryButton.click();
+  await expectText(card.getByLabel("Conflicting operation"), "phone = third");
+  expect(await card.count()).toBe(1);
+  expect(await runListing("tree", "/consent")).toMatchObject([{ fields: { phone: "third" } }]);
+
+  await retryButton.click();
+  await page.getByText("No unresolved transaction was found.").waitFor();
+  expect(await runListing("tree", "/consent")).toMatchObject([{ fields: { phone: "from-rep" } }]);
+});
+
 test("browses the tree now and at earlier times", async () => {
   await openPage("Tree");
   await submitSearch("Path or node ID", "/console");

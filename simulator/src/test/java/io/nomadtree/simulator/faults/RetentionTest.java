@@ -122,6 +122,27 @@ final class RetentionTest extends FaultTestBase {
   }
 
   @Test
+  @Tag(SHORT_PINS_TAG)
+  void orderForReassignedAccountGetsHistoryPrunedOnceThePinHasExpired() throws Exception {
+    RecordedDevice rep = openRep("rep", 1);
+    rep.transact(SalesTree.createOrder(1));
+    office.commit(
+        transaction -> {
+          NodeId account = transaction.resolve(SalesTree.formatAccountPath(1, 0));
+          transaction.rename(account, "reassigned");
+          transaction.move(account, transaction.resolve("/territory-2"));
+        });
+    rep.getRecorder().allowError(ErrorCode.HISTORY_PRUNED);
+    awaitPruning(office);
+
+    rep.sync();
+
+    assertThat(rep.getSdk().getRefusals())
+        .singleElement()
+        .returns(ErrorCode.HISTORY_PRUNED, record -> record.getVerdict().getError().getCode());
+  }
+
+  @Test
   void readBelowTheHorizonIsAnErrorOnceTheLastPinIsRetired() throws Exception {
     long oldTimestamp = openRep("rep", 1).getSdk().getWatermark();
     updateDevice("rep", UpdateDeviceRequest.Action.RETIRE);

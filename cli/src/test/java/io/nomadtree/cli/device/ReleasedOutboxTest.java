@@ -1,0 +1,111 @@
+package io.nomadtree.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.cli.office.JsonClient;
+import io.nomadtree.client.Device;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.json.Json;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Commit f144a83 wrote this device store and backup. Its operations have observed nothing, and each
+ * transaction's business key says what it does.
+ *
+ * <p>"during-sync" was saved during the rep's last sync, and "inherited-base" has its base. The two
+ * "retried" transactions are a queued retry and its dependent. The merges are expanded. Since that
+ * sync the office has merged bolt into cole, moved an account to /east, put acme on hold, lowered
+ * the stock to 50, and written what the "contested" transactions touch.
+ */
+class ReleasedOutboxTest extends RestoreTestBase {
+  private static final Principal REP =
+      new Principal("rep", false, List.of("/prices"), List.of("/west"), List.of("/stock"));
+
+  @Test
+  void uploadsWholeAndCommitsEveryOrder() throws Exception {
+    Path files = FormatFixtures.extract("outbox-1", directory.resolve("files"));
+    startCluster(createLayout(1, 3), new ClusterOrigin(true, null));
+    runRestore(files.resolve("backup")).assertSuccess();
+    Map<String, String> outcomes = new LinkedHashMap<>();
+    Map<String, String> ids = new LinkedHashMap<>();
+
+    try (JsonDevice rep =
+        new JsonDevice(Device.open(files.resolve("store"), createOptions(REP)), "")) {
+      rep.device()
+          .getPendingTransactions()
+          .forEach(
+              pending ->
+                  ids.put(
+                      pending.getMetadata().getBusinessKey(),
+                      TransactionIds.format(pending.getId())));
+      rep.sync();
+      ids.forEach((key, id) -> outcomes.put(key, describeOutcome(rep, id)));
+    }
+
+    assertThat(outcomes)
+        .containsExactly(
+            entry("during-sync", "committed"),
+            entry("inherited-base", "committed"),
+            entry("retried", "committed"),
+            entry("retried-note", "committed"),
+            entry("corrected", "committed"),
+            entry("forwarded", "committed"),
+            entry("reassigned", "committed"),
+            entry("backorder", "committed"),
+            entry("line-removed", "UNSEEN_CHANGE"),
+            entry("edit", "committed"),
+            entry("contested-edit", "VALUE_CHANGED"),
+            entry("delete", "committed"),
+            entry("contested-delete", "UNSEEN_CHANGE"),
+            entry("merge", "committed"),
+            entry("merge-with-copy", "UNSUPPORTED_VERSION"),
+            entry("after-merges", "committed"));
+    JsonDevice office = openDevice("office");
+    assertThat(office.getChildNames("/west/acme/orders"))
+        .containsExactly("corrected", "retried", "twin-old");
+    assertThat(office.getChildNames("/west/dale/orders"))
+        .containsExactly("after-merges", "backorder", "during-sync", "inherited-base");
+    assertThat(office.getChildNames("/west/cole/orders")).containsExactly("forwarded");
+    assertThat(office.getChildNames("/east/moved/orders")).containsExactly("reassigned");
+    assertThat(office.getChildNames("/west/busy")).containsExactly("unseen");
+    assertThat(office.getField("/stock/sku", "available")).isEqualTo("22");
+    assertThat(office.getField("/west/acme/orders/retried", "status")).isEqualTo("\"hold\"");
+    assertThat(office.getField("/west/dale/orders/backorder/line", "backorder")).isEqualTo("true");
+
+    // What could not be proved safe commits with a person's consent.
+    retryWithConsent(ids.get("line-removed"));
+    retryWithConsent(ids.get("merge-with-copy"));
+    office.sync();
+    assertThat(office.getChildNames("/west/acme/orders/corrected")).isEmpty();
+    assertThat(office.getChildNames("/west/dale/orders")).contains("copy-old");
+    assertThat(office.getField("/west/dale/totals", "count")).isEqualTo("3");
+  }
+
+  private void retryWithConsent(String id) throws Exception {
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    var request = Json.createObject().put("transaction", id);
+    JsonNode trial = api.post("/v1/inbox/retry", request);
+    assertThat(trial.get("conflicts")).isNotEmpty();
+    request.set("base", trial.get("base"));
+    request.putArray("consent").addAll(trial.get("conflicts").findValues("operationIndex"));
+    JsonNode result = api.post("/v1/inbox/retry", request);
+    assertThat(result.at("/verdicts/0/status").asText()).as("%s", result).isEqualTo("committed");
+  }
+
+  /** Returns "committed", or else the guard failure, or else the error code. */
+  private static String describeOutcome(JsonDevice device, String id) {
+    JsonNode verdict =
+        device.execute("{'command':'verdict','transaction':'%s'}".formatted(id)).get("verdict");
+    return verdict
+        .path("guardFailure")
+        .asText(verdict.at("/error/code").asText(verdict.get("status").asText()));
+  }
+}
