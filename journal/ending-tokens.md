@@ -28,6 +28,7 @@ because an ECDSA token has a second valid signature that anyone can compute.
 
 - A cluster that awaited its restore answered with an empty list, and nodes kept it for the lease. An
   ended token worked for up to 2 s after the restore. Such an answer now holds no lease.
-- At first only status, metrics and `force-rejoin` could do without a current copy. On an overloaded
-  machine `cluster drain` then failed because no data shard answered in time, although it needs only
-  the metadata group. All cluster routes now fall back to the last copy.
+- A shard that has split rejects a request that states no range, so after a split no node could renew
+  its copy. The first symptom was a failed `cluster drain` on an overloaded machine. We blamed the load,
+  and let all cluster routes use an old copy, which only hid it. `ScalingTest` then showed that syncs
+  stopped too. The read is now exempt from the range check, and those routes need a current copy again.
