@@ -4,7 +4,7 @@
 
 `/v1/inbox/retry` made each operation again on the latest snapshot. A refused merge then ended the order
 that had refused it, and a refused edit overwrote a value that the console had never shown. Each
-failed retry added an inbox entry that outlived the commit. None of the options below was timed.
+failed retry added an inbox entry that outlived the commit. Only the chosen options were timed.
 
 ## A view on the server
 
@@ -13,6 +13,22 @@ device, as the command line once did without data, has no bound. The server inst
 demand and lays the draft's operations over it. Field writes and ensures are deferred, so an order of
 inserts and additions reads no more than before. A subtree past 100,000 nodes is cut off like a partial
 replica: its hash differs, and the history decides.
+
+Observing costs a read of what an operation overwrites or discards. `/v1/transact` on one node with three
+shards and 50,000 children, in milliseconds, for three alternating runs from a cold start on a busy
+32-core machine:
+
+| Request | f144a83 | With the view |
+|---|---|---|
+| Insert all | 2,055; 1,872; 453 | 1,706; 691; 460 |
+| Set a field of each, by path | 2,099; 3,533; 896 | 4,197; 1,426; 958 |
+| Set one field, median of 41 | 20; 13; 11 | 17; 14; 11 |
+| Delete the parent | 1,021; 179; 129 | 872; 636; 768 |
+| `mergeWithChildren` | | 4,525; 1,532; 1,302 |
+| Its event in the feed | | 1,709; 1,297; 1,207 |
+
+Only the delete is clearly slower, because it now reads the subtree. The new column has the new
+evaluator too.
 
 ## Consent
 

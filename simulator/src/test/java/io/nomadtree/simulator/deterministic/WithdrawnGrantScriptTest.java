@@ -94,6 +94,20 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void deniesEditOfOwnPendingNodeOverAnotherAuthorsWrite() {
+    queue(tx -> tx.insert(acme, "1", Map.of("status", "open")));
+    upload(rep);
+    sync(office);
+    for (String status : List.of("hold", "open")) {
+      commit(office, tx -> tx.set(tx.resolve("/west/acme/1"), "status", status));
+    }
+    TransactionId edit = queue(tx -> tx.set(tx.resolve("/west/acme/1"), "status", "paid"));
+    withdrawWest();
+
+    assertInvalid(edit, ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
   void commitsEditOfReassignedAccountWhileTokenKeepsGrant() {
     TransactionId edit = queue(tx -> tx.set(acme, "phone", "2"));
     commit(office, tx -> tx.move(acme, east));
