@@ -80,7 +80,12 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                     ? failed.isAdverse.test(version.before().get(), version.after())
                         || hasOwnExtremum(fact)
                     : Values.isAbsent(version.after()) && !history.isLive(fact.node()),
-            (fact, writer) -> ownWriters.computeIfAbsent(fact, _ -> new ArrayList<>()).add(writer));
+            (fact, writer) -> ownWriters.computeIfAbsent(fact, _ -> new ArrayList<>()).add(writer),
+            facts.stream()
+                .flatMap(fact -> chain.listOperationsInView(fact).stream())
+                .filter(OwnOperation::hasFailed)
+                .max(Comparator.naturalOrder())
+                .orElse(null));
     if (cause != null) {
       return cause;
     }
@@ -102,12 +107,15 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   /**
    * Step 1: the newest adverse write of another chain, preferring facts that differ from the base.
+   *
+   * @param failedOperation comes before the writes to facts that do not differ
    */
   private @Nullable Failure searchOtherChains(
       GuardFailure guard,
       Collection<Fact> facts,
       BiPredicate<Fact, FactHistory.Version> isAdverse,
-      BiConsumer<Fact, Writer> ownWriters) {
+      BiConsumer<Fact, Writer> ownWriters,
+      @Nullable OwnOperation failedOperation) {
     long base = chain.getEffectiveBase();
     List<Write> writes = new ArrayList<>();
     MissingFact.forEach(
@@ -133,7 +141,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     }
     writes.sort(Comparator.comparing(write -> write.version.writer(), Writer.ORDER.reversed()));
     List<Write> differing = new ArrayList<>();
-    if (writes.getFirst().version.writer().isAfter(writes.getLast().version.writer())) {
+    if (failedOperation != null
+        || writes.getFirst().version.writer().isAfter(writes.getLast().version.writer())) {
       MissingFact.forEach(
           writes,
           write -> {
@@ -141,6 +150,9 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
               differing.add(write);
             }
           });
+    }
+    if (differing.isEmpty() && failedOperation != null) {
+      return createDependent(guard, failedOperation.link());
     }
     FactHistory.Version cause = (differing.isEmpty() ? writes : differing).getFirst().version;
     return createRefusal(guard, cause.writer(), cause.subject());
@@ -208,7 +220,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
               .toList(),
           node -> addExpansionFacts(node, expansion.writer(), facts));
     }
-    Failure cause = searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {});
+    Failure cause = searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {}, null);
     if (cause != null) {
       return cause;
     }

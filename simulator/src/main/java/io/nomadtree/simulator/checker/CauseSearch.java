@@ -72,7 +72,7 @@ final class CauseSearch {
 
   private Cause findCause(BiPredicate<Fact, Version> isAdverse) {
     Chain.OwnOperation ownCause = failure.ownCause();
-    Cause cause = ownCause == null ? findOtherWrite(facts, isAdverse) : null;
+    Cause cause = ownCause == null ? findOtherWrite(facts, isAdverse, findFailedOperation()) : null;
     if (cause != null) {
       return cause;
     }
@@ -105,14 +105,18 @@ final class CauseSearch {
       return List.of();
     }
     Fact counter = failure.facts().iterator().next();
-    List<Cause> causes = new ArrayList<>();
-    for (Version version :
-        tree.getHistory(counter).getVersionsAbove(chain.getEffectiveBase()).reversed()) {
+    List<Version> versions =
+        tree.getHistory(counter).getVersionsAbove(chain.getEffectiveBase()).reversed();
+    if (versions.stream()
+        .noneMatch(version -> isOtherChange(version) && canBeMissed(version.write()))) {
+      return List.of();
+    }
+    // Without the missed writes, the counter can equal its value at the base.
+    List<Cause> causes = new ArrayList<>(Stream.ofNullable(findFailedOperation()).toList());
+    for (Version version : versions) {
       if (isOtherChange(version) && isAdverse(counter, version)) {
-        Write write = version.write();
-        causes.add(createRefusal(List.of(write)));
-        if (!write.isRelative()
-            || write.transaction().getVerdictTimeNanos() < chain.getEntry().getSendTimeNanos()) {
+        causes.add(createRefusal(List.of(version.write())));
+        if (!canBeMissed(version.write())) {
           return causes;
         }
       }
@@ -121,9 +125,23 @@ final class CauseSearch {
     return causes;
   }
 
-  /** Step 1. */
+  private boolean canBeMissed(Write write) {
+    return write.isRelative()
+        && write.transaction().getVerdictTimeNanos() >= chain.getEntry().getSendTimeNanos();
+  }
+
+  private @Nullable Cause findFailedOperation() {
+    Chain.OwnOperation failed = chain.findFailedWriter(facts, _ -> true);
+    return failed == null ? null : new Dependency(failed.entry());
+  }
+
+  /**
+   * Step 1. {@code failedCause} comes before the writes to facts that do not differ from the base.
+   */
   private @Nullable Cause findOtherWrite(
-      Collection<Fact> searchedFacts, BiPredicate<Fact, Version> isAdverse) {
+      Collection<Fact> searchedFacts,
+      BiPredicate<Fact, Version> isAdverse,
+      @Nullable Cause failedCause) {
     long base = chain.getEffectiveBase();
     List<Candidate> candidates = new ArrayList<>();
     for (Fact fact : searchedFacts) {
@@ -141,6 +159,9 @@ final class CauseSearch {
       return null;
     }
     Candidate best = Collections.max(candidates, PREFERENCE);
+    if (!best.differsFromBase && failedCause != null) {
+      return failedCause;
+    }
     return createRefusal(
         candidates.stream()
             .filter(candidate -> PREFERENCE.compare(candidate, best) == 0)
@@ -228,7 +249,7 @@ final class CauseSearch {
             .noneMatch(own -> own.getOutcome().isForwarded())) {
       return null;
     }
-    Cause cause = findOtherWrite(chain.getExpansionFacts(), (_, _) -> true);
+    Cause cause = findOtherWrite(chain.getExpansionFacts(), (_, _) -> true, null);
     if (cause != null) {
       return cause;
     }

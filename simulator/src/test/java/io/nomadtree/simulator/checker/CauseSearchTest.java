@@ -26,6 +26,7 @@ import static io.nomadtree.simulator.checker.Operations.repoint;
 import static io.nomadtree.simulator.checker.Operations.resolve;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
@@ -303,6 +304,14 @@ class CauseSearchTest {
     ByteString counter = rep.commit(ensure(BOLT, "points")).getNodeId(0);
     rep.send(addWithin(counter, "count", -1, "0", ""))
         .reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+    scenario.assertPasses();
+  }
+
+  @Test
+  void prefersFailedOperationToWriteThatWasUndone() {
+    office.commit(rename(ACME_CONTACT, "away"), rename(ACME_CONTACT, "contact"));
+    Scenario.Upload refused = refuseAfter(move(ACME_CONTACT, TERMS));
+    rep.send(ensure(ACME, "contact")).failWith(NAME_TAKEN, refused);
     scenario.assertPasses();
   }
 
