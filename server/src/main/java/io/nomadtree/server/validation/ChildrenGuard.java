@@ -25,6 +25,13 @@ record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeReso
       return;
     }
 
+    String problem = "the children of node " + parent + " differ";
+    // A lost view has no cause to search for, and its history can have been pruned.
+    if (chain.hasLostView()
+        && !(observedHash.isEmpty() && author.isUnchanged(Fact.ofChildren(parent), 0))) {
+      throw new FailedGuard(GuardFailure.CHILDREN_CHANGED, problem, List.of());
+    }
+
     TreeFacts.Children children = tree.getChildren(parent, chain.getEffectiveBase());
     tree.requireHistories(children.changed());
     List<Fact> edges = new ArrayList<>(List.of(Fact.ofChildren(parent)));
@@ -47,8 +54,7 @@ record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeReso
             && edges.stream().allMatch(edge -> author.isUnchanged(edge, chain.getEffectiveBase()))
             && facts.stream().allMatch(fact -> chain.findLastFailed(fact, _ -> true) == null);
     if (!isProven) {
-      throw new FailedGuard(
-          GuardFailure.CHILDREN_CHANGED, "the children of node " + parent + " differ", facts);
+      throw new FailedGuard(GuardFailure.CHILDREN_CHANGED, problem, facts);
     }
   }
 }

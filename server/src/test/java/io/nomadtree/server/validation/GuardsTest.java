@@ -146,6 +146,15 @@ class GuardsTest {
   }
 
   @Test
+  void refusesEditOfValueThatPendingCommitOfCloneHid() {
+    rep.commit(set(acme, 5, null));
+    office.download();
+    TransactionId hidden = office.commit(set(acme, 9, 5));
+    rep.base = clock;
+    assertRefused(rep.decide(set(acme, 0, 5)), GuardFailure.VALUE_CHANGED, hidden);
+  }
+
+  @Test
   void replayedEditPassesOnlyByEquality() {
     office.commit(set(acme, 9, null));
     rep.download();

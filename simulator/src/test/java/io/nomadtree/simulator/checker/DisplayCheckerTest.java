@@ -93,6 +93,17 @@ class DisplayCheckerTest {
   }
 
   @Test
+  void reportsOverwriteOfValueThatPendingCommitOfCloneHid() {
+    rep.commit(set(ACME, "phone", "2"));
+    office.advanceBase();
+    office.commit(set(ACME, "phone", "3"));
+    rep.download();
+    rep.commit(set(ACME, "phone", "4"));
+    scenario.assertLoses("overwrites");
+    scenario.assertViolates(Promise.SERIALIZABLE, "expected {REFUSED");
+  }
+
+  @Test
   void countsUncarriedDataAsShownAtBaseOnly() {
     rep.evictEast();
     rep.commit(set(BOLT, "phone", "2"), delete(BOLT_CONTACT));
