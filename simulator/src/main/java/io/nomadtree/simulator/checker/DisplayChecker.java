@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
@@ -186,6 +187,13 @@ final class DisplayChecker {
     Write lastWrite = tree.getHistory(fact).findLastWrite();
     if (chain.isReplayed()) {
       return lastWrite != null && lastWrite.transaction().equals(chain.getEntry());
+    }
+    // The author named this parent, although the move can have formed a cycle in the view.
+    if (lastWrite != null
+        && lastWrite.kind() == OperationKind.MOVE
+        && chain.isOwn(lastWrite)
+        && !chain.getOwnOperation(lastWrite).getOutcome().isForwarded()) {
+      return true;
     }
     // An own mergeWithChildren can hide a value in the view, and leave it in place at its commit.
     Predicate<Operation> isNoExpansion = own -> !own.getMerge().getWithChildren();
