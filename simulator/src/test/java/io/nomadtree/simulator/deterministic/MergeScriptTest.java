@@ -67,15 +67,15 @@ class MergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void namesMergeOfEnsuredAncestorBeforeFailedReopening() {
+  void dependsOnFailedReopeningBehindMergeOfEnsuredAncestor() {
     NodeId orders = shareEnsured(acme, "orders");
     NodeId open = NodeId.ofEnsured(orders, "open");
-    TransactionId merge = commit(office, tx -> tx.merge(orders, bolt));
+    commit(office, tx -> tx.merge(orders, bolt));
     queue(tx -> tx.ensure(orders, "open"));
     queue(tx -> tx.ensure(tx.ensure(acme, "orders"), "open"));
     queue(tx -> tx.delete(open));
-    queueRefused(tx -> tx.ensure(orders, "open"));
-    assertRefused(queue(tx -> tx.ensure(open, "today")), GuardFailure.NODE_ENDED, merge);
+    TransactionId reopening = queueRefused(tx -> tx.ensure(orders, "open"));
+    assertDepends(queue(tx -> tx.ensure(open, "today")), reopening);
   }
 
   @Test
