@@ -26,7 +26,8 @@ Only the chosen design was built. The alternatives were rejected by reasoning, w
   implementation of scopes. It runs only for a sync whose watermark is below an acknowledged commit.
 - **Required and permitted failures.** A guard yields failures, each with its possible causes. A
   commit must have no required failure; a refusal must name a cause of any. Predicting one verdict
-  would have copied the server's choices into the checker.
+  would have copied the server's choices into the checker. That was wrong; see
+  [the exact checker](exact-checker.md).
 - **No guess about a transaction without a verdict.** Trying both outcomes at every position is
   exponential. The check says that it is incomplete.
 
