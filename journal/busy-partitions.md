@@ -36,6 +36,25 @@ sixteenth of the index, it reads everything as before, which keeps the shared pa
 | A scope of up to 256 edges finds its own links | Under 500 cursor steps beside 2,000 excluded links; not measured before |
 | At most all but one thread of the pool on one partition | Not measured by itself |
 
+## Result
+
+Three 4-core AMD EPYC virtual machines with TLS and 6 shards, and 8 cores for the devices. The first three
+rows alternated on the same machines, and the others ran on three more. CPU is
+that of all server processes during the storm. No run had a violation.
+
+| `busy-key-account.json` | p99 of a sync, ms | CPU for each sync, ms |
+|---|---|---|
+| Release 0.1.0 | 4,033, 2,104, 6,248 | 61.6, 47.3, 63.7 |
+| With the selection | 126, 92, 108 | 32.2, 26.3, 26.8 |
+| The same with `no-key-account.json` | 99, 102, 99 | 22.9, 24.8, 26.0 |
+| 5,000 devices, no key account | 100 | 24.0 |
+| `4000-key-account-reps.json` | 71 for its reps, 74 for the others | 23.8 |
+| `mix` 12, 8, 30, 0.5 with `boundedAdd`; without the account | 88; 145 | 26.9; 27.9 |
+| `mix` 1, 20, 0, 0, twice; without the account | 110, 122; 126 | 29.8, 30.7; 26.5 |
+
+The release also lacks other changes of the same day. The simulator cannot move or delete inside a key
+account, so those mixes are covered by the script's counts and the checker, not by timings.
+
 ## A bug in the first version
 
 A move marked the node's path before and after the commit. A node that one commit inserted and moved had

@@ -60,6 +60,19 @@ The price: a majority that steps *back* looks exactly like one that was repaired
 declares true history undated. If the clocks return, the planner withdraws it. That needs the same leader
 to see both steps.
 
+## On five machines
+
+One node's clock was set a day ahead with `date` for 12 s, and a new device synced through it. Then a value
+was committed and read at the instant one second later.
+
+| Build | The read | The commit's date |
+|---|---|---|
+| Release 0.1.0 | Lacked the value | The next day |
+| This design | Had it; `clock_error_seconds` was 86,399.999 during the fault | Right |
+| This design, started on that release's data | Had it | Right. The misdated commit got the time of the correction |
+
+A first attempt did not reproduce the fault: its device subscribed to the root, so registration read no path.
+
 ## What remains
 
 - While a majority is wrong, dates follow it. A jump of over 30 days also makes devices drop the commits

@@ -36,6 +36,19 @@ shard is needed only for new grants. The signed cursor now has a hash of subject
 A device with pending transactions still waits. One of them may have committed, and a download could
 then contain its effects while the local view applies them again.
 
+## On five machines
+
+Two of five nodes were killed, so that one shard had no majority. One run each:
+
+| Device | Release 0.1.0 | Now |
+|---|---|---|
+| Its ancestor is on that shard; downloads | Incomplete after 10 s | 4,941, 188 and 145 ms |
+| The same; uploads | Incomplete after 10 s | 3,219 and 290 ms |
+| Its home is that shard; downloads | Incomplete after 10 s | 4,997, 123 and 151 ms |
+
+The first download includes about 1.3 s for the device's new JVM. A node takes 2.5 s to declare a shard
+unreachable, and after that 100 ms for each call.
+
 ## What remains
 
 [Guarantees](../docs/guarantees.md#further-guarantees) lists the cases. Two more concern only
