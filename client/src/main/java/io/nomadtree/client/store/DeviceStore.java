@@ -40,6 +40,32 @@ public interface DeviceStore extends Replica, AutoCloseable {
    */
   void applyDownload(DeviceState state, List<ByteString> lastChunks, boolean clearsReplica);
 
+  /** Removes the replica and the staged chunks, so that no file keeps their bytes. */
+  default void eraseReplica(DeviceState state) {
+    discardStagedChunks(readState().toBuilder().clearResumeToken().build());
+    applyDownload(state, List.of(), /* clearsReplica= */ true);
+  }
+
+  /**
+   * Clears the state's cursor if the replica is damaged, so that the next download replaces it. The
+   * SDK calls it before each download.
+   */
+  default void verifyReplica() {}
+
+  /**
+   * Opens or creates the separate store of another token subject who uses this device. The SDK
+   * closes it before this one. The default throws, so that only one subject can use the store.
+   */
+  default DeviceStore openSubjectStore(String subject) {
+    throw new StoreException(
+        "the store belongs to token subject \""
+            + readState().getSubject()
+            + "\", and has no separate store for \""
+            + subject
+            + "\"",
+        null);
+  }
+
   @Override
   void close();
 }

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStore implements DeviceStore {
   private final NavigableMap<Long, OutboxEntry> entries = new TreeMap<>();
   private final List<ByteString> stagedChunks = new ArrayList<>();
+  private final Map<String, MemoryStore> storesBySubject = new HashMap<>();
   private MemoryReplica replica = new MemoryReplica();
   private DeviceState state = DeviceState.getDefaultInstance();
 
@@ -90,6 +93,11 @@ public final class MemoryStore implements DeviceStore {
       replica = copy;
     }
     discardStagedChunks(newState);
+  }
+
+  @Override
+  public DeviceStore openSubjectStore(String subject) {
+    return storesBySubject.computeIfAbsent(subject, key -> new MemoryStore());
   }
 
   @Override

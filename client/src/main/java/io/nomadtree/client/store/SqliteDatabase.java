@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 
 /**
  * One exclusive SQLite connection with cached statements and unchecked errors. A transaction is
@@ -34,6 +35,10 @@ final class SqliteDatabase implements AutoCloseable {
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
   SqliteDatabase(Path file) {
+    this(file, "WAL");
+  }
+
+  private SqliteDatabase(Path file, String journalMode) {
     this.file = file;
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(0);
@@ -46,7 +51,7 @@ final class SqliteDatabase implements AutoCloseable {
     try {
       // The lock is held until close, and the operating system releases it after a crash.
       setPragma("locking_mode = EXCLUSIVE");
-      setPragma("journal_mode = WAL");
+      setPragma("journal_mode = " + journalMode);
       setPragma("synchronous = FULL");
       // On macOS, a plain fsync leaves the data in the drive's volatile cache.
       setPragma("fullfsync = ON");
@@ -56,6 +61,16 @@ final class SqliteDatabase implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Opens a new file without a log. The caller deletes it unless its transaction commits. */
+  static SqliteDatabase createUnlogged(Path file) {
+    return new SqliteDatabase(file, "OFF");
+  }
+
+  /** Moves the committed pages of the log into the database, and frees the log's disk space. */
+  void trimLog() {
+    setPragma("wal_checkpoint(TRUNCATE)");
   }
 
   void setPragma(String assignment) {
@@ -77,6 +92,12 @@ final class SqliteDatabase implements AutoCloseable {
       } catch (StoreException rollbackFailure) {
         // SQLite has already rolled back after some errors, such as a full disk.
         e.addSuppressed(rollbackFailure);
+      }
+      try {
+        // The log keeps the size that the transaction gave it, until a later commit resets it.
+        trimLog();
+      } catch (StoreException trimFailure) {
+        e.addSuppressed(trimFailure);
       }
       throw e;
     }
@@ -190,6 +211,22 @@ final class SqliteDatabase implements AutoCloseable {
         cause instanceof SQLException e && e.getErrorCode() == SQLiteErrorCode.SQLITE_BUSY.code;
     String problem =
         isLocked ? "is already open in another process or Device" : "failed: " + cause.getMessage();
-    return new StoreException("store " + file + " " + problem, cause);
+    return new StoreException(classifyFailure(cause), "store " + file + " " + problem, cause);
+  }
+
+  private static StoreException.Kind classifyFailure(Exception cause) {
+    if (!(cause instanceof SQLiteException e)) {
+      // A row parser throws IOException.
+      return cause instanceof IOException ? StoreException.Kind.DAMAGED : StoreException.Kind.OTHER;
+    }
+    if (e.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_READ) {
+      return StoreException.Kind.DAMAGED;
+    }
+    return switch (SQLiteErrorCode.getErrorCode(e.getErrorCode())) {
+      case SQLITE_CORRUPT, SQLITE_NOTADB -> StoreException.Kind.DAMAGED;
+      // An exceeded disk quota, and a lack of space that only a sync reports, are I/O errors.
+      case SQLITE_FULL, SQLITE_IOERR, SQLITE_CANTOPEN -> StoreException.Kind.NO_SPACE;
+      default -> StoreException.Kind.OTHER;
+    };
   }
 }

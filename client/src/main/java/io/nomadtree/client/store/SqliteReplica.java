@@ -23,6 +23,18 @@ final class SqliteReplica implements ReplicaWriter {
     database.update("CREATE INDEX nodes_by_parent ON nodes (parent, name)");
   }
 
+  /** Reads all pages of the table and its index, and returns whether their structure is valid. */
+  boolean isIntact() {
+    try {
+      return database.query("PRAGMA quick_check(nodes)", row -> row.getString(1)).equals(List.of("ok"));
+    } catch (StoreException e) {
+      if (e.getKind() != StoreException.Kind.DAMAGED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   @Override
   public @Nullable Node findNode(NodeId id) {
     return database.queryFirst(

@@ -1,127 +1,159 @@
 package io.nomadtree.client.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.Hashes;
+import io.nomadtree.core.Hex;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The default store: one SQLite database in a directory. Each write is one SQLite transaction with
- * one sync of the write-ahead log. Only one instance, in one process, can have a directory open.
+ * The default store: SQLite databases in a directory. The main one holds the outbox. Downloaded
+ * data is in others, so that it can be erased, and rebuilt after damage, by deleting files. Only one
+ * instance, in one process, can have a directory open.
  */
 public final class SqliteStore implements DeviceStore {
   static final String FILE_NAME = "device.sqlite";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
-  private final SqliteDatabase database;
-  private final SqliteReplica replica;
-  private DeviceState state = DeviceState.getDefaultInstance();
+  private final Path directory;
+  private final SpaceReserve reserve;
+  private final SqliteDatabase main;
+  private final ReplicaFiles replicas;
+  private final StagedDownload download;
+  private StateRow current;
+  private boolean isVerified;
 
-  private SqliteStore(SqliteDatabase database) {
-    this.database = database;
-    this.replica = new SqliteReplica(database);
+  private SqliteStore(Path directory, SpaceReserve reserve) {
+    this.directory = directory;
+    this.reserve = reserve;
+    main = new SqliteDatabase(directory.resolve(FILE_NAME));
+    replicas = new ReplicaFiles(directory, main);
+    download = new StagedDownload(directory);
+    try {
+      main.runTransaction(this::upgradeFormat);
+      current = StateRow.read(main);
+      loadDownloadedData();
+    } catch (StoreException e) {
+      close();
+      throw e;
+    }
   }
 
   /** Opens the store in {@code directory}, and creates both if necessary, for the owner alone. */
   public static SqliteStore open(Path directory) {
-    try {
-      if (!Files.isDirectory(directory)) {
-        createDirectory(directory.toAbsolutePath());
-      }
-    } catch (IOException e) {
-      throw new StoreException("cannot create store directory " + directory + ": " + e, e);
-    }
-    SqliteStore store = new SqliteStore(new SqliteDatabase(directory.resolve(FILE_NAME)));
-    try {
-      store.database.runTransaction(() -> store.initialize(directory));
-    } catch (StoreException e) {
-      store.close();
-      throw e;
-    }
-    return store;
+    return open(directory, new SpaceReserve(directory.resolve("reserve")));
   }
 
-  /** SQLite syncs the directory of its files, but not that directory's entry in its parent. */
-  private static void createDirectory(Path directory) throws IOException {
-    List<Path> changedParents = new ArrayList<>();
-    for (Path path = directory;
-        path.getParent() != null && !Files.exists(path);
-        path = path.getParent()) {
-      changedParents.add(path.getParent());
-    }
-    Files.createDirectories(directory);
-    if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-      for (Path parent : changedParents) {
-        try (FileChannel channel = FileChannel.open(parent)) {
-          channel.force(true);
-        }
-      }
-    }
+  private static SqliteStore open(Path directory, SpaceReserve reserve) {
+    SqliteStore[] opened = new SqliteStore[1];
+    reserve.runWrite(
+        () -> {
+          StoreFiles.createDirectory(directory);
+          opened[0] = new SqliteStore(directory, reserve);
+        });
+    reserve.tryRefill();
+    return opened[0];
   }
 
-  private void initialize(Path directory) {
-    int version = database.query("PRAGMA user_version", row -> row.getInt(1)).get(0);
-    if (version == 0) {
-      database.update("CREATE TABLE state (id INTEGER PRIMARY KEY, state BLOB NOT NULL)");
-      database.update(
-          "CREATE TABLE outbox (sequence INTEGER PRIMARY KEY, nonce INTEGER NOT NULL UNIQUE,"
-              + " verdict BLOB, payload BLOB NOT NULL)");
-      database.update("CREATE TABLE staged_chunks (id INTEGER PRIMARY KEY, chunk BLOB NOT NULL)");
-      replica.createTable();
-      database.setPragma("user_version = " + FORMAT_VERSION);
-    } else if (version != FORMAT_VERSION) {
+  private void upgradeFormat() {
+    int version = main.query("PRAGMA user_version", row -> row.getInt(1)).get(0);
+    if (version < 0 || version > FORMAT_VERSION) {
       throw new StoreException(
           "store "
               + directory
               + " has format version "
               + version
-              + "; this SDK reads version "
+              + "; this SDK reads versions 1 to "
               + FORMAT_VERSION,
           null);
     }
-    DeviceState storedState =
-        database.queryFirst(
-            "SELECT state FROM state", row -> DeviceState.parseFrom(row.getBytes(1)));
-    state = storedState != null ? storedState : state;
+    if (version == 0) {
+      StateRow.createTable(main);
+      main.update(
+          "CREATE TABLE outbox (sequence INTEGER PRIMARY KEY, nonce INTEGER NOT NULL UNIQUE,"
+              + " verdict BLOB, payload BLOB NOT NULL)");
+    }
+    if (version < FORMAT_VERSION) {
+      ReplicaFiles.createTable(main, version == 0 ? ReplicaFiles.NO_FILE : ReplicaFiles.MAIN_FILE);
+      main.setPragma("user_version = " + FORMAT_VERSION);
+    }
+  }
+
+  /** Selects the newest metadata, and drops the downloaded data that does not belong to it. */
+  private void loadDownloadedData() {
+    boolean isReplicaValid = replicas.load();
+    SqliteDatabase replica = replicas.findDatabase();
+    StateRow replicaRow = replica == null ? null : StateRow.read(replica);
+    StateRow downloadRow = download.load();
+    for (StateRow row : new @Nullable StateRow[] {replicaRow, downloadRow}) {
+      current = row != null && row.revision() > current.revision() ? row : current;
+    }
+    DeviceState.Builder state = current.state().toBuilder();
+    if (!isReplicaValid
+        || (replicaRow != null && replicaRow.state().getWatermark() != state.getWatermark())) {
+      replicas.select(ReplicaFiles.NO_FILE);
+      state.clearCursor().clearScope().clearResumeToken();
+    }
+    if (downloadRow == null
+        || !downloadRow.state().getResumeToken().equals(state.getResumeToken())) {
+      download.delete();
+      state.clearResumeToken();
+    }
+    current = new StateRow(current.revision(), state.build());
+    deleteObsoleteReplicas();
+  }
+
+  @Override
+  public DeviceStore openSubjectStore(String subject) {
+    byte[] hash = Hashes.createSha256().digest(subject.getBytes(StandardCharsets.UTF_8));
+    ByteBuffer words = ByteBuffer.wrap(hash);
+    String name = "subject-" + Hex.formatLong(words.getLong()) + Hex.formatLong(words.getLong());
+    return open(directory.resolve(name), reserve);
   }
 
   @Override
   public @Nullable Node findNode(NodeId id) {
-    return replica.findNode(id);
+    return this.<@Nullable Node>readReplica(replica -> replica.findNode(id), null);
   }
 
   @Override
   public @Nullable Node findChild(NodeId parent, String name) {
-    return replica.findChild(parent, name);
+    return this.<@Nullable Node>readReplica(replica -> replica.findChild(parent, name), null);
   }
 
   @Override
   public List<Node> getChildren(NodeId parent) {
-    return replica.getChildren(parent);
+    return readReplica(replica -> replica.getChildren(parent), List.of());
+  }
+
+  @Override
+  public void verifyReplica() {
+    SqliteDatabase database = replicas.findDatabase();
+    if (!isVerified && database != null && !new SqliteReplica(database).isIntact()) {
+      requestWholeDownload();
+    }
+    isVerified = true;
   }
 
   @Override
   public DeviceState readState() {
-    return state;
+    return current.state();
   }
 
   @Override
   public List<OutboxEntry> readEntries(long firstSequence, int maxCount) {
-    return database.query(
+    return main.query(
         "SELECT sequence, payload, verdict FROM outbox WHERE sequence >= ? ORDER BY 1 LIMIT ?",
         SqliteStore::parseEntry,
         firstSequence,
@@ -130,18 +162,18 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public @Nullable OutboxEntry findEntry(long nonce) {
-    return database.queryFirst(
+    return main.queryFirst(
         "SELECT sequence, payload, verdict FROM outbox WHERE nonce = ?",
         SqliteStore::parseEntry,
         nonce);
   }
 
   @Override
-  public void writeEntries(DeviceState newState, List<OutboxEntry> entries) {
-    write(
-        newState,
+  public void writeEntries(DeviceState state, List<OutboxEntry> entries) {
+    writeMain(
+        state,
         () ->
-            database.updateAll(
+            main.updateAll(
                 "INSERT INTO outbox VALUES (?, ?, ?, ?)"
                     + " ON CONFLICT (sequence) DO UPDATE SET verdict = excluded.verdict",
                 entries,
@@ -150,84 +182,140 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public void deleteEntries(List<Long> sequences) {
-    write(
-        state,
+    writeMain(
+        readState(),
         () ->
-            database.updateAll(
+            main.updateAll(
                 "DELETE FROM outbox WHERE sequence = ?",
                 sequences,
                 sequence -> new Object[] {sequence}));
   }
 
   @Override
-  public void stageChunks(DeviceState newState, List<ByteString> chunks) {
-    write(
-        newState,
-        () ->
-            database.updateAll(
-                "INSERT INTO staged_chunks (chunk) VALUES (?)",
-                chunks,
-                chunk -> new Object[] {chunk.toByteArray()}));
-  }
-
-  @Override
-  public void discardStagedChunks(DeviceState newState) {
-    write(newState, this::deleteStagedChunks);
-  }
-
-  @Override
-  public void applyDownload(
-      DeviceState newState, List<ByteString> lastChunks, boolean clearsReplica) {
-    write(
-        newState,
+  public void stageChunks(DeviceState state, List<ByteString> chunks) {
+    writeDownload(
         () -> {
-          replica.applyChunks(listChunks(lastChunks), clearsReplica);
-          deleteStagedChunks();
+          StateRow next = current.createNext(state);
+          download.append(next, chunks);
+          current = next;
         });
+  }
+
+  @Override
+  public void discardStagedChunks(DeviceState state) {
+    deleteStagedChunks();
+    writeMain(state, () -> {});
+  }
+
+  @Override
+  public void applyDownload(DeviceState state, List<ByteString> lastChunks, boolean clearsReplica) {
+    writeDownload(
+        () -> {
+          List<ByteString> chunks = download.listChunks(lastChunks);
+          SqliteDatabase database = replicas.findDatabase();
+          StateRow next = current.createNext(state);
+          if (clearsReplica || database == null) {
+            replicas.createFile(next, chunks);
+            replaceReplica(state, next.revision());
+          } else {
+            next.commit(database, () -> new SqliteReplica(database).applyChunks(chunks, false));
+            current = next;
+          }
+        });
+    if (download.exists()) {
+      download.delete();
+    }
+  }
+
+  /** It deletes the files first, so that it works on a full disk. */
+  @Override
+  public void eraseReplica(DeviceState state) {
+    download.delete();
+    replicas.select(ReplicaFiles.NO_FILE);
+    current = new StateRow(current.revision(), state);
+    replicas.deleteOtherFiles();
+    replaceReplica(state, ReplicaFiles.NO_FILE);
   }
 
   @Override
   public void close() {
-    database.close();
+    try (main;
+        replicas) {
+      download.close();
+    }
   }
 
-  private void write(DeviceState newState, Runnable changes) {
-    database.runTransaction(
-        () -> {
-          changes.run();
-          if (!newState.equals(state)) {
-            database.update("INSERT OR REPLACE INTO state VALUES (0, ?)", newState.toByteArray());
-          }
-        });
-    state = newState;
+  private void writeMain(DeviceState state, Runnable changes) {
+    StateRow next = current.createNext(state);
+    reserve.runWrite(() -> next.commit(main, changes));
+    current = next;
   }
 
+  /** Runs a write of downloaded data. If it fails, the space of the whole download is freed. */
+  private void writeDownload(Runnable write) {
+    try {
+      reserve.refill();
+      write.run();
+    } catch (StoreException e) {
+      deleteStagedChunks();
+      replicas.deleteOtherFiles();
+      SqliteDatabase database = replicas.findDatabase();
+      if (e.getKind() == StoreException.Kind.DAMAGED) {
+        throw reportDamage(e);
+      } else if (database == null) {
+        requestWholeDownload();
+      } else {
+        reserve.tryWrite(database::trimLog);
+        reserve.tryRefill();
+      }
+      throw e;
+    }
+  }
+
+  private void replaceReplica(DeviceState state, long number) {
+    writeMain(state, () -> replicas.recordNumber(number));
+    replicas.select(number);
+    isVerified = true;
+    deleteObsoleteReplicas();
+    reserve.tryRefill();
+  }
+
+  private void deleteObsoleteReplicas() {
+    replicas.deleteOtherFiles();
+    // If the space does not suffice, the next open or reset tries again.
+    reserve.tryWrite(replicas::eraseFromMainFile);
+  }
+
+  /** Opening a store does the same if the file is missing, so this needs no write. */
   private void deleteStagedChunks() {
-    database.update("DELETE FROM staged_chunks WHERE id > 0");
+    download.delete();
+    current = new StateRow(current.revision(), readState().toBuilder().clearResumeToken().build());
   }
 
-  /** Returns the staged chunks, each read on access, followed by {@code lastChunks}. */
-  private List<ByteString> listChunks(List<ByteString> lastChunks) {
-    List<Long> ids =
-        database.query("SELECT id FROM staged_chunks ORDER BY 1", row -> row.getLong(1));
-    return new AbstractList<>() {
-      @Override
-      public ByteString get(int index) {
-        return index < ids.size() ? readChunk(ids.get(index)) : lastChunks.get(index - ids.size());
-      }
-
-      @Override
-      public int size() {
-        return ids.size() + lastChunks.size();
-      }
-    };
+  private <T extends @Nullable Object> T readReplica(
+      Function<SqliteReplica, T> query, T emptyResult) {
+    SqliteDatabase database = replicas.findDatabase();
+    try {
+      return database == null ? emptyResult : query.apply(new SqliteReplica(database));
+    } catch (StoreException e) {
+      throw e.getKind() == StoreException.Kind.DAMAGED ? reportDamage(e) : e;
+    }
   }
 
-  private ByteString readChunk(long id) {
-    return UnsafeByteOperations.unsafeWrap(
-        database
-            .query("SELECT chunk FROM staged_chunks WHERE id = ?", row -> row.getBytes(1), id)
-            .get(0));
+  private StoreException reportDamage(StoreException cause) {
+    requestWholeDownload();
+    return new StoreException(
+        StoreException.Kind.REPLICA_DAMAGED,
+        "the replica is damaged, and the next sync rebuilds it: "
+            + cause.getMessage(),
+        cause);
+  }
+
+  /** The undamaged nodes stay readable meanwhile, so that a device without a network can work. */
+  private void requestWholeDownload() {
+    if (!readState().getCursor().isEmpty()) {
+      discardStagedChunks(readState().toBuilder().clearCursor().clearResumeToken().build());
+    }
   }
 
   private static @Nullable Object[] toRow(OutboxEntry entry) {

@@ -1,0 +1,97 @@
+package io.nomadtree.client.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A file that holds disk space for the outbox. A download is written only while the file is whole,
+ * and a write of the outbox that finds the disk full shortens it. Not thread-safe.
+ */
+final class SpaceReserve {
+  private static final int BYTE_COUNT = 4 << 20;
+
+  /** Another program can take the space that is released, so it is released in steps. */
+  private static final int STEP_BYTES = 128 << 10;
+
+  private final Path file;
+
+  SpaceReserve(Path file) {
+    this.file = file;
+  }
+
+  /** Makes the file whole, or throws {@link StoreException.Kind#NO_SPACE}. */
+  void refill() {
+    if (file.toFile().length() >= BYTE_COUNT) {
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+      // Zeros would take no space on a compressing file system.
+      byte[] content = new byte[STEP_BYTES];
+      while (channel.size() < BYTE_COUNT) {
+        ThreadLocalRandom.current().nextBytes(content);
+        channel.write(ByteBuffer.wrap(content), channel.size());
+      }
+      channel.force(true);
+    } catch (IOException e) {
+      throw new StoreException(
+          StoreException.Kind.NO_SPACE,
+          "cannot reserve " + BYTE_COUNT + " bytes for the outbox in " + file + ": " + e,
+          e);
+    }
+  }
+
+  /** Reserves as much as the disk allows. */
+  void tryRefill() {
+    try {
+      refill();
+    } catch (StoreException e) {
+      // The next download reports the lack of space.
+    }
+  }
+
+  /** Runs {@code write}, and repeats it with more released space while it lacks space. */
+  void runWrite(Runnable write) {
+    // A failed write trims its log, so the first repetition can succeed without a release.
+    for (long releasedBytes = 0; ; releasedBytes = Math.max(STEP_BYTES, 2 * releasedBytes)) {
+      try {
+        write.run();
+        return;
+      } catch (StoreException e) {
+        if (e.getKind() != StoreException.Kind.NO_SPACE) {
+          throw e;
+        }
+        if (releasedBytes > 0 && !tryRelease(releasedBytes)) {
+          tryRefill();
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** As {@link #runWrite}, for a write that only frees space or erases data, and can wait. */
+  void tryWrite(Runnable write) {
+    try {
+      runWrite(write);
+    } catch (StoreException e) {
+      if (e.getKind() != StoreException.Kind.NO_SPACE) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean tryRelease(long byteCount) {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      long size = channel.size();
+      channel.truncate(Math.max(0, size - byteCount)).force(true);
+      return size > 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
