@@ -52,7 +52,7 @@ export type { Query } from "./state/live-queries.js";
 export type { ChangeCause } from "./state/local-state.js";
 export type { SavedTransaction } from "./state/transaction-batch.js";
 export { MemoryStorage } from "./store/memory-storage.js";
-export type { Batch, Precondition, Storage } from "./store/storage.js";
+export type { Batch, Cache, Precondition, Storage } from "./store/storage.js";
 export type { SyncStatus } from "./sync/auto-sync.js";
 export type { ClientOptions, RequestOptions } from "./sync/failover.js";
 export type { SyncOptions, SyncResult } from "./sync/synchronizer.js";

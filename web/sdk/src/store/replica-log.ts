@@ -19,7 +19,7 @@ import type { DeviceStore } from "./device-store.js";
 import { uniteChangedIds, type ChangedIds, type Replica, type ReplicaPatch } from "./replica.js";
 
 /** What a record costs beyond its content, so that many tiny downloads are compacted too. */
-const RECORD_OVERHEAD_BYTES = 256;
+const RECORD_OVERHEAD_BYTES = 4096;
 const MIN_COMPACTED_DELTA_BYTES = 256n << 10n;
 const NODES_PER_COMPACTED_CHUNK = 4096;
 
@@ -96,7 +96,7 @@ export async function commitDownload(
 }
 
 export function clearLog(store: DeviceStore, state: StateChange): Promise<void> {
-  return store.write({ state, chunkLog: createLog(store.chunkLog.endIndex, []) });
+  return store.eraseChunks({ state, chunkLog: createLog(store.chunkLog.endIndex, []) });
 }
 
 /** Rewrites a log without staged chunks from `replica`, once its deltas outweigh its base. */

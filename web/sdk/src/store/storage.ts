@@ -7,6 +7,21 @@ export interface Precondition {
 /** New values by key. Undefined deletes the record. */
 export type Batch = Map<string, Uint8Array | undefined>;
 
+/** Values that can be downloaded again. Keys consist of digits and lower-case letters. */
+export interface Cache {
+  /** Returns the values from `firstKey` up to but without `endKey`, in key order. */
+  readRange(firstKey: string, endKey: string): Promise<Uint8Array[]>;
+
+  /** Resolves once all values are on disk. If it fails, some may have been written. */
+  write(values: ReadonlyMap<string, Uint8Array>): Promise<void>;
+
+  /** Frees the space of the values in the range, also if the disk is full. */
+  deleteRange(firstKey: string, endKey: string): Promise<void>;
+
+  /** Deletes all values, so that no file keeps their bytes. */
+  erase(): Promise<void>;
+}
+
 /**
  * An ordered, durable map from ASCII keys to bytes, in which a device keeps everything. Several
  * instances, such as those of a browser's tabs, may share the records.
@@ -41,6 +56,12 @@ export interface Storage {
 
   /** Sets the listener for the writes of other instances, if the storage can be shared. */
   setWriteListener?(listener: () => void): void;
+
+  /** Returns the cache called `name`. Without this method, downloaded data is in the records. */
+  getCache?(name: string): Cache;
+
+  /** Removes the bytes of deleted records from the files, if the storage has a way to. */
+  eraseDeleted?(): Promise<void>;
 
   close(): Promise<void>;
 }

@@ -1,0 +1,53 @@
+import { concatBytes } from "@noble/hashes/utils.js";
+import { formatKey } from "../model/ids.js";
+import type { Cache, Storage } from "./storage.js";
+
+const DIGEST_BYTES = 32;
+
+/** The chunk records of one store in a `Cache`, each after its SHA-256. */
+export class ChunkCache {
+  private constructor(private readonly cache: Cache) {}
+
+  /** @param storeName empty for the first subject's store */
+  static find(storage: Storage, storeName: string): ChunkCache | undefined {
+    const cache = storage.getCache?.(storeName === "" ? "replica" : `replica-${storeName}`);
+    return cache && new ChunkCache(cache);
+  }
+
+  /** Leaves out the records that are missing or damaged. */
+  async readRecords(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[]> {
+    const values = await this.cache.readRange(formatKey(firstIndex), formatKey(endIndex));
+    const records = [];
+    for (const value of values) {
+      const record = value.subarray(DIGEST_BYTES);
+      if ((await computeDigest(record)).every((byte, index) => byte === value[index])) {
+        records.push(record);
+      }
+    }
+    return records;
+  }
+
+  async writeRecords(firstIndex: bigint, records: readonly Uint8Array[]): Promise<void> {
+    const values = new Map<string, Uint8Array>();
+    for (const [offset, record] of records.entries()) {
+      const key = formatKey(firstIndex + BigInt(offset));
+      values.set(key, concatBytes(await computeDigest(record), record));
+    }
+    await this.cache.write(values);
+  }
+
+  /** Deletes all other records, including those that a crash or a failed write has left. */
+  async retainRange(firstIndex: bigint, endIndex: bigint): Promise<void> {
+    await this.cache.deleteRange("", formatKey(firstIndex));
+    await this.cache.deleteRange(formatKey(endIndex), "~");
+  }
+
+  erase(): Promise<void> {
+    return this.cache.erase();
+  }
+}
+
+/** The native digest is many times faster than one in JavaScript. */
+async function computeDigest(bytes: Uint8Array): Promise<Uint8Array> {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", bytes as Uint8Array<ArrayBuffer>));
+}

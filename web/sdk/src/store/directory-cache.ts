@@ -1,0 +1,68 @@
+import { mkdir, open, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { dirname, join } from "node:path";
+import type { ListableCache } from "./space-reserve.js";
+
+/** A directory with one file for each value. Deleting one needs no space, unlike in LevelDB. */
+export class DirectoryCache implements ListableCache {
+  constructor(private readonly directory: string) {}
+
+  async listKeys(): Promise<string[]> {
+    try {
+      return (await readdir(this.directory)).sort();
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code === "ENOENT") {
+        return [];
+      }
+      throw error;
+    }
+  }
+
+  async readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
+    const values = [];
+    for (const file of await this.#listFiles(firstKey, endKey)) {
+      const { buffer, byteOffset, length } = await readFile(file);
+      values.push(new Uint8Array(buffer, byteOffset, length));
+    }
+    return values;
+  }
+
+  async write(values: ReadonlyMap<string, Uint8Array>): Promise<void> {
+    if (await mkdir(this.directory, { recursive: true })) {
+      await syncFile(dirname(this.directory));
+    }
+    for (const [key, value] of values) {
+      const file = join(this.directory, key);
+      try {
+        await writeFile(file, value);
+        await syncFile(file);
+      } catch (error) {
+        await rm(file, { force: true });
+        throw error;
+      }
+    }
+    await syncFile(this.directory);
+  }
+
+  async deleteRange(firstKey: string, endKey: string): Promise<void> {
+    for (const file of await this.#listFiles(firstKey, endKey)) {
+      await rm(file);
+    }
+  }
+
+  erase(): Promise<void> {
+    return rm(this.directory, { recursive: true, force: true });
+  }
+
+  async #listFiles(firstKey: string, endKey: string): Promise<string[]> {
+    const keys = (await this.listKeys()).filter((key) => key >= firstKey && key < endKey);
+    return keys.map((key) => join(this.directory, key));
+  }
+}
+
+async function syncFile(path: string): Promise<void> {
+  // Windows cannot sync a directory, nor a file that is open for reading only.
+  if (process.platform !== "win32") {
+    const file = await open(path);
+    await file.sync().finally(() => file.close());
+  }
+}

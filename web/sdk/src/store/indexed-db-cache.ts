@@ -1,0 +1,54 @@
+import { deleteDB, openDB, type IDBPObjectStore } from "idb";
+import type { ListableCache } from "./space-reserve.js";
+
+const VALUES = "values";
+
+type Values = IDBPObjectStore<unknown, [typeof VALUES], typeof VALUES, "readwrite">;
+
+/**
+ * An IndexedDB database of its own, because a browser erases a deleted database but keeps a deleted
+ * record in its files. No connection stays open, so a suspended tab cannot block the deletion.
+ */
+export class IndexedDbCache implements ListableCache {
+  constructor(private readonly name: string) {}
+
+  async listKeys(): Promise<string[]> {
+    return (await this.#runTransaction((store) => [store.getAllKeys()]))[0] as string[];
+  }
+
+  async readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
+    const range = IDBKeyRange.bound(firstKey, endKey, false, true);
+    return (await this.#runTransaction((store) => [store.getAll(range)]))[0] as Uint8Array[];
+  }
+
+  async write(values: ReadonlyMap<string, Uint8Array>): Promise<void> {
+    // Structured cloning copies the whole buffer behind a view, and slice() trims it.
+    await this.#runTransaction((store) =>
+      [...values].map(([key, value]) => store.put(value.slice(), key)),
+    );
+  }
+
+  async deleteRange(firstKey: string, endKey: string): Promise<void> {
+    const range = IDBKeyRange.bound(firstKey, endKey, false, true);
+    await this.#runTransaction((store) => [store.delete(range)]);
+  }
+
+  erase(): Promise<void> {
+    return deleteDB(this.name);
+  }
+
+  async #runTransaction(sendRequests: (store: Values) => Promise<unknown>[]): Promise<unknown[]> {
+    const database = await openDB(this.name, 1, {
+      upgrade: (created) => created.createObjectStore(VALUES),
+    });
+    try {
+      const transaction = database.transaction(VALUES, "readwrite", { durability: "strict" });
+      const requests = sendRequests(transaction.store);
+      transaction.commit();
+      // Only completion shows success: an exceeded quota can abort after all requests succeeded.
+      return (await Promise.all([transaction.done, ...requests])).slice(1);
+    } finally {
+      database.close();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+import type { Cache } from "./storage.js";
+
+/** The name of the cache that holds a storage's reserve. */
+export const RESERVE_NAME = "reserve";
+
+/** Another program can take the space that is released, so it is released in blocks. */
+const BLOCK_BYTES = 256 << 10;
+const BLOCK_COUNT = 16;
+const MAX_RANDOM_BYTES = 1 << 16;
+const BLOCK_KEYS = Array.from({ length: BLOCK_COUNT }, (_, index) => index.toString(16));
+
+/** A cache that can also list its keys. */
+export interface ListableCache extends Cache {
+  listKeys(): Promise<string[]>;
+}
+
+/** Returns whether `error`, or one of its causes, reports a full disk or an exceeded quota. */
+export function isOutOfSpace(error: unknown): boolean {
+  return (
+    error instanceof Error &&
+    (error.name === "QuotaExceededError" ||
+      // LevelDB reports the system's error as text only.
+      /no space left|quota exceeded|not enough space/i.test(error.message) ||
+      isOutOfSpace(error.cause))
+  );
+}
+
+/**
+ * Holds 4 MiB of a storage's space for the outbox. A download is written only while the reserve is
+ * whole, and a write of the outbox that finds no space releases a part of it.
+ */
+export class SpaceReserve {
+  constructor(private readonly blocks: ListableCache) {}
+
+  /** Reserves as much as the space allows. The next download reports a lack of it. */
+  async tryRefill(): Promise<void> {
+    await this.#refill().catch(() => undefined);
+  }
+
+  /** Returns `cache` with writes that fail unless the reserve is whole. */
+  limitWrites(cache: Cache): Cache {
+    return {
+      readRange: (firstKey, endKey) => cache.readRange(firstKey, endKey),
+      write: (values) => this.#refill().then(() => cache.write(values)),
+      deleteRange: (firstKey, endKey) => cache.deleteRange(firstKey, endKey),
+      erase: () => cache.erase().then(() => this.tryRefill()),
+    };
+  }
+
+  /** Runs `write`, and repeats it with more released space while it lacks space. */
+  async runWrite<T>(write: () => Promise<T>): Promise<T> {
+    for (;;) {
+      try {
+        return await write();
+      } catch (error) {
+        if (!isOutOfSpace(error)) {
+          throw error;
+        }
+        const [key] = await this.blocks.listKeys();
+        if (key === undefined) {
+          await this.tryRefill();
+          throw error;
+        }
+        await this.blocks.deleteRange(key, `${key}~`);
+      }
+    }
+  }
+
+  async #refill(): Promise<void> {
+    const presentKeys = await this.blocks.listKeys();
+    for (const key of BLOCK_KEYS.filter((each) => !presentKeys.includes(each))) {
+      // Zeros would take no space once they are compressed.
+      const block = new Uint8Array(BLOCK_BYTES);
+      for (let offset = 0; offset < BLOCK_BYTES; offset += MAX_RANDOM_BYTES) {
+        crypto.getRandomValues(block.subarray(offset, offset + MAX_RANDOM_BYTES));
+      }
+      await this.blocks.write(new Map([[key, block]]));
+    }
+  }
+}
