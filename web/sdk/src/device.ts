@@ -10,6 +10,7 @@ import {
 } from "./model/ids.js";
 import { addSpellings } from "./model/node-names.js";
 import { Scope, type Subscription } from "./model/scope.js";
+import { findSubject } from "./model/token-subject.js";
 import {
   getFirstAttempt,
   type Refusal,
@@ -36,17 +37,22 @@ import { TransactionBuilder } from "./transaction-builder.js";
  * A replica of part of the tree, with a durable outbox. Reads are synchronous. A change resolves
  * once it is durable, and listeners hear of it just before. Only `sync`, `startAutoSync` and
  * `server` use the network.
+ *
+ * Each token subject has its own outbox and replica. The device selects those of the current token
+ * when it opens, and at each change and sync.
  */
 export class Device {
   /** A client for online reads that shares this device's choice of node. */
   readonly server: ServerClient;
   readonly #local: LocalState;
+  readonly #options: ClientOptions;
   readonly #synchronizer: Synchronizer;
 
   private constructor(local: LocalState, options: ClientOptions) {
     const endpoint = createEndpoint(options);
     this.server = new ServerClient(options, endpoint);
     this.#local = local;
+    this.#options = options;
     this.#synchronizer = new Synchronizer(local, endpoint);
   }
 
@@ -54,7 +60,7 @@ export class Device {
   static async open(storage: Storage, options: ClientOptions): Promise<Device> {
     const local = new LocalState(storage);
     try {
-      return await local.runExclusive(() => new Device(local, options));
+      return await local.runExclusive(() => new Device(local, options), findSubject(options));
     } catch (error) {
       await local.close();
       throw error;
@@ -70,10 +76,15 @@ export class Device {
     const subscriptions = expanded.map(({ path, depth, excludedPaths = [] }) =>
       create(SubscriptionSchema, { path, depth, excludedPaths: [...excludedPaths] }),
     );
-    await this.#local.runExclusive(async () => {
+    await this.#runAsSubject(async () => {
       await this.#local.store.write({ state: { subscriptions } });
       this.#local.changeListeners.publish("subscriptionsChanged");
     });
+  }
+
+  /** Returns the token subject whose work the device shows, or "" if it has seen no token. */
+  getSubject(): string {
+    return this.#local.store.state.subject;
   }
 
   getSubscriptions(): Subscription[] {
@@ -212,9 +223,9 @@ export class Device {
     });
   }
 
-  /** Removes the replica, as for a logout. The outbox, refusals and subscriptions stay. */
+  /** Erases the replica, as for a logout. The outbox, refusals and subscriptions stay. */
   resetCache(): Promise<void> {
-    return this.#local.resetCache();
+    return this.#runAsSubject(() => this.#local.eraseReplica());
   }
 
   /** Adds a listener for every change, and returns a function that removes it. */
@@ -243,8 +254,11 @@ export class Device {
   }
 
   #saveTransactions(fill: (batch: TransactionBatch) => void): Promise<SavedTransaction[]> {
-    const local = this.#local;
-    return local.runExclusive(() => TransactionBatch.build(local, fill).save("transactionSaved"));
+    return this.#runAsSubject(() => TransactionBatch.build(this.#local, fill).save("transactionSaved"));
+  }
+
+  #runAsSubject<T>(action: () => Promise<T>): Promise<T> {
+    return this.#local.runExclusive(action, findSubject(this.#options));
   }
 }
 

@@ -24,6 +24,7 @@ export type {
   Operation,
 } from "./model/operation.js";
 export type { Subscription } from "./model/scope.js";
+export { parseSubject } from "./model/token-subject.js";
 export { getFirstAttempt } from "./model/transaction.js";
 export type {
   CommittedOperation,

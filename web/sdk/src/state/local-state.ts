@@ -6,6 +6,7 @@ import { DeviceStore } from "../store/device-store.js";
 import { clearLog, replayChunks } from "../store/replica-log.js";
 import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
 import type { Storage } from "../store/storage.js";
+import { openSubjectStore } from "../store/subject-stores.js";
 import { LocalView } from "../view/local-view.js";
 import { OverlayReader } from "../view/tree-reader.js";
 import { Listeners } from "./listeners.js";
@@ -20,6 +21,7 @@ export type ChangeCause =
   | "downloadApplied"
   | "subscriptionsChanged"
   | "cacheReset"
+  | "subjectChanged"
   | "otherTab";
 
 const STATE_LOCK = "state";
@@ -40,6 +42,9 @@ export class LocalState {
   replica = new Replica();
   /** Built on first use, so that a sync with many verdict frames replays the outbox once. */
   #view: LocalView | undefined;
+  /** The subject of the last token that had one, or empty. */
+  #subject = "";
+  #isLoaded = false;
   #isCatchUpQueued = false;
   #isClosed = false;
 
@@ -63,24 +68,28 @@ export class LocalState {
     }
   }
 
-  /** Runs `action` on the store's current content, while no other tab can change it. */
-  async runExclusive<T>(action: () => T | Promise<T>): Promise<T> {
+  /**
+   * Runs `action` on the store's current content, while no other tab can change it.
+   *
+   * @param subject selects that token subject's store first, unless it is empty
+   */
+  async runExclusive<T>(action: () => T | Promise<T>, subject?: string | Promise<string>): Promise<T> {
     if (this.#isClosed) {
       throw new Error("the device is closed");
     }
     return this.storage.runLocked(STATE_LOCK, async () => {
       this.#isCatchUpQueued = false;
+      this.#subject = ((await subject) ?? "") || this.#subject;
       await this.#catchUp();
       return action();
     });
   }
 
-  async resetCache(): Promise<void> {
-    await this.runExclusive(async () => {
-      await clearReplica(this.store);
-      this.replica = new Replica();
-      this.publishRebuild("cacheReset", "all");
-    });
+  /** Removes the replica, and its bytes from the files. The caller is inside `runExclusive`. */
+  async eraseReplica(): Promise<void> {
+    await clearReplica(this.store);
+    this.replica = new Replica();
+    this.publishRebuild("cacheReset", "all");
   }
 
   /** Discards the view after a change of the verdicts, or of the replica's `changedIds`. */
@@ -111,14 +120,15 @@ export class LocalState {
   }
 
   async #catchUp(): Promise<void> {
-    const store = await this.store.findSuccessor();
-    if (store === undefined) {
+    const store = await this.#loadStore();
+    if (store.isSameRevision(this.store)) {
       return;
     }
+    const isSameSubject = store.name === this.store.name;
     const outbox = await Outbox.load(store);
-    const verdicts = await this.#readNewVerdicts(store, outbox);
+    const verdicts = isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
     const log = store.chunkLog;
-    const isSameLog = log.generation === this.store.chunkLog.generation;
+    const isSameLog = isSameSubject && log.generation === this.store.chunkLog.generation;
     const firstIndex = isSameLog ? this.store.chunkLog.appliedEndIndex : log.firstIndex;
     const chunks = await store.readChunks(firstIndex, log.appliedEndIndex);
 
@@ -132,7 +142,19 @@ export class LocalState {
     this.replica = changedIds ? replica : new Replica();
     this.store = store;
     this.outbox = outbox;
-    this.publishRebuild("otherTab", changedIds && isSameScope ? changedIds : "all", verdicts);
+    const cause = isSameSubject ? "otherTab" : "subjectChanged";
+    this.publishRebuild(cause, changedIds && isSameScope ? changedIds : "all", verdicts);
+  }
+
+  async #loadStore(): Promise<DeviceStore> {
+    const former = this.#isLoaded ? await DeviceStore.load(this.storage, this.store.name) : undefined;
+    if (former && ["", former.state.subject].includes(this.#subject)) {
+      return former;
+    }
+    const store = await openSubjectStore(this.storage, this.#subject, former?.state.subscriptions);
+    this.#isLoaded = true;
+    this.#subject = store.state.subject;
+    return store;
   }
 
   /** Returns the verdicts that `store` has for the transactions that were pending here. */

@@ -9,11 +9,14 @@ import {
 import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
+import { parseSubject } from "../model/token-subject.js";
 import { getFirstAttempt, type Resolution, type Verdict } from "../model/transaction.js";
 import { addAutomaticRetry, listLostWork } from "../retry/automatic-retries.js";
 import { listLatestAttempts } from "../retry/refusals.js";
+import { ignoreStoreFailure } from "../store/device-store.js";
 import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
 import * as replicaLog from "../store/replica-log.js";
+import { isOutOfSpace } from "../store/space-reserve.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
 import { advanceState, getRequestPosition } from "./epochs.js";
 import type { LocalState } from "./local-state.js";
@@ -29,6 +32,8 @@ export interface Upload {
 
 /** The cursor of a download, and the resume token of the chunks that have been staged. */
 export interface DownloadPosition {
+  /** It differs once the store was cleared, or the device has selected another subject's. */
+  readonly homeKey: bigint;
   readonly cursor: Uint8Array;
   readonly resumeToken: Uint8Array;
 }
@@ -67,8 +72,11 @@ export class SyncState {
     });
   }
 
-  /** Returns a request with the next transactions, of at most `maxBytes` unless it is one. */
-  createUpload(maxBytes: number): Promise<Upload> {
+  /**
+   * Returns a request with the next transactions of the subject of `token`, of at most `maxBytes`
+   * unless it is one.
+   */
+  createUpload(maxBytes: number, token: string): Promise<Upload> {
     return this.#runExclusive(async () => {
       const { outbox, store } = this.local;
       const { homeKey, subscriptions, cursor, resumeToken } = store.state;
@@ -87,7 +95,7 @@ export class SyncState {
       });
       const isLast = (entries.at(-1) ?? outbox.last)?.sequence === outbox.last?.sequence;
       return { request, entries, isLast };
-    });
+    }, parseSubject(token));
   }
 
   /**
@@ -102,7 +110,7 @@ export class SyncState {
   ): Promise<void> {
     return this.#runExclusive(async () => {
       if (this.local.store.state.homeKey !== homeKey) {
-        throw new NomadtreeError("UNAVAILABLE", "the store was cleared during the upload");
+        throw new NomadtreeError("UNAVAILABLE", "the store was cleared, or the subject changed, during the upload");
       }
       for (const { transaction } of listLatestAttempts(this.local.outbox.unresolved)) {
         const resolution = resolutions.get(getFirstAttempt(transaction));
@@ -166,7 +174,7 @@ export class SyncState {
   ): Promise<void> {
     return this.#runExclusive(() => {
       this.#checkUnchanged(position);
-      return replicaLog.stageChunks(this.local.store, chunks, { resumeToken });
+      return this.#writeDownload(replicaLog.stageChunks(this.local.store, chunks, { resumeToken }));
     });
   }
 
@@ -189,12 +197,7 @@ export class SyncState {
       this.#checkUnchanged(position);
       const { store, outbox, replica } = this.local;
       const isSameScope = dequal(store.state.scope, end.scope);
-      const patch = await replicaLog.commitDownload(
-        store,
-        replica,
-        chunks,
-        advanceState(store.state, outbox, end),
-      );
+      const patch = await this.#writeDownload(replicaLog.commitDownload(store, replica, chunks, advanceState(store.state, outbox, end)));
       const changedIds = replica.applyPatch(patch);
       outbox.dropCovered();
       this.local.publishRebuild("downloadApplied", isSameScope ? changedIds : "all");
@@ -204,17 +207,46 @@ export class SyncState {
     });
   }
 
-  #runExclusive<T>(action: () => Promise<T>): Promise<T> {
+  /**
+   * Erases the replica of the revoked subject whose store has `homeKey`. Returns false if work must
+   * be uploaded first, for the office to review.
+   */
+  tryEraseReplica(homeKey: bigint): Promise<boolean> {
+    return this.#runExclusive(async () => {
+      const { store, outbox } = this.local;
+      if (store.state.homeKey !== homeKey || outbox.pending.length > 0 || store.state.resendSequence !== 0n) {
+        return false;
+      }
+      if (store.chunkLog.endIndex > store.chunkLog.firstIndex) {
+        await this.local.eraseReplica();
+      }
+      return true;
+    });
+  }
+
+  /** Discards a download that does not fit, so that it neither holds the space nor is resumed. */
+  async #writeDownload<T>(writing: Promise<T>): Promise<T> {
+    try {
+      return await writing;
+    } catch (error) {
+      if (isOutOfSpace(error)) {
+        await replicaLog.discardStagedChunks(this.local.store, { resumeToken: EMPTY });
+      }
+      throw error;
+    }
+  }
+
+  #runExclusive<T>(action: () => Promise<T>, subject?: string): Promise<T> {
     return this.local.runExclusive(() => {
       this.lostLockSignal?.throwIfAborted();
       return action();
-    });
+    }, subject);
   }
 
   #checkUnchanged(position: DownloadPosition): void {
     const { cursor, resumeToken, homeKey } = this.local.store.state;
     if (
-      homeKey === 0n ||
+      homeKey !== position.homeKey ||
       !areBytesEqual(cursor, position.cursor) ||
       !areBytesEqual(resumeToken, position.resumeToken)
     ) {
@@ -229,10 +261,4 @@ function getNonce(entry: OutboxEntry): bigint {
 
 function areBytesEqual(left: Uint8Array, right: Uint8Array): boolean {
   return left.length === right.length && left.every((byte, index) => byte === right[index]);
-}
-
-function ignoreStoreFailure(error: unknown): void {
-  if (!(error instanceof NomadtreeError && error.code === "STORE_FAILED")) {
-    throw error;
-  }
 }

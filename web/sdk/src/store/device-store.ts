@@ -12,6 +12,7 @@ import { describeError, NomadtreeError } from "../model/errors.js";
 import { drawKey, formatKey, parseKey, type TransactionId } from "../model/ids.js";
 import { ChunkCache } from "./chunk-cache.js";
 import { decodeEntry, encodeEntry, type OutboxEntry } from "./outbox-entry.js";
+import { isOutOfSpace } from "./space-reserve.js";
 import type { Batch, Storage } from "./storage.js";
 
 export const FORMAT_VERSION = 2;
@@ -108,6 +109,7 @@ export class DeviceStore {
   async write(write: StoreWrite): Promise<void> {
     const { entries = [], deletedEntries = [], chunkLog = this.chunkLog, newChunks = [] } = write;
     const batch: Batch = new Map();
+    const chunkDeletions: Batch = new Map();
     for (const entry of entries) {
       batch.set(this.#getEntryKey(entry.sequence), encodeEntry(entry));
       if (entry.verdict) {
@@ -123,7 +125,7 @@ export class DeviceStore {
       [chunkLog.endIndex, this.chunkLog.endIndex],
     ] as const) {
       for (let index = firstIndex; index < this.#limitToRecords(endIndex); index++) {
-        batch.set(this.#getChunkKey(index), undefined);
+        chunkDeletions.set(this.#getChunkKey(index), undefined);
       }
     }
     const records = newChunks.map((chunk) => toBinary(StoredChunkSchema, chunk));
@@ -148,7 +150,7 @@ export class DeviceStore {
         if (records.length > 0) {
           await this.#cache?.writeRecords(firstNewIndex, records);
         }
-        await this.storage.write(batch, { key: this.#stateKey, value: this.#stateRecord });
+        await this.#writeRecords(batch, chunkDeletions, records.length === 0);
       });
       hasUnusedChunks = chunkLog.firstIndex > firstIndex || chunkLog.endIndex < endIndex;
       this.state = device;
@@ -170,6 +172,21 @@ export class DeviceStore {
     await callStorage("erase", async () => this.#cache?.erase());
     await this.write(write);
     await callStorage("erase", async () => this.storage.eraseDeleted?.());
+  }
+
+  /** @param onlyDiscards whether no new chunk replaces those in `chunkDeletions` */
+  async #writeRecords(batch: Batch, chunkDeletions: Batch, onlyDiscards: boolean): Promise<void> {
+    const precondition = { key: this.#stateKey, value: this.#stateRecord };
+    try {
+      await this.storage.write(new Map([...chunkDeletions, ...batch]), precondition);
+    } catch (error) {
+      if (!onlyDiscards || chunkDeletions.size === 0 || !isOutOfSpace(error)) {
+        throw error;
+      }
+      // A browser that is over its quota accepts a transaction only if it has no other request.
+      await this.storage.write(chunkDeletions, precondition);
+      await this.storage.write(batch, precondition);
+    }
   }
 
   async #readChunkRecords(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[]> {
@@ -219,6 +236,12 @@ export class DeviceStore {
     this.#firstCachedIndex = formatVersion === 1 ? this.chunkLog.endIndex : firstCachedIndex;
     this.#revision = revision;
     this.#stateRecord = record;
+  }
+}
+
+export function ignoreStoreFailure(error: unknown): void {
+  if (!(error instanceof NomadtreeError && error.code === "STORE_FAILED")) {
+    throw error;
   }
 }
 

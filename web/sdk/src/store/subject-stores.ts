@@ -5,7 +5,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Subscription } from "../generated/nomadtree/v1/tree_pb.js";
-import { DeviceStore } from "./device-store.js";
+import { DeviceStore, ignoreStoreFailure } from "./device-store.js";
 import type { Storage } from "./storage.js";
 
 /**
@@ -23,7 +23,9 @@ export async function openSubjectStore(
   const first = await DeviceStore.load(storage, "");
   const subject = requestedSubject || first.state.lastSubject || first.state.subject;
   if (first.state.subject === "" && subject !== "") {
-    await first.write({ state: { subject } });
+    first.state = { ...first.state, subject };
+    // A full store must open, and its next write records the subject.
+    await first.write({}).catch(ignoreStoreFailure);
   }
   const isFirst = subject === first.state.subject;
   const store = isFirst ? first : await DeviceStore.load(storage, formatStoreName(subject));

@@ -54,7 +54,7 @@ export class SyncSession {
   /** Sends one request, and returns whether the sync is complete. It needs the sync lock. */
   async sendNextRequest(call: Call): Promise<boolean> {
     await this.storeEstimate();
-    const upload = await this.state.createUpload(this.#link.uploadBytes);
+    const upload = await this.state.createUpload(this.#link.uploadBytes, call.token);
     const { request, isLast } = upload;
     if (request.homeKey === 0n) {
       await this.#registerStore(call, request);
@@ -141,6 +141,10 @@ export class SyncSession {
     } catch (error) {
       if (stream.hasEnded) {
         return true;
+      }
+      const isRevoked = error instanceof ServerError && error.code === "DEVICE_REVOKED";
+      if (isRevoked && stream.hasAllVerdicts && !(await this.state.tryEraseReplica(upload.request.homeKey))) {
+        return false;
       }
       const isTooLarge =
         error instanceof ServerError && error.code === "LIMIT_EXCEEDED" && !lastFrame;

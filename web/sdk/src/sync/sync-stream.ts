@@ -45,7 +45,7 @@ export class SyncStream {
         this.#checkAllVerdicts();
         const chunks = this.#chunks.splice(0);
         await this.state.stageChunks(this.#position, chunks, kind.value);
-        this.#position = { cursor: this.#position.cursor, resumeToken: kind.value };
+        this.#position = { ...this.#position, resumeToken: kind.value };
         return chunks.length > 0;
       }
       case "end":

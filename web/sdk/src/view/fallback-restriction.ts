@@ -9,6 +9,8 @@ import type { Overlay } from "./overlay.js";
  */
 export class FallbackRestriction {
   readonly #fieldsByNode = new Map<NodeId, Set<string>>();
+  /** The subset that fallbacks set. Unlike a counter, these take no relative write either. */
+  readonly #fallbackFields = new Set<`${NodeId}${string}`>();
 
   constructor(private readonly overlay: Overlay) {}
 
@@ -17,6 +19,7 @@ export class FallbackRestriction {
     if (!("otherwise" in operation) || operation.otherwise.length === 0) {
       return;
     }
+    operation.otherwise.forEach(({ node, field }) => this.#fallbackFields.add(`${node}${field}`));
     const counters = operation.op === "add" ? [operation] : [];
     for (const { node, field } of [...counters, ...operation.otherwise]) {
       this.#fieldsByNode.set(node, (this.#fieldsByNode.get(node) ?? new Set<string>()).add(field));
@@ -29,6 +32,9 @@ export class FallbackRestriction {
       const { node, field } = operation;
       if (this.#fieldsByNode.get(node)?.has(field) && dependsOnValue(operation)) {
         throw createViolation(node, field, "overwrite it, or guard it without otherwise");
+      }
+      if (operation.op !== "expect" && this.#fallbackFields.has(`${node}${field}`)) {
+        throw createViolation(node, field, "apply add, max or min to it");
       }
     } else if (operation.op === "delete" || operation.op === "merge") {
       for (const [node, [field = ""]] of this.#fieldsByNode) {

@@ -9,6 +9,10 @@ public enum ChangeCause {
   /** The replica moved to a new watermark. */
   DOWNLOAD_APPLIED,
   CACHE_RESET,
+  /** A part of the replica is unreadable. The next sync downloads the whole replica again. */
+  REPLICA_DAMAGED,
+  /** The token has another subject, whose outbox and replica the device now shows. */
+  SUBJECT_CHANGED,
   /** A sync queued retries of work that failed with {@code BASE_LOST}, and uploads them next. */
   RETRY_QUEUED
 }

@@ -1,9 +1,11 @@
 package io.nomadtree.client.state;
 
 import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.state.SubjectStores.SubjectStore;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.client.store.StoreException;
 import io.nomadtree.client.view.LocalView;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.Resolutions;
@@ -27,7 +29,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store, outbox and local view of one device, behind one lock. The lock is never held during
+ * The stores of one device, and the current token subject's local view, behind one lock. The lock is never held during
  * network I/O or while a listener runs. {@link SyncState} makes the changes that a sync causes.
  * Internal to the SDK; thread-safe.
  */
@@ -35,24 +37,63 @@ public final class LocalState implements AutoCloseable {
   public final Listeners<ChangeCause> changeListeners = new Listeners<>();
   public final Listeners<Verdict> verdictListeners = new Listeners<>();
 
-  final DeviceStore store;
-  final Outbox outbox;
   final ClientOptions options;
+  private final SubjectStores stores;
   private final ReentrantLock lock = new ReentrantLock();
 
   /** Built on first use, so that a sync with many verdict frames replays the outbox once. */
   private @Nullable LocalView view;
 
+  /** A listener that reads the damaged nodes again must not cause another report. */
+  private boolean isDamageReported;
+
   private boolean isClosed;
 
   public LocalState(DeviceStore store, ClientOptions options) {
-    this.store = store;
     this.options = options;
-    outbox = new Outbox(store);
+    stores = new SubjectStores(store, findSubject());
+  }
+
+  /** Returns the store of {@code subject}, or the current one if {@code subject} is empty. */
+  SubjectStore selectSubject(String subject) {
+    SubjectStore former = getCurrentStore();
+    SubjectStore selected = runExclusive(() -> switchStore(subject));
+    if (!selected.equals(former)) {
+      changeListeners.publish(ChangeCause.SUBJECT_CHANGED);
+    }
+    return selected;
+  }
+
+  private SubjectStore switchStore(String subject) {
+    if (stores.trySwitch(subject)) {
+      invalidateView();
+    }
+    return stores.getCurrent();
+  }
+
+  private String findSubject() {
+    try {
+      return TokenSubjects.parseSubject(options.getToken());
+    } catch (RuntimeException e) {
+      // A supplier can fail while the device is offline, which must not stop a save.
+      return "";
+    }
+  }
+
+  SubjectStore getCurrentStore() {
+    return runLocked(stores::getCurrent);
+  }
+
+  private DeviceStore getStore() {
+    return stores.getCurrent().store();
+  }
+
+  private Outbox getOutbox() {
+    return stores.getCurrent().outbox();
   }
 
   public DeviceState getState() {
-    return runLocked(store::readState);
+    return runLocked(() -> getStore().readState());
   }
 
   public <T extends @Nullable Object> T read(Function<TreeReader, T> query) {
@@ -61,12 +102,15 @@ public final class LocalState implements AutoCloseable {
 
   /** Saves the transactions that {@code body} adds, or none if it throws. */
   public List<SavedTransaction> saveTransactions(Consumer<TransactionBatch> body) {
-    return saveTransactions(body, ChangeCause.TRANSACTION_SAVED);
+    String subject = findSubject();
+    selectSubject(subject);
+    return saveTransactions(subject, body, ChangeCause.TRANSACTION_SAVED);
   }
 
-  List<SavedTransaction> saveTransactions(Consumer<TransactionBatch> body, ChangeCause cause) {
+  List<SavedTransaction> saveTransactions(String subject, Consumer<TransactionBatch> body, ChangeCause cause) {
     List<SavedTransaction> saved =
         runBatch(
+            subject,
             batch -> {
               body.accept(batch);
               return batch.save();
@@ -79,12 +123,18 @@ public final class LocalState implements AutoCloseable {
 
   /** Runs {@code action}, and removes from the view whatever it has added and not saved. */
   public <T> T runBatch(Function<TransactionBatch, T> action) {
+    return runBatch("", action);
+  }
+
+  private <T> T runBatch(String subject, Function<TransactionBatch, T> action) {
     return runExclusive(
         () -> {
+          // Another thread can have selected another subject meanwhile.
+          switchStore(subject);
           LocalView currentView = getView();
           try {
             return action.apply(
-                new TransactionBatch(store.readState(), outbox, currentView, options));
+                new TransactionBatch(getStore().readState(), getOutbox(), currentView, options));
           } finally {
             currentView.discardChanges();
           }
@@ -93,43 +143,44 @@ public final class LocalState implements AutoCloseable {
 
   public void setSubscriptions(List<Subscription> subscriptions) {
     Scope.of(subscriptions);
-    updateState(state -> state.clearSubscriptions().addAllSubscriptions(subscriptions));
+    SubjectStore selected = selectSubject(findSubject());
+    runExclusive(
+        () -> selected.updateState(state -> state.clearSubscriptions().addAllSubscriptions(subscriptions)));
   }
 
   public void resetCache() {
-    runExclusive(
-        () -> {
-          DeviceState.Builder state = store.readState().toBuilder().clearResumeToken();
-          store.discardStagedChunks(state.build());
-          store.applyDownload(state.clearCursor().clearScope().build(), List.of(), true);
-          invalidateView();
-        });
-    changeListeners.publish(ChangeCause.CACHE_RESET);
+    eraseReplica(selectSubject(findSubject()).store());
   }
 
-  public int getPendingCount() {
-    return runLocked(() -> outbox.getPending().size());
+  void eraseReplica(DeviceStore store) {
+    runExclusive(
+        () -> {
+          invalidateView();
+          store.eraseReplica(
+              store.readState().toBuilder().clearResumeToken().clearCursor().clearScope().build());
+        });
+    changeListeners.publish(ChangeCause.CACHE_RESET);
   }
 
   public List<Transaction> getPendingTransactions() {
     return runLocked(
         () ->
-            outbox.getPending().stream()
+            getOutbox().getPending().stream()
                 .map(OutboxEntry::transaction)
                 .collect(Collectors.toList()));
   }
 
   public @Nullable Verdict findVerdict(TransactionId id) {
-    OutboxEntry entry = this.<@Nullable OutboxEntry>runLocked(() -> store.findEntry(id.getNonce()));
+    OutboxEntry entry = this.<@Nullable OutboxEntry>runLocked(() -> getStore().findEntry(id.getNonce()));
     return entry != null && entry.transaction().getId().equals(id) ? entry.verdict() : null;
   }
 
   public List<TransactionRecord> getRefusals() {
     return runLocked(
         () -> {
-          Set<TransactionId> resolvedIds = outbox.getPendingResolutions();
+          Set<TransactionId> resolvedIds = getOutbox().getPendingResolutions();
           Map<TransactionId, TransactionRecord> latestAttempts = new LinkedHashMap<>();
-          for (OutboxEntry entry : outbox.getUnresolved()) {
+          for (OutboxEntry entry : getOutbox().getUnresolved()) {
             latestAttempts.put(
                 Resolutions.getFirstAttempt(entry.transaction()),
                 TransactionRecord.newBuilder()
@@ -148,35 +199,38 @@ public final class LocalState implements AutoCloseable {
     try {
       if (!isClosed) {
         isClosed = true;
-        store.close();
+        stores.close();
       }
     } finally {
       lock.unlock();
     }
   }
 
-  void updateState(Consumer<DeviceState.Builder> change) {
-    runExclusive(
-        () -> {
-          DeviceState.Builder state = store.readState().toBuilder();
-          change.accept(state);
-          store.writeEntries(state.build(), List.of());
-        });
-  }
-
   void invalidateView() {
     view = null;
+    isDamageReported = false;
   }
 
   <T extends @Nullable Object> T runLocked(Supplier<T> action) {
+    boolean hasFoundDamage = false;
     lock.lock();
     try {
       if (isClosed) {
         throw new IllegalStateException("the device is closed");
       }
       return action.get();
+    } catch (StoreException e) {
+      hasFoundDamage =
+          e.getKind() == StoreException.Kind.REPLICA_DAMAGED
+              && lock.getHoldCount() == 1
+              && !isDamageReported;
+      isDamageReported |= hasFoundDamage;
+      throw e;
     } finally {
       lock.unlock();
+      if (hasFoundDamage) {
+        changeListeners.publish(ChangeCause.REPLICA_DAMAGED);
+      }
     }
   }
 
@@ -204,9 +258,10 @@ public final class LocalState implements AutoCloseable {
   }
 
   private LocalView buildView() {
+    DeviceStore store = getStore();
     DeviceState state = store.readState();
     LocalView newView = new LocalView(store, Scope.of(state.getScopeList()), state.getWatermark());
-    for (OutboxEntry entry : outbox.getUncovered()) {
+    for (OutboxEntry entry : getOutbox().getUncovered()) {
       Verdict verdict = Outbox.getVerdict(entry);
       // A copy of the store can have uploaded it, so that a download covered it before its verdict.
       boolean isInReplica =
@@ -215,7 +270,7 @@ public final class LocalState implements AutoCloseable {
         newView.applyCommitted(entry.transaction(), verdict);
       }
     }
-    outbox.getPending().forEach(entry -> newView.applyPending(entry.transaction()));
+    getOutbox().getPending().forEach(entry -> newView.applyPending(entry.transaction()));
     newView.keepChanges();
     return newView;
   }

@@ -35,11 +35,14 @@ final class SubjectStores implements AutoCloseable {
   private final Map<String, SubjectStore> othersBySubject = new HashMap<>();
   private SubjectStore current;
 
-  /** Selects the subject that used the device last. */
-  SubjectStores(DeviceStore store) {
+  /** Selects {@code subject}, or if it is empty, the subject that used the device last. */
+  SubjectStores(DeviceStore store, String subject) {
     first = new SubjectStore(store);
     current = first;
-    trySwitch(store.readState().getLastSubject());
+    String lastSubject = store.readState().getLastSubject();
+    if (!trySwitch(subject.isEmpty() ? lastSubject : subject)) {
+      first.updateState(DeviceState.Builder::clearLastSubject);
+    }
   }
 
   SubjectStore getCurrent() {

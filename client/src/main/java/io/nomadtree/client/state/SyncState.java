@@ -1,10 +1,12 @@
 package io.nomadtree.client.state;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.client.state.SubjectStores.SubjectStore;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.LinkEstimate;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -19,10 +21,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * What a sync reads from and writes to a {@link LocalState}. Each method is atomic and durable.
- * Internal to the SDK; thread-safe.
+ * Internal to the SDK. One thread at a time may use it.
  */
 public final class SyncState {
   /** A sync request, and the outbox entries of its transactions. */
@@ -31,21 +34,48 @@ public final class SyncState {
   private static final int MAX_UNRESOLVED_NONCE_COUNT = 10_000;
 
   private final LocalState local;
-  private final DeviceStore store;
-  private final Outbox outbox;
+  private SubjectStore selected;
+  private DeviceStore store;
+  private Outbox outbox;
 
   public SyncState(LocalState local) {
     this.local = local;
-    store = local.store;
-    outbox = local.outbox;
+    selected = local.getCurrentStore();
+    store = selected.store();
+    outbox = selected.outbox();
+  }
+
+  /**
+   * Selects the store of the subject of {@code token} until the next call, whatever other threads
+   * select. Returns whether it is another store than before.
+   */
+  public boolean selectSubject(String token) {
+    SubjectStore former = selected;
+    selected = local.selectSubject(TokenSubjects.parseSubject(token));
+    store = selected.store();
+    outbox = selected.outbox();
+    return !selected.equals(former);
+  }
+
+  /** Makes the next download replace the replica if that is damaged. */
+  public void verifyReplica() {
+    local.runExclusive(store::verifyReplica);
+  }
+
+  /** Erases the replica of a revoked subject, unless there is none. */
+  public void eraseReplica() {
+    DeviceState state = getState();
+    if (state.getScopeCount() > 0 || !state.getCursor().isEmpty() || !state.getResumeToken().isEmpty()) {
+      local.eraseReplica(store);
+    }
   }
 
   public DeviceState getState() {
-    return local.getState();
+    return local.runLocked(store::readState);
   }
 
   public int getPendingCount() {
-    return local.getPendingCount();
+    return local.runLocked(() -> outbox.getPending().size());
   }
 
   public long getLastSequence() {
@@ -60,7 +90,7 @@ public final class SyncState {
 
   /** Keeps the current key if a transaction has picked one meanwhile. */
   public void proposeHomeKey(long homeKey) {
-    local.updateState(
+    updateState(
         state -> state.setHomeKey(state.getHomeKey() != 0 ? state.getHomeKey() : homeKey));
   }
 
@@ -139,6 +169,7 @@ public final class SyncState {
     }
     return !local
         .saveTransactions(
+            getState().getSubject(),
             batch ->
                 retries
                     .listCandidates(outbox)
@@ -149,7 +180,7 @@ public final class SyncState {
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */
   public boolean startResend() {
-    local.updateState(state -> state.setResendSequence(outbox.getFullResendSequence()));
+    updateState(state -> state.setResendSequence(outbox.getFullResendSequence()));
     return getState().getResendSequence() != 0;
   }
 
@@ -193,11 +224,22 @@ public final class SyncState {
     local.runExclusive(
         () -> {
           DeviceState state = getUnchangedState(cursor, previousToken);
-          store.applyDownload(advanceState(state, end), chunks, cursor.isEmpty());
+          try {
+            store.applyDownload(advanceState(state, end), chunks, cursor.isEmpty());
+          } catch (StoreException e) {
+            // The store has cleared its cursor, so the next request downloads the whole scope.
+            throw e.getKind() == StoreException.Kind.REPLICA_DAMAGED
+                ? new NomadtreeException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e)
+                : e;
+          }
           local.invalidateView();
           outbox.releaseCovered(end.getBackupHorizon());
         });
     local.changeListeners.publish(ChangeCause.DOWNLOAD_APPLIED);
+  }
+
+  private void updateState(UnaryOperator<DeviceState.Builder> change) {
+    local.runExclusive(() -> selected.updateState(change));
   }
 
   private DeviceState advanceState(DeviceState state, SyncEnd end) {

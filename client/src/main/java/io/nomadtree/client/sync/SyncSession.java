@@ -77,6 +77,12 @@ public final class SyncSession {
     if (call == null) {
       return null;
     }
+    if (state.selectSubject(call.token())) {
+      requiredSequence = -1;
+    }
+    if (mode == Mode.UPLOAD_AND_DOWNLOAD) {
+      state.verifyReplica();
+    }
     DeviceState deviceState = state.getState();
     if (deviceState.getHomeKey() == 0) {
       return new Request(
@@ -156,6 +162,13 @@ public final class SyncSession {
    */
   public long onFailure(Exception failure) {
     SyncStream current = stream;
+    if (current != null && isRevocation(failure) && current.hasAllVerdicts()) {
+      // The office reviews a revoked subject's work, so all of it is uploaded before the erasure.
+      if (state.getPendingCount() > 0 || state.getState().getResendSequence() != 0) {
+        return 0;
+      }
+      state.eraseReplica();
+    }
     if (current != null) {
       if (current.hasEnded()
           || (failure instanceof NomadtreeException error
@@ -229,6 +242,11 @@ public final class SyncSession {
         state.getPendingCount(),
         List.copyOf(verdicts),
         isComplete ? null : failover.getLastFailure());
+  }
+
+  private static boolean isRevocation(Exception failure) {
+    return failure instanceof NomadtreeException error
+        && error.getCode() == ErrorCode.DEVICE_REVOKED;
   }
 
   /** A resumed download can have a watermark from before this session. */
