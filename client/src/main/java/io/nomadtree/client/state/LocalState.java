@@ -29,9 +29,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stores of one device, and the current token subject's local view, behind one lock. The lock is never held during
- * network I/O or while a listener runs. {@link SyncState} makes the changes that a sync causes.
- * Internal to the SDK; thread-safe.
+ * The stores of one device, and the current token subject's local view, behind one lock. The lock
+ * is never held during network I/O or while a listener runs. {@link SyncState} makes the changes
+ * that a sync causes. Internal to the SDK; thread-safe.
  */
 public final class LocalState implements AutoCloseable {
   public final Listeners<ChangeCause> changeListeners = new Listeners<>();
@@ -107,7 +107,8 @@ public final class LocalState implements AutoCloseable {
     return saveTransactions(subject, body, ChangeCause.TRANSACTION_SAVED);
   }
 
-  List<SavedTransaction> saveTransactions(String subject, Consumer<TransactionBatch> body, ChangeCause cause) {
+  List<SavedTransaction> saveTransactions(
+      String subject, Consumer<TransactionBatch> body, ChangeCause cause) {
     List<SavedTransaction> saved =
         runBatch(
             subject,
@@ -145,7 +146,9 @@ public final class LocalState implements AutoCloseable {
     Scope.of(subscriptions);
     SubjectStore selected = selectSubject(findSubject());
     runExclusive(
-        () -> selected.updateState(state -> state.clearSubscriptions().addAllSubscriptions(subscriptions)));
+        () ->
+            selected.updateState(
+                state -> state.clearSubscriptions().addAllSubscriptions(subscriptions)));
   }
 
   public void resetCache() {
@@ -171,7 +174,8 @@ public final class LocalState implements AutoCloseable {
   }
 
   public @Nullable Verdict findVerdict(TransactionId id) {
-    OutboxEntry entry = this.<@Nullable OutboxEntry>runLocked(() -> getStore().findEntry(id.getNonce()));
+    OutboxEntry entry =
+        this.<@Nullable OutboxEntry>runLocked(() -> getStore().findEntry(id.getNonce()));
     return entry != null && entry.transaction().getId().equals(id) ? entry.verdict() : null;
   }
 

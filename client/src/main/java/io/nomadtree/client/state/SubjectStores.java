@@ -49,7 +49,9 @@ final class SubjectStores implements AutoCloseable {
     return current;
   }
 
-  /** Selects the store of {@code subject} unless that is empty, and returns whether it is another. */
+  /**
+   * Selects the store of {@code subject} unless that is empty, and returns whether it is another.
+   */
   boolean trySwitch(String subject) {
     if (subject.isEmpty() || subject.equals(current.getSubject())) {
       return false;

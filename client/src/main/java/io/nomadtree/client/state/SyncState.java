@@ -65,7 +65,9 @@ public final class SyncState {
   /** Erases the replica of a revoked subject, unless there is none. */
   public void eraseReplica() {
     DeviceState state = getState();
-    if (state.getScopeCount() > 0 || !state.getCursor().isEmpty() || !state.getResumeToken().isEmpty()) {
+    if (state.getScopeCount() > 0
+        || !state.getCursor().isEmpty()
+        || !state.getResumeToken().isEmpty()) {
       local.eraseReplica(store);
     }
   }
@@ -90,8 +92,7 @@ public final class SyncState {
 
   /** Keeps the current key if a transaction has picked one meanwhile. */
   public void proposeHomeKey(long homeKey) {
-    updateState(
-        state -> state.setHomeKey(state.getHomeKey() != 0 ? state.getHomeKey() : homeKey));
+    updateState(state -> state.setHomeKey(state.getHomeKey() != 0 ? state.getHomeKey() : homeKey));
   }
 
   public void storeLinkEstimate(LinkEstimate estimate) {

@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The database that holds the nodes of a {@link SqliteStore}. Each download of the whole scope makes
- * a new file, which replaces a damaged one too. The main database records the current file's
+ * The database that holds the nodes of a {@link SqliteStore}. Each download of the whole scope
+ * makes a new file, which replaces a damaged one too. The main database records the current file's
  * number. A store of format 1 keeps its nodes in the main database until then.
  */
 final class ReplicaFiles implements AutoCloseable {
@@ -74,7 +74,9 @@ final class ReplicaFiles implements AutoCloseable {
     StoreFiles.syncDirectory(directory);
   }
 
-  /** Records the file {@code newNumber}. The caller has begun a transaction in the main database. */
+  /**
+   * Records the file {@code newNumber}. The caller has begun a transaction in the main database.
+   */
   void recordNumber(long newNumber) {
     main.update("UPDATE replica SET number = ?", newNumber);
   }
@@ -100,7 +102,8 @@ final class ReplicaFiles implements AutoCloseable {
             .isEmpty()) {
       return;
     }
-    // DROP TABLE and DELETE fail on a damaged page. The empty table marks the erasure as unfinished.
+    // DROP TABLE and DELETE fail on a damaged page. The empty table marks the erasure as
+    // unfinished.
     main.setPragma("writable_schema = ON");
     try {
       main.runTransaction(

@@ -15,8 +15,6 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class SpaceReserve {
   private static final int BYTE_COUNT = 4 << 20;
-
-  /** Another program can take the space that is released, so it is released in steps. */
   private static final int STEP_BYTES = 128 << 10;
 
   private final Path file;
@@ -61,6 +59,10 @@ final class SpaceReserve {
     for (long releasedBytes = 0; ; releasedBytes = Math.max(STEP_BYTES, 2 * releasedBytes)) {
       try {
         write.run();
+        if (releasedBytes > 0) {
+          // Another program would take the released space that the write has not used.
+          tryRefill();
+        }
         return;
       } catch (StoreException e) {
         if (e.getKind() != StoreException.Kind.NO_SPACE) {

@@ -26,7 +26,9 @@ final class SqliteReplica implements ReplicaWriter {
   /** Reads all pages of the table and its index, and returns whether their structure is valid. */
   boolean isIntact() {
     try {
-      return database.query("PRAGMA quick_check(nodes)", row -> row.getString(1)).equals(List.of("ok"));
+      return database
+          .query("PRAGMA quick_check(nodes)", row -> row.getString(1))
+          .equals(List.of("ok"));
     } catch (StoreException e) {
       if (e.getKind() != StoreException.Kind.DAMAGED) {
         throw e;

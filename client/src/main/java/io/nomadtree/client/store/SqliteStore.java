@@ -1,15 +1,11 @@
 package io.nomadtree.client.store;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Hashes;
-import io.nomadtree.core.Hex;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The default store: SQLite databases in a directory. The main one holds the outbox. Downloaded
- * data is in others, so that it can be erased, and rebuilt after damage, by deleting files. Only one
- * instance, in one process, can have a directory open.
+ * data is in others, so that it can be erased, and rebuilt after damage, by deleting files. Only
+ * one instance, in one process, can have a directory open.
  */
 public final class SqliteStore implements DeviceStore {
   static final String FILE_NAME = "device.sqlite";
@@ -116,9 +112,7 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public DeviceStore openSubjectStore(String subject) {
-    byte[] hash = Hashes.createSha256().digest(subject.getBytes(StandardCharsets.UTF_8));
-    ByteBuffer words = ByteBuffer.wrap(hash);
-    String name = "subject-" + Hex.formatLong(words.getLong()) + Hex.formatLong(words.getLong());
+    String name = "subject-" + okio.ByteString.encodeUtf8(subject).sha256().substring(0, 16).hex();
     return open(directory.resolve(name), reserve);
   }
 
@@ -306,8 +300,7 @@ public final class SqliteStore implements DeviceStore {
     requestWholeDownload();
     return new StoreException(
         StoreException.Kind.REPLICA_DAMAGED,
-        "the replica is damaged, and the next sync rebuilds it: "
-            + cause.getMessage(),
+        "the replica is damaged, and the next sync rebuilds it: " + cause.getMessage(),
         cause);
   }
 

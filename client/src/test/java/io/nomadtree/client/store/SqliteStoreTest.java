@@ -62,10 +62,10 @@ class SqliteStoreTest {
   @Test
   void refusesANewerFormat() {
     try (SqliteDatabase database = new SqliteDatabase(directory.resolve(SqliteStore.FILE_NAME))) {
-      database.setPragma("user_version = 2");
+      database.setPragma("user_version = 3");
     }
 
-    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 3");
   }
 
   @Test
@@ -75,6 +75,23 @@ class SqliteStoreTest {
 
     assertThatThrownBy(() -> SqliteStore.open(directory)).isInstanceOf(StoreException.class);
     assertThat(file).hasContent("not a database".repeat(100));
+  }
+
+  @Test
+  void trimsTheLogAfterAFailedWrite() {
+    try (SqliteDatabase database = new SqliteDatabase(directory.resolve(SqliteStore.FILE_NAME))) {
+      database.update("CREATE TABLE blobs (content BLOB NOT NULL)");
+      Runnable write =
+          () -> {
+            // It exceeds the page cache, so its pages are in the log before the commit.
+            database.update("INSERT INTO blobs VALUES (zeroblob(20000000))");
+            database.update("INSERT INTO blobs VALUES (NULL)");
+          };
+
+      assertThatThrownBy(() -> database.runTransaction(write)).hasMessageContaining("NOT NULL");
+
+      assertThat(directory.resolve(SqliteStore.FILE_NAME + "-wal")).isEmptyFile();
+    }
   }
 
   @Test
