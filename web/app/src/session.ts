@@ -1,5 +1,5 @@
 /** Who is signed in. A real app would get its tokens from an identity provider. */
-import { Device } from "@nomadtree/sdk";
+import { Device, parseSubject } from "@nomadtree/sdk";
 import { IndexedDbStorage } from "@nomadtree/sdk/browser";
 import { recordNotices } from "./notices.js";
 
@@ -15,8 +15,8 @@ const getTokenKey = (repName: string) => TOKEN_PREFIX + repName;
 /** Takes a token, or a link that ends in one, and returns whether it names a rep. */
 export function signIn(tokenOrLink: string): boolean {
   const token = tokenOrLink.trim().replace(/^.*#token=/, "");
-  const repName = findSubject(token);
-  if (repName === undefined) {
+  const repName = parseSubject(token);
+  if (repName === "") {
     return false;
   }
   localStorage.setItem(getTokenKey(repName), token);
@@ -70,16 +70,4 @@ async function openDevice(repName: string): Promise<Device> {
     urls: [location.origin],
     token: () => localStorage.getItem(getTokenKey(repName)) ?? "",
   });
-}
-
-/** Reads the `sub` claim. The server checks the signature. */
-function findSubject(token: string): string | undefined {
-  try {
-    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
-    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const { sub } = JSON.parse(new TextDecoder().decode(bytes)) as { sub?: unknown };
-    return typeof sub === "string" ? sub : undefined;
-  } catch {
-    return undefined;
-  }
 }

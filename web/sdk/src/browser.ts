@@ -2,7 +2,9 @@
 import { dequal } from "dequal";
 import { openDB, type DBSchema, type IDBPDatabase, type IDBPObjectStore } from "idb";
 import { NomadtreeError } from "./model/errors.js";
-import type { Batch, Precondition, Storage } from "./store/storage.js";
+import { IndexedDbCache } from "./store/indexed-db-cache.js";
+import { RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
+import type { Batch, Cache, Precondition, Storage } from "./store/storage.js";
 import { runWithTabLock } from "./sync/tab-lock.js";
 
 const RECORDS = "records";
@@ -21,14 +23,16 @@ type ReadStore = IDBPObjectStore<Schema, [typeof RECORDS], typeof RECORDS>;
 export class IndexedDbStorage implements Storage {
   readonly #name: string;
   readonly #channel: BroadcastChannel;
+  readonly #reserve: SpaceReserve;
   #database: Promise<Database> | undefined;
 
   private constructor(name: string) {
     this.#name = `nomadtree/${name}`;
     this.#channel = new BroadcastChannel(this.#name);
+    this.#reserve = new SpaceReserve(this.#createCache(RESERVE_NAME));
   }
 
-  /** Opens or creates the storage called `name`. Use one name for each user. */
+  /** Opens or creates the storage called `name`. */
   static async open(name: string): Promise<IndexedDbStorage> {
     if (!("locks" in navigator)) {
       throw new NomadtreeError(
@@ -38,6 +42,7 @@ export class IndexedDbStorage implements Storage {
     }
     const storage = new IndexedDbStorage(name);
     await storage.#getDatabase();
+    await storage.#reserve.tryRefill();
     return storage;
   }
 
@@ -50,7 +55,19 @@ export class IndexedDbStorage implements Storage {
     return this.#readRecords((store) => store.getAll(range, maxCount));
   }
 
-  async write(batch: Batch, precondition: Precondition): Promise<void> {
+  write(batch: Batch, precondition: Precondition): Promise<void> {
+    return this.#reserve.runWrite(() => this.#writeRecords(batch, precondition));
+  }
+
+  getCache(name: string): Cache {
+    return this.#reserve.limitWrites(this.#createCache(name));
+  }
+
+  #createCache(name: string): IndexedDbCache {
+    return new IndexedDbCache(`nomadtree-${name}/${this.#name}`);
+  }
+
+  async #writeRecords(batch: Batch, precondition: Precondition): Promise<void> {
     const database = await this.#getDatabase();
     const transaction = database.transaction(RECORDS, "readwrite", { durability: "strict" });
     // A transaction commits by itself once it has no request, so this awaits only its requests.

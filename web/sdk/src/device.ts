@@ -254,7 +254,9 @@ export class Device {
   }
 
   #saveTransactions(fill: (batch: TransactionBatch) => void): Promise<SavedTransaction[]> {
-    return this.#runAsSubject(() => TransactionBatch.build(this.#local, fill).save("transactionSaved"));
+    return this.#runAsSubject(() =>
+      TransactionBatch.build(this.#local, fill).save("transactionSaved"),
+    );
   }
 
   #runAsSubject<T>(action: () => Promise<T>): Promise<T> {

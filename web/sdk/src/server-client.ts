@@ -61,6 +61,8 @@ export interface TransactionRecord {
   readonly transaction: Transaction;
   readonly verdict: Verdict;
   readonly author: string;
+  /** Only with `unresolvedOnly`, which lists first attempts: the newest failed retry. */
+  readonly latestAttempt: TransactionRecord | undefined;
   readonly resolution: { resolvedBy: CommittedOperation; dismissed: boolean } | undefined;
 }
 
@@ -141,13 +143,14 @@ export class ServerClient {
     }
   }
 
-  /** Returns the unresolved refusals of any device, for `Device.retry`. For administrators. */
+  /** Returns the latest attempts of unresolved work of any device, for `Device.retry`. For administrators. */
   async findRefusals(filter: TransactionFilter = {}): Promise<Refusal[]> {
     const refusals = [];
-    for await (const { transaction, verdict } of this.findTransactions({
+    for await (const record of this.findTransactions({
       ...filter,
       unresolvedOnly: true,
     })) {
+      const { transaction, verdict } = record.latestAttempt ?? record;
       if (verdict.status !== "committed") {
         refusals.push({ transaction, verdict });
       }
@@ -197,11 +200,13 @@ function decodeNode(message: Node, carriesAllChildren: boolean): SnapshotNode {
   });
 }
 
-function decodeRecord({ transaction, verdict, author, resolution }: wire.TransactionRecord) {
+function decodeRecord(record: wire.TransactionRecord): TransactionRecord {
+  const { transaction, verdict, author, resolution, latestAttempt } = record;
   return {
     transaction: decodeTransaction(transaction ?? create(wire.TransactionSchema)),
     verdict: decodeVerdict(verdict ?? create(wire.VerdictSchema)),
     author,
+    latestAttempt: latestAttempt && decodeRecord(latestAttempt),
     resolution: resolution && {
       resolvedBy: decodeCommitted(resolution.resolvedBy),
       dismissed: resolution.dismissed,

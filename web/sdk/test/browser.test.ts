@@ -1,12 +1,20 @@
 /** The IndexedDB storage in Chromium, with several tabs. */
 import { randomBytes } from "node:crypto";
 import { rm } from "node:fs/promises";
+import { join } from "node:path";
 import type { BrowserContext } from "playwright-core";
 import { afterAll, beforeAll, expect, inject, onTestFinished, test } from "vitest";
 import { launchChromium, openPageWithModule } from "../../test-support/chromium.js";
 import { createTemporaryDirectory } from "../../test-support/cluster.js";
 import type { NodeId, TransactionId } from "../src/index.js";
-import { createTree, readField, syncDevice } from "./fixtures.js";
+import {
+  commitTransaction,
+  createTree,
+  insertRandomNodes,
+  readField,
+  syncDevice,
+} from "./fixtures.js";
+import { createSecret, listFilesWithText } from "./store-files.js";
 import type * as pageModule from "./page-module.js";
 
 declare const sdk: typeof pageModule;
@@ -146,24 +154,78 @@ test("writes with strict durability, and keeps the outbox when the browser resta
   expect((await restarted.sync()).verdicts).toMatchObject([{ status: "committed" }]);
 });
 
-test("reports an exceeded quota, and saves nothing of that transaction", async () => {
-  const tree = await createTree();
-  // Another origin, because Chromium caches the free space of one that has written before.
-  const origin = urls[1] ?? "";
+/** Uses another origin than the other tests, because Chromium caches the free space of one. */
+async function limitQuota(nodeIndex: 1 | 2, quotaSize: number): Promise<string> {
+  const origin = urls[nodeIndex] ?? "";
   const devTools = await context.newCDPSession(await context.newPage());
-  await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 300_000 });
-  const { tab, sync } = await openTab(tree, origin);
+  await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize });
+  return origin;
+}
+
+test("reports a transaction that exceeds the quota, and saves nothing of it", async () => {
+  const tree = await createTree();
+  const { tab, sync } = await openTab(tree, await limitQuota(1, 5_000_000));
   await sync();
 
   const saving = tab.evaluate(
-    ({ addOne }, text) => addOne(text),
-    randomBytes(600_000).toString("base64"),
+    ({ device }, [account, text]) =>
+      device.transact((tx) => {
+        for (let index = 0; index < 10; index++) {
+          tx.insert(account, "", { text });
+        }
+        tx.add(account, "total", 1);
+      }),
+    [tree.acme, randomBytes(600_000).toString("base64")] as const,
   );
 
   await expect(saving).rejects.toThrow(/storage quota is exceeded/);
   await tab.evaluate(({ addOne }) => addOne());
   expect((await sync()).verdicts).toHaveLength(1);
   expect(await tab.evaluate(({ total }) => total)).toBe("1");
+});
+
+test("saves orders after a download or other data has filled the quota, also in a new tab", async () => {
+  const tree = await createTree();
+  const large = await createTree();
+  await commitTransaction(large.office, (tx) => insertRandomNodes(tx, large.top, 70, 100_000));
+  const origin = await limitQuota(2, 6_000_000);
+  const first = await openTab(tree, origin);
+  await first.sync();
+  await first.tab.evaluate(({ device }, paths) => device.subscribe(paths), [tree.path, large.path]);
+  await expect(first.sync()).rejects.toThrow(/storage quota is exceeded/);
+  await first.page.evaluate(() => sdk.fillQuota());
+  await first.tab.evaluate(({ addOne }) => addOne());
+  await first.page.close();
+
+  const { page, tab, sync } = await openTab(tree, origin);
+  await page.evaluate(() => sdk.fillQuota());
+  await tab.evaluate(async ({ addOne }, text) => {
+    for (let index = 0; index < 200; index++) {
+      await addOne(text);
+    }
+  }, randomBytes(750).toString("base64"));
+  expect(await tab.evaluate(({ total }) => total)).toBe("201");
+  await page.evaluate(() => sdk.fillQuota());
+  await tab.evaluate(({ device }) => device.resetCache());
+
+  await page.evaluate(() => sdk.deleteFiller());
+  expect((await sync()).verdicts).toHaveLength(201);
+  expect(await tab.evaluate(({ total }) => total)).toBe("201");
+});
+
+test("resetCache erases the replica from the browser's files", async () => {
+  const tree = await createTree();
+  const secret = createSecret();
+  await commitTransaction(tree.office, (tx) => tx.set(tree.bolt, "terms", secret));
+  const { tab, sync } = await openTab(tree);
+  await sync();
+  const listFiles = () => listFilesWithText(join(profileDirectory, "Default", "IndexedDB"), secret);
+  expect(await listFiles()).not.toEqual([]);
+
+  await tab.evaluate(({ device }) => device.resetCache());
+
+  // The browser rewrites its files in the background.
+  await expect.poll(listFiles, { timeout: 30_000 }).toEqual([]);
 });
 
 test("continues as a new store after the browser has cleared the site's data", async () => {

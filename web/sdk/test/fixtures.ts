@@ -80,9 +80,14 @@ export function listNodes(device: Device, top: NodeAddress) {
   return device.read((reader) => list(reader, top));
 }
 
-/** Inserts nodes that do not compress: about 100 bytes each. */
-export function insertRandomNodes(tx: TransactionBuilder, parent: NodeId, count: number): void {
+/** Inserts nodes that do not compress: by default about 100 bytes each. */
+export function insertRandomNodes(
+  tx: TransactionBuilder,
+  parent: NodeId,
+  count: number,
+  byteCount = 64,
+): void {
   for (let index = 0; index < count; index++) {
-    tx.insert(parent, randomUUID(), { text: randomBytes(64).toString("base64") });
+    tx.insert(parent, randomUUID(), { text: randomBytes(byteCount).toString("base64") });
   }
 }

@@ -1,4 +1,5 @@
 /** What the browser tests call inside a page. */
+import { deleteDB, openDB } from "idb";
 import { IndexedDbStorage } from "../src/browser.js";
 import { Device, type ClientOptions, type NodeId } from "../src/index.js";
 
@@ -25,4 +26,23 @@ export async function openTab(storeName: string, options: ClientOptions, account
   );
   device.addVerdictListener(() => tab.verdictCount++);
   return tab;
+}
+
+const FILLER = "filler";
+
+/** Writes other data of the origin until not even 100 bytes fit. */
+export async function fillQuota(): Promise<void> {
+  const database = await openDB(FILLER, 1, {
+    upgrade: (created) => created.createObjectStore(FILLER, { autoIncrement: true }),
+  });
+  for (let byteCount = 1 << 16; byteCount >= 64;) {
+    await database
+      .add(FILLER, crypto.getRandomValues(new Uint8Array(byteCount)))
+      .catch(() => (byteCount /= 4));
+  }
+  database.close();
+}
+
+export function deleteFiller(): Promise<void> {
+  return deleteDB(FILLER);
 }

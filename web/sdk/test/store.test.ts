@@ -1,7 +1,7 @@
 /** What a device keeps through restarts, crashes and failed writes. */
-import { readFile, rm } from "node:fs/promises";
-import { expect, onTestFinished, test } from "vitest";
-import { createTemporaryDirectory } from "../../test-support/cluster.js";
+import { readFile } from "node:fs/promises";
+import { expect, test } from "vitest";
+import { createDirectory } from "./store-files.js";
 import { MemoryStorage, ROOT_ID, type Batch } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
 import { cutReply, FaultyLink, replyWithFrames } from "./faulty-link.js";
@@ -25,12 +25,6 @@ class RecordingStorage extends MemoryStorage {
     await super.write(batch);
     this.snapshots.push(new Map(this.records));
   }
-}
-
-async function createDirectory(): Promise<string> {
-  const directory = await createTemporaryDirectory();
-  onTestFinished(() => rm(directory, { recursive: true }));
-  return directory;
 }
 
 function listKeys({ records }: MemoryStorage, prefix: string): string[] {
@@ -205,13 +199,13 @@ test.each<[string, (storage: MemoryStorage, key: string) => unknown]>([
 );
 
 test("refuses a store of a newer format, and leaves it unchanged", async () => {
-  const records = new Map([["state", Uint8Array.of(8, 2)]]);
+  const records = new Map([["state", Uint8Array.of(8, 3)]]);
 
   await expect(openDevice({}, new MemoryStorage(records))).rejects.toThrow(
-    /format version 2; this SDK reads version 1/,
+    /format version 3; this SDK reads versions 1 to 2/,
   );
 
-  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 2)]]));
+  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 3)]]));
 });
 
 /** The fixture is never rewritten. A new format adds one, and a migration for this one. */

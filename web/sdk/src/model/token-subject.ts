@@ -2,11 +2,14 @@
 const TOKEN_TIMEOUT_MILLIS = 1000;
 
 /** Returns the subject of the current token, or the empty string if there is none in time. */
-export function findSubject(options: { token: string | (() => string | Promise<string>) }): Promise<string> {
+export function findSubject(options: {
+  token: string | (() => string | Promise<string>);
+}): Promise<string> {
   const { token } = options;
   return new Promise((resolve) => {
     const timer = setTimeout(() => resolve(""), TOKEN_TIMEOUT_MILLIS);
-    const readSubject = async () => parseSubject(typeof token === "function" ? await token() : token);
+    const readSubject = async () =>
+      parseSubject(typeof token === "function" ? await token() : token);
     void readSubject()
       .then(resolve, () => resolve(""))
       .finally(() => clearTimeout(timer));

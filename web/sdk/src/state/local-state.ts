@@ -73,7 +73,10 @@ export class LocalState {
    *
    * @param subject selects that token subject's store first, unless it is empty
    */
-  async runExclusive<T>(action: () => T | Promise<T>, subject?: string | Promise<string>): Promise<T> {
+  async runExclusive<T>(
+    action: () => T | Promise<T>,
+    subject?: string | Promise<string>,
+  ): Promise<T> {
     if (this.#isClosed) {
       throw new Error("the device is closed");
     }
@@ -147,7 +150,9 @@ export class LocalState {
   }
 
   async #loadStore(): Promise<DeviceStore> {
-    const former = this.#isLoaded ? await DeviceStore.load(this.storage, this.store.name) : undefined;
+    const former = this.#isLoaded
+      ? await DeviceStore.load(this.storage, this.store.name)
+      : undefined;
     if (former && ["", former.state.subject].includes(this.#subject)) {
       return former;
     }

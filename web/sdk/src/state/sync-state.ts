@@ -110,7 +110,10 @@ export class SyncState {
   ): Promise<void> {
     return this.#runExclusive(async () => {
       if (this.local.store.state.homeKey !== homeKey) {
-        throw new NomadtreeError("UNAVAILABLE", "the store was cleared, or the subject changed, during the upload");
+        throw new NomadtreeError(
+          "UNAVAILABLE",
+          "the store was cleared, or the subject changed, during the upload",
+        );
       }
       for (const { transaction } of listLatestAttempts(this.local.outbox.unresolved)) {
         const resolution = resolutions.get(getFirstAttempt(transaction));
@@ -197,7 +200,9 @@ export class SyncState {
       this.#checkUnchanged(position);
       const { store, outbox, replica } = this.local;
       const isSameScope = dequal(store.state.scope, end.scope);
-      const patch = await this.#writeDownload(replicaLog.commitDownload(store, replica, chunks, advanceState(store.state, outbox, end)));
+      const patch = await this.#writeDownload(
+        replicaLog.commitDownload(store, replica, chunks, advanceState(store.state, outbox, end)),
+      );
       const changedIds = replica.applyPatch(patch);
       outbox.dropCovered();
       this.local.publishRebuild("downloadApplied", isSameScope ? changedIds : "all");
@@ -214,7 +219,11 @@ export class SyncState {
   tryEraseReplica(homeKey: bigint): Promise<boolean> {
     return this.#runExclusive(async () => {
       const { store, outbox } = this.local;
-      if (store.state.homeKey !== homeKey || outbox.pending.length > 0 || store.state.resendSequence !== 0n) {
+      if (
+        store.state.homeKey !== homeKey ||
+        outbox.pending.length > 0 ||
+        store.state.resendSequence !== 0n
+      ) {
         return false;
       }
       if (store.chunkLog.endIndex > store.chunkLog.firstIndex) {

@@ -62,7 +62,9 @@ export class DeviceStore {
 
   static async load(storage: Storage, name: string): Promise<DeviceStore> {
     const store = new DeviceStore(storage, name);
-    await callStorage("read", async () => store.#setStateRecord(await storage.read(store.#stateKey)));
+    await callStorage("read", async () =>
+      store.#setStateRecord(await storage.read(store.#stateKey)),
+    );
     return store;
   }
 
@@ -78,7 +80,11 @@ export class DeviceStore {
   /** Returns up to `maxCount` entries from `firstSequence` on, in sequence order. */
   async readEntries(firstSequence: bigint, maxCount?: number): Promise<OutboxEntry[]> {
     const records = await callStorage("read", () =>
-      this.storage.readRange(this.#getEntryKey(firstSequence), this.#getEntryKey(MAX_SEQUENCE), maxCount),
+      this.storage.readRange(
+        this.#getEntryKey(firstSequence),
+        this.#getEntryKey(MAX_SEQUENCE),
+        maxCount,
+      ),
     );
     return records.map(decodeEntry);
   }
@@ -113,7 +119,10 @@ export class DeviceStore {
     for (const entry of entries) {
       batch.set(this.#getEntryKey(entry.sequence), encodeEntry(entry));
       if (entry.verdict) {
-        batch.set(this.#getSequenceKey(entry.transaction.id), hexToBytes(formatKey(entry.sequence)));
+        batch.set(
+          this.#getSequenceKey(entry.transaction.id),
+          hexToBytes(formatKey(entry.sequence)),
+        );
       }
     }
     for (const entry of deletedEntries) {
@@ -131,7 +140,9 @@ export class DeviceStore {
     const records = newChunks.map((chunk) => toBinary(StoredChunkSchema, chunk));
     const firstNewIndex = chunkLog.endIndex - BigInt(records.length);
     if (!this.#cache) {
-      records.forEach((record, offset) => batch.set(this.#getChunkKey(firstNewIndex + BigInt(offset)), record));
+      records.forEach((record, offset) =>
+        batch.set(this.#getChunkKey(firstNewIndex + BigInt(offset)), record),
+      );
     }
     // A write can discard the staged chunks of format 1.
     const firstCachedIndex = getLower(this.#firstCachedIndex, firstNewIndex);
@@ -140,7 +151,13 @@ export class DeviceStore {
     const revision = drawKey();
     const stateRecord = toBinary(
       StoreStateSchema,
-      create(StoreStateSchema, { formatVersion: FORMAT_VERSION, revision, device, chunkLog, firstCachedIndex }),
+      create(StoreStateSchema, {
+        formatVersion: FORMAT_VERSION,
+        revision,
+        device,
+        chunkLog,
+        firstCachedIndex,
+      }),
     );
     batch.set(this.#stateKey, stateRecord);
     const { firstIndex, endIndex } = this.chunkLog;
@@ -161,7 +178,9 @@ export class DeviceStore {
     } finally {
       if (hasUnusedChunks && write.chunkLog) {
         // It only frees space, and the next call deletes what this one leaves.
-        await this.#cache?.retainRange(this.chunkLog.firstIndex, this.chunkLog.endIndex).catch(() => undefined);
+        await this.#cache
+          ?.retainRange(this.chunkLog.firstIndex, this.chunkLog.endIndex)
+          .catch(() => undefined);
       }
     }
   }
@@ -194,7 +213,10 @@ export class DeviceStore {
     if (recordEndIndex <= firstIndex) {
       return (await this.#cache?.readRecords(firstIndex, endIndex)) ?? [];
     }
-    const records = await this.storage.readRange(this.#getChunkKey(firstIndex), this.#getChunkKey(recordEndIndex));
+    const records = await this.storage.readRange(
+      this.#getChunkKey(firstIndex),
+      this.#getChunkKey(recordEndIndex),
+    );
     return recordEndIndex === endIndex
       ? records
       : [...records, ...(await this.#readChunkRecords(recordEndIndex, endIndex))];
@@ -225,7 +247,10 @@ export class DeviceStore {
     if (record === undefined) {
       return;
     }
-    const { formatVersion, revision, device, chunkLog, firstCachedIndex } = fromBinary(StoreStateSchema, record);
+    const { formatVersion, revision, device, chunkLog, firstCachedIndex } = fromBinary(
+      StoreStateSchema,
+      record,
+    );
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new Error(
         `it has format version ${formatVersion}; this SDK reads versions 1 to ${FORMAT_VERSION}`,

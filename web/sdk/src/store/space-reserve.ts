@@ -7,7 +7,9 @@ export const RESERVE_NAME = "reserve";
 const BLOCK_BYTES = 128 << 10;
 const BLOCK_COUNT = 32;
 const MAX_RANDOM_BYTES = 1 << 16;
-const BLOCK_KEYS = Array.from({ length: BLOCK_COUNT }, (_, index) => index.toString(16).padStart(2, "0"));
+const BLOCK_KEYS = Array.from({ length: BLOCK_COUNT }, (_, index) =>
+  index.toString(16).padStart(2, "0"),
+);
 
 /** A cache that can also list its keys. */
 export interface ListableCache extends Cache {

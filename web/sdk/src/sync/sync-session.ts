@@ -107,7 +107,7 @@ export class SyncSession {
     this.failover.recordProgress();
   }
 
-  /** Returns false if the request was rejected for its size, and the next one is smaller. */
+  /** Returns false if the request failed in a way that the next one continues from. */
   async #exchangeFrames(call: Call, upload: Upload): Promise<boolean> {
     const body = encodeUpload(upload);
     const stream = new SyncStream(upload, this.state, this.verdicts);
@@ -143,7 +143,11 @@ export class SyncSession {
         return true;
       }
       const isRevoked = error instanceof ServerError && error.code === "DEVICE_REVOKED";
-      if (isRevoked && stream.hasAllVerdicts && !(await this.state.tryEraseReplica(upload.request.homeKey))) {
+      if (
+        isRevoked &&
+        stream.hasAllVerdicts &&
+        !(await this.state.tryEraseReplica(upload.request.homeKey))
+      ) {
         return false;
       }
       const isTooLarge =

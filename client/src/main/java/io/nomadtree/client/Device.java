@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * A replica of part of the tree, with a durable outbox. Only {@link #sync}, {@link #upload}, {@link
  * #startLiveSync} and {@link #getServer} use the network.
  *
+ * <p>Each token subject has its own outbox and replica. The device selects those of the current
+ * token when it opens, and at each change and sync.
+ *
  * <p>All methods are thread-safe and block the caller; only {@link #startLiveSync} starts threads.
  * Transactions and reads continue while another thread syncs. Listeners run on the thread that made
  * the change, after it is durable, and may read and transact.
@@ -81,6 +84,11 @@ public final class Device implements AutoCloseable {
   /** Replaces the subscriptions, which can be cut by depth or excluded paths. */
   public void subscribe(List<Subscription> subscriptions) {
     local.setSubscriptions(NodeNames.addSpellings(subscriptions));
+  }
+
+  /** Returns the token subject whose work the device shows, or "" if it has seen no token. */
+  public String getSubject() {
+    return local.getState().getSubject();
   }
 
   public List<Subscription> getSubscriptions() {
@@ -202,7 +210,7 @@ public final class Device implements AutoCloseable {
         });
   }
 
-  /** Removes the replica, as for a logout. The outbox, refusals and subscriptions stay. */
+  /** Erases the replica, as for a logout. The outbox, refusals and subscriptions stay. */
   public void resetCache() {
     local.resetCache();
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the SDK to the cluster that the command line selects. The URLs and the token are read
- * before each request and never earlier, so offline work needs neither.
+ * before each request. Offline work needs neither, and uses the token only to select its subject.
  */
 public final class EndpointConnection implements Connection {
   private final ConnectionOptions options;

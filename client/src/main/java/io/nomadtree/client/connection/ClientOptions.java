@@ -9,7 +9,8 @@ import java.util.function.Supplier;
  * How a client reaches the cluster, and its sources of time and randomness.
  *
  * @param urls supplies the base URLs of the nodes; called before each request
- * @param tokens supplies the bearer token; called before each request, and once more if the server
+ * @param tokens supplies the bearer token; called before each request and each save, so offline it
+ *     must return its last token or throw without delay. It is called once more if the server
  *     rejects the token. Surrounding white space, such as a file's newline, is ignored
  * @param random the source of transaction nonces, placement keys and jitter. Two stores must never
  *     draw the same nonces, so only a simulation should replace the default {@link SecureRandom}

@@ -34,6 +34,9 @@ final class SqliteDatabase implements AutoCloseable {
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
+  /** Whether the log could not be trimmed. It takes many times the space of the rows in it. */
+  private boolean isTrimDue;
+
   SqliteDatabase(Path file) {
     this(file, "WAL");
   }
@@ -71,6 +74,7 @@ final class SqliteDatabase implements AutoCloseable {
   /** Moves the committed pages of the log into the database, and frees the log's disk space. */
   void trimLog() {
     setPragma("wal_checkpoint(TRUNCATE)");
+    isTrimDue = false;
   }
 
   void setPragma(String assignment) {
@@ -82,6 +86,9 @@ final class SqliteDatabase implements AutoCloseable {
   }
 
   void runTransaction(Runnable body) {
+    if (isTrimDue) {
+      trimLog();
+    }
     update("BEGIN IMMEDIATE");
     try {
       body.run();
@@ -97,6 +104,7 @@ final class SqliteDatabase implements AutoCloseable {
         // The log keeps the size that the transaction gave it, until a later commit resets it.
         trimLog();
       } catch (StoreException trimFailure) {
+        isTrimDue = trimFailure.getKind() == StoreException.Kind.NO_SPACE;
         e.addSuppressed(trimFailure);
       }
       throw e;

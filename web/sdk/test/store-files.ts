@@ -1,0 +1,25 @@
+import { randomInt } from "node:crypto";
+import { readdir, readFile, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { onTestFinished } from "vitest";
+import { createTemporaryDirectory } from "../../test-support/cluster.js";
+
+export async function createDirectory(): Promise<string> {
+  const directory = await createTemporaryDirectory();
+  onTestFinished(() => rm(directory, { recursive: true }));
+  return directory;
+}
+
+/** Returns a text that no compressor shortens in a small chunk, so that its bytes can be found. */
+export function createSecret(): string {
+  return String.fromCharCode(...Array.from({ length: 24 }, () => randomInt(0x21, 0x7f)));
+}
+
+export async function listFilesWithText(directory: string, text: string): Promise<string[]> {
+  const files = (await readdir(directory, { recursive: true })).map((name) =>
+    join(directory, name),
+  );
+  // Subdirectories, and files that were deleted meanwhile, have no content.
+  const contents = await Promise.all(files.map((file) => readFile(file).catch(() => undefined)));
+  return files.filter((_, index) => contents[index]?.includes(text));
+}

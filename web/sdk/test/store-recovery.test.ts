@@ -1,0 +1,97 @@
+/** A store in a directory, on a full disk and with damaged files. */
+import { spawnSync } from "node:child_process";
+import { appendFile, readFile, rm, statfs, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { expect, onTestFinished, test, type TestContext } from "vitest";
+import { DirectoryStorage } from "../src/node.js";
+import {
+  commitTransaction,
+  createTree,
+  insertRandomNodes,
+  openDevice,
+  readField,
+  syncDevice,
+} from "./fixtures.js";
+import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
+
+async function mountDisk({ skip }: TestContext) {
+  const disk = await createDirectory();
+  const { status } = spawnSync("mount", ["-t", "tmpfs", "-o", "size=8m", "tmpfs", disk]);
+  skip(status !== 0, "mounting a tmpfs needs root");
+  onTestFinished(() => void spawnSync("umount", ["--lazy", disk]));
+  const filler = join(disk, "filler");
+  return {
+    openStorage: () => DirectoryStorage.open(join(disk, "tablet")),
+    getFreeBytes: () => statfs(disk).then(({ bavail, bsize }) => bavail * bsize),
+    fill: () => expect(appendFile(filler, Buffer.alloc(8 << 20))).rejects.toThrow(/ENOSPC/),
+    deleteFiller: () => rm(filler),
+  };
+}
+
+test("saves orders after a download that does not fit", async (context) => {
+  const disk = await mountDisk(context);
+  const { openRep, acme, path } = await createTree();
+  const large = await createTree();
+  await commitTransaction(large.office, (tx) => insertRandomNodes(tx, large.top, 100, 100_000));
+  const rep = await openRep({}, await disk.openStorage());
+  const freeBytes = await disk.getFreeBytes();
+  await rep.subscribe([path, large.path]);
+
+  await expect(rep.sync()).rejects.toMatchObject({ code: "STORE_FAILED" });
+
+  expect(await disk.getFreeBytes()).toBeGreaterThan(freeBytes - 100_000);
+  await rep.transact((tx) => tx.add(acme, "total", 1));
+  await rep.close();
+  const restarted = await openDevice({}, await disk.openStorage());
+  await restarted.transact((tx) => tx.add(acme, "total", 1));
+  await restarted.subscribe([path]);
+  expect(await syncDevice(restarted)).toEqual(["committed", "committed"]);
+  expect(readField(restarted, acme, "total")).toBe("2");
+});
+
+test("saves and uploads orders on a disk that another program has filled", async (context) => {
+  const disk = await mountDisk(context);
+  const { openRep, acme } = await createTree();
+  let rep = await openRep({}, await disk.openStorage());
+
+  for (let index = 0; index < 300; index++) {
+    if (index % 100 === 50) {
+      await rep.close();
+      await disk.fill();
+      rep = await openDevice({}, await disk.openStorage());
+    } else if (index % 100 === 0) {
+      await disk.fill();
+    }
+    await rep.transact((tx) => {
+      insertRandomNodes(tx, acme, 1, 750);
+      tx.add(acme, "total", 1);
+    });
+  }
+  await disk.fill();
+  expect((await rep.sync({ uploadOnly: true })).verdicts).toHaveLength(300);
+  await disk.fill();
+  await rep.resetCache();
+
+  await disk.deleteFiller();
+  await syncDevice(rep);
+  expect(readField(rep, acme, "total")).toBe("300");
+});
+
+test("downloads the replica again if one of its bytes has changed", async () => {
+  const { office, openRep, acme } = await createTree();
+  const secret = createSecret();
+  await commitTransaction(office, (tx) => tx.set(acme, "terms", secret));
+  const directory = await createDirectory();
+  const rep = await openRep({}, await DirectoryStorage.open(directory));
+  await rep.transact((tx) => tx.add(acme, "total", 5));
+  await rep.close();
+  const [file = ""] = await listFilesWithText(directory, secret);
+  const content = await readFile(file);
+  content.write(" ", content.indexOf(secret));
+  await writeFile(file, content);
+
+  const restarted = await openDevice({}, await DirectoryStorage.open(directory));
+
+  expect(await syncDevice(restarted)).toEqual(["committed"]);
+  expect(readField(restarted, acme, "terms")).toBe(secret);
+});
