@@ -1,7 +1,7 @@
 /** What a device keeps through restarts, crashes and failed writes. */
 import { readFile } from "node:fs/promises";
 import { expect, test } from "vitest";
-import { createDirectory } from "./store-files.js";
+import { createDirectory, listFilesWithText } from "./store-files.js";
 import { MemoryStorage, ROOT_ID, type Batch } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
 import { cutReply, FaultyLink, replyWithFrames } from "./faulty-link.js";
@@ -208,16 +208,49 @@ test("refuses a store of a newer format, and leaves it unchanged", async () => {
   expect(records).toEqual(new Map([["state", Uint8Array.of(8, 3)]]));
 });
 
-/** The fixture is never rewritten. A new format adds one, and a migration for this one. */
-test("opens a store of format 1", async () => {
-  const file = new URL("store-format-1.json", import.meta.url);
-  const records = Object.entries(
-    JSON.parse(await readFile(file, "utf8")) as Record<string, string>,
-  );
-  const storage = await DirectoryStorage.open(await createDirectory());
-  await storage.write(new Map(records.map(([key, value]) => [key, Buffer.from(value, "base64")])));
+type EncodedRecords = Record<string, string>;
 
-  const device = await openDevice({}, storage);
+/** A fixture is never rewritten. A new format adds one, and a migration for the others. */
+async function readFixture(version: number): Promise<unknown> {
+  return JSON.parse(await readFile(new URL(`store-format-${version}.json`, import.meta.url), "utf8"));
+}
+
+function decodeRecords(records: EncodedRecords) {
+  return new Map(Object.entries(records).map(([key, text]) => [key, Buffer.from(text, "base64")]));
+}
+
+test("opens a store of format 2, with the work of each subject", async () => {
+  const { records, caches } = (await readFixture(2)) as {
+    records: EncodedRecords;
+    caches: Record<string, EncodedRecords>;
+  };
+  const directory = await createDirectory();
+  const storage = await DirectoryStorage.open(directory);
+  await storage.write(decodeRecords(records));
+  for (const [name, values] of Object.entries(caches)) {
+    await storage.getCache(name).write(decodeRecords(values));
+  }
+  await storage.close();
+
+  for (const sub of ["ben", "ana"]) {
+    const token = `.${btoa(JSON.stringify({ sub }))}.`;
+    const device = await openDevice({ token }, await DirectoryStorage.open(directory));
+    expect(listNodes(device, "/acme").map(({ name }) => name)).toEqual(["acme", sub]);
+    expect(readField(device, "/acme", "total")).toBe("11.50");
+    expect(device.getPendingTransactions()).toMatchObject([
+      { metadata: { businessKey: `${sub}-order` }, operations: [{}, { observed: "é" }] },
+    ]);
+    await device.close();
+  }
+});
+
+test("opens a store of format 1, and can erase its replica", async () => {
+  const directory = await createDirectory();
+  const storage = await DirectoryStorage.open(directory);
+  await storage.write(decodeRecords((await readFixture(1)) as EncodedRecords));
+  await (await openDevice({}, storage)).close();
+
+  const device = await openDevice({}, await DirectoryStorage.open(directory));
 
   const [subscription] = device.getSubscriptions();
   const nodes = listNodes(device, subscription?.path as `/${string}`);
@@ -230,4 +263,9 @@ test("opens a store of format 1", async () => {
   expect(device.getRefusals().map(({ verdict }) => verdict.guardFailure)).toEqual([
     "VALUE_CHANGED",
   ]);
+
+  expect(await listFilesWithText(directory, "office")).not.toEqual([]);
+  await device.resetCache();
+  expect(await listFilesWithText(directory, "office")).toEqual([]);
+  expect(device.getPendingTransactions()).toHaveLength(1);
 });

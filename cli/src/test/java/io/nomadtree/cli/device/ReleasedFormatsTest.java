@@ -29,9 +29,11 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -156,6 +158,23 @@ class ReleasedFormatsTest {
       assertThat(rep.read("/")).isEqualTo(expected.get("deviceViewAfterSync"));
     } finally {
       server.stop(0);
+    }
+  }
+
+  /** Ana and then ben have synced this store, and each has queued an order. */
+  @Test
+  void deviceStoreOfFormat2KeepsTheWorkOfEachSubject() throws IOException {
+    Path store = FormatFixtures.extract("device-store-2", directory.resolve("tablet"));
+    for (String subject : List.of("ben", "ana")) {
+      byte[] claims = "{\"sub\":\"%s\"}".formatted(subject).getBytes(StandardCharsets.UTF_8);
+      String token = "." + Base64.getUrlEncoder().encodeToString(claims) + ".";
+      try (JsonDevice rep = new JsonDevice(Device.open(store, ClientOptions.of(List.of(), token)), "")) {
+        assertThat(rep.getField("/acme", "total")).isEqualTo("11.50");
+        assertThat(rep.getChildNames("/acme")).containsExactly(subject);
+        assertThat(rep.device().getPendingTransactions())
+            .extracting(transaction -> transaction.getMetadata().getBusinessKey())
+            .containsExactly(subject + "-order");
+      }
     }
   }
 

@@ -115,6 +115,7 @@ final class AccessControlTest extends FaultTestBase {
         .containsExactly(order);
 
     updateDevice("rep", UpdateDeviceRequest.Action.REINSTATE);
+    rep.sync();
     rep.commit(SalesTree.createOrder(1));
     assertThat(rep.readDecimal(ACCOUNT_PATH, "balance")).isEqualByComparingTo("10");
   }
