@@ -6,6 +6,7 @@ import io.nomadtree.client.connection.Failover;
 import io.nomadtree.client.connection.WatchCall;
 import io.nomadtree.client.state.ChangeCause;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.WatchRequest;
 import java.io.IOException;
@@ -85,12 +86,15 @@ public final class LiveSync implements AutoCloseable {
   }
 
   private void handleLocalChange(ChangeCause cause) {
-    if (cause == ChangeCause.TRANSACTION_SAVED) {
+    boolean hasSubjectChanged = cause == ChangeCause.SUBJECT_CHANGED;
+    if (hasSubjectChanged
+        || cause == ChangeCause.TRANSACTION_SAVED
+        || cause == ChangeCause.REPLICA_DAMAGED) {
       requireWatermark(UNCONDITIONAL);
     }
     List<Subscription> subscriptions = device.getSubscriptions();
     synchronized (lock) {
-      if (stream != null && !subscriptions.equals(watchedSubscriptions)) {
+      if (stream != null && (hasSubjectChanged || !subscriptions.equals(watchedSubscriptions))) {
         stream.cancel();
       }
     }
@@ -165,6 +169,10 @@ public final class LiveSync implements AutoCloseable {
           });
       return new IOException("the live-update stream was cut off");
     } catch (IOException | NomadtreeException e) {
+      if (e instanceof NomadtreeException error && error.getCode() == ErrorCode.DEVICE_REVOKED) {
+        // A sync uploads the outbox for review, and erases the replica.
+        requireWatermark(UNCONDITIONAL);
+      }
       return e;
     }
   }

@@ -168,7 +168,8 @@ class ReleasedFormatsTest {
     for (String subject : List.of("ben", "ana")) {
       byte[] claims = "{\"sub\":\"%s\"}".formatted(subject).getBytes(StandardCharsets.UTF_8);
       String token = "." + Base64.getUrlEncoder().encodeToString(claims) + ".";
-      try (JsonDevice rep = new JsonDevice(Device.open(store, ClientOptions.of(List.of(), token)), "")) {
+      try (JsonDevice rep =
+          new JsonDevice(Device.open(store, ClientOptions.of(List.of(), token)), "")) {
         assertThat(rep.getField("/acme", "total")).isEqualTo("11.50");
         assertThat(rep.getChildNames("/acme")).containsExactly(subject);
         assertThat(rep.device().getPendingTransactions())

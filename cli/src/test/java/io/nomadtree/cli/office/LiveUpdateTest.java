@@ -83,6 +83,7 @@ class LiveUpdateTest extends OfficeTestBase {
       admin.post("/v1/devices/update", "{'subject':'%swest','action':'REVOKE'}", testName);
 
       assertThat(failure.get()).hasMessageContaining("revoked");
+      waitUntil(() -> reader.read(tree -> tree.findNode(acme) == null));
     }
   }
 

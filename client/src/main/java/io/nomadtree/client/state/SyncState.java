@@ -96,7 +96,7 @@ public final class SyncState {
   }
 
   public void storeLinkEstimate(LinkEstimate estimate) {
-    local.updateState(state -> state.setLink(estimate));
+    updateState(state -> state.setLink(estimate));
   }
 
   /** Returns a request with the next transactions, of at most {@code maxBytes} unless it is one. */
