@@ -212,7 +212,9 @@ type EncodedRecords = Record<string, string>;
 
 /** A fixture is never rewritten. A new format adds one, and a migration for the others. */
 async function readFixture(version: number): Promise<unknown> {
-  return JSON.parse(await readFile(new URL(`store-format-${version}.json`, import.meta.url), "utf8"));
+  return JSON.parse(
+    await readFile(new URL(`store-format-${version}.json`, import.meta.url), "utf8"),
+  );
 }
 
 function decodeRecords(records: EncodedRecords) {

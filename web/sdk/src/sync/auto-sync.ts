@@ -48,7 +48,10 @@ export class AutoSync {
     const restart = () => this.#round.abort();
     let { lastSequence } = this.local.outbox;
     const removeListener = this.local.changeListeners.add((cause) => {
-      if (cause === "subjectChanged" || !dequal(this.#subscriptions, this.local.store.state.subscriptions)) {
+      if (
+        cause === "subjectChanged" ||
+        !dequal(this.#subscriptions, this.local.store.state.subscriptions)
+      ) {
         restart();
       } else if (
         cause === "cacheReset" ||

@@ -118,17 +118,18 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public @Nullable Node findNode(NodeId id) {
-    return this.<@Nullable Node>readReplica(replica -> replica.findNode(id), null);
+    return readReplica(replica -> replica.findNode(id));
   }
 
   @Override
   public @Nullable Node findChild(NodeId parent, String name) {
-    return this.<@Nullable Node>readReplica(replica -> replica.findChild(parent, name), null);
+    return readReplica(replica -> replica.findChild(parent, name));
   }
 
   @Override
   public List<Node> getChildren(NodeId parent) {
-    return readReplica(replica -> replica.getChildren(parent), List.of());
+    List<Node> children = readReplica(replica -> replica.getChildren(parent));
+    return children != null ? children : List.of();
   }
 
   @Override
@@ -286,11 +287,11 @@ public final class SqliteStore implements DeviceStore {
     current = new StateRow(current.revision(), readState().toBuilder().clearResumeToken().build());
   }
 
-  private <T extends @Nullable Object> T readReplica(
-      Function<SqliteReplica, T> query, T emptyResult) {
+  /** Returns null if the replica is empty. */
+  private <T> @Nullable T readReplica(Function<SqliteReplica, @Nullable T> query) {
     SqliteDatabase database = replicas.findDatabase();
     try {
-      return database == null ? emptyResult : query.apply(new SqliteReplica(database));
+      return database == null ? null : query.apply(new SqliteReplica(database));
     } catch (StoreException e) {
       throw e.getKind() == StoreException.Kind.DAMAGED ? reportDamage(e) : e;
     }
