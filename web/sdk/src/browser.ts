@@ -89,16 +89,12 @@ export class IndexedDbStorage implements Storage {
         transaction.abort();
         throw error;
       } finally {
-        await Promise.allSettled(requests);
+        // After an exceeded quota, Chromium can leave a request without a result for ever.
+        void Promise.allSettled(requests);
       }
     };
     // Only completion shows success: an exceeded quota can abort after all requests succeeded.
-    const outcomes = await Promise.allSettled([applyBatch(), transaction.done]);
-    for (const outcome of outcomes) {
-      if (outcome.status === "rejected") {
-        throw outcome.reason;
-      }
-    }
+    await Promise.all([applyBatch(), transaction.done]);
     this.#channel.postMessage(null);
   }
 

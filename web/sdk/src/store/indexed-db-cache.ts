@@ -45,8 +45,10 @@ export class IndexedDbCache implements ListableCache {
       const transaction = database.transaction(VALUES, "readwrite", { durability: "strict" });
       const requests = sendRequests(transaction.store);
       transaction.commit();
-      // Only completion shows success: an exceeded quota can abort after all requests succeeded.
-      return (await Promise.all([transaction.done, ...requests])).slice(1);
+      // Only the transaction reports an exceeded quota. Its requests succeed, fail or never end.
+      void Promise.allSettled(requests);
+      await transaction.done;
+      return await Promise.all(requests);
     } finally {
       database.close();
     }

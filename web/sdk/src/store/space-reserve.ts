@@ -51,19 +51,19 @@ export class SpaceReserve {
 
   /** Runs `write`, and repeats it with more released space while it lacks space. */
   async runWrite<T>(write: () => Promise<T>): Promise<T> {
-    for (;;) {
+    for (let blockCount = 1; ; blockCount *= 2) {
       try {
         return await write();
       } catch (error) {
         if (!isOutOfSpace(error)) {
           throw error;
         }
-        const [key] = await this.blocks.listKeys();
-        if (key === undefined) {
+        const lastKey = (await this.blocks.listKeys()).slice(0, blockCount).at(-1);
+        if (lastKey === undefined) {
           await this.tryRefill();
           throw error;
         }
-        await this.blocks.deleteRange(key, `${key}~`);
+        await this.blocks.deleteRange("", `${lastKey}~`);
       }
     }
   }
