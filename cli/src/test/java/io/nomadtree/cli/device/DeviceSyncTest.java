@@ -59,7 +59,11 @@ class DeviceSyncTest extends ClusterTestBase {
     rep.transact(ADD_ONE);
     rep.close();
     Path backup = Files.createDirectory(directory.resolve("backup"));
-    Files.copy(directory.resolve("rep/device.sqlite"), backup.resolve("device.sqlite"));
+    try (var files = Files.newDirectoryStream(directory.resolve("rep"))) {
+      for (Path file : files) {
+        Files.copy(file, backup.resolve(file.getFileName()));
+      }
+    }
     JsonDevice original = openDevice("rep");
     original.transact(ADD_ONE);
     JsonNode firstVerdict = original.sync().getFirst();
