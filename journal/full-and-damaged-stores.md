@@ -30,7 +30,7 @@ until its next whole download: copying them out at the upgrade would need the sp
 - That still failed. The checkpoint found the disk full each time, so the log was never trimmed, and
   an order cost several pages of log instead of its own size. A failed trim is now repeated after
   the release.
-- The Chromium test hung in 6 of 9 runs on four busy cores, or failed after its timeout. A trace
+- The Chromium test failed in 6 of 9 runs on four busy cores, some by hanging. A trace
   showed the transaction aborted with `QuotaExceededError` and the write still waiting for its
   requests, which held the state lock for ever. Version 0.1 had the same wait. A loop without a
   server hung in 3 of 24 rounds before the fix, and in 0 of 42 after it.
@@ -39,7 +39,14 @@ until its next whole download: copying them out at the upgrade would need the sp
 
 ## Figures
 
-FIGURES
+One run each. An order is an insert with 1,000 characters of random text, and an addition.
+
+| Store | Orders saved after it was full |
+|---|---|
+| Java, on a tmpfs of 8 MiB | 2,998 |
+| Chromium 156, with a quota of 6 MB | 2,594 |
+
+The cost of the new layout for a first sync, a small sync and opening a store has not been measured.
 
 ## What remains
 
