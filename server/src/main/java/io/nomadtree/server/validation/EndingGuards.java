@@ -12,6 +12,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -173,6 +174,7 @@ final class EndingGuards {
               Runnable::run);
         });
     references.check(incoming, combined::contains);
+    loadCopiedTargets(plan, fieldsBySource);
     discards.checkPlan(
         plan, BatchingTree.compute(tree, live -> DiscardedFacts.ofPlan(live, plan)), observed);
 
@@ -193,6 +195,19 @@ final class EndingGuards {
           move.child(), header.withPosition(writer, move.parent(), header.name()));
     }
     expansions.add(new Expansion(writer, node, plan.pairs()));
+  }
+
+  /** A later delete finds a copied reference only through the ancestors of its target. */
+  private void loadCopiedTargets(MergePlan plan, Map<NodeId, Map<String, Value>> fieldsBySource) {
+    MissingFact.forEach(
+        plan.pairs().stream()
+            .filter(MergePlan.Pair::isCopy)
+            .flatMap(
+                pair -> Objects.requireNonNull(fieldsBySource.get(pair.source())).values().stream())
+            .filter(Values::isLiveReference)
+            .map(value -> NodeId.of(value.getReference().getNode()))
+            .toList(),
+        target -> tree.getLiveHeader(target, NodeHistory.LATEST));
   }
 
   private Map<String, Value> readFields(NodeId node) {

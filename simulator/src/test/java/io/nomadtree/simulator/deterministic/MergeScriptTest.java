@@ -20,6 +20,16 @@ import org.junit.jupiter.api.Test;
 /** Work that an unseen merge forwards, and the later work that builds on it. */
 class MergeScriptTest extends ScriptedTestBase {
   @Test
+  void refusesDeleteOfTargetOfReferenceThatOwnMergeCopiedInSameUpload() {
+    NodeId archive = shareEnsured(east, "archive");
+    NodeId target = shareEnsured(archive, "old");
+    NodeId terms = shareEnsured(acme, "terms");
+    share(tx -> tx.repoint(terms, "old", NodeReference.live(target)));
+    TransactionId merge = queue(tx -> tx.mergeWithChildren(acme, bolt));
+    assertRefused(queue(tx -> tx.delete(archive)), GuardFailure.UNSEEN_CHANGE, merge);
+  }
+
+  @Test
   void namesMergeWhoseRepeatedForwardedEnsureTookName() {
     TransactionId merge = commit(office, tx -> tx.merge(acme, bolt));
     queue(tx -> tx.ensure(acme, "orders"));
