@@ -178,6 +178,9 @@ final class BackupOperator {
       }
       if (reply.isDone()) {
         NomadtreeException error = Futures.toError(reply.exceptionNow());
+        if (error.getCode() == ErrorCode.HISTORY_PRUNED) {
+          throw error;
+        }
         assertThat(error.getCode()).as(error.getMessage()).isEqualTo(ErrorCode.UNAVAILABLE);
       }
       simulation.runFor(200);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.sync.SyncSession;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timeline;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
@@ -16,6 +18,7 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.FaultInjector;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.simulator.checker.DeviceRecorder;
 import io.nomadtree.simulator.checker.ReplicaDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +36,8 @@ import java.util.stream.Stream;
  */
 final class RestoreScenario {
   private static final int DEVICE_COUNT = 4;
+  private static final long DEVICE_RETENTION =
+      Timestamps.fromDurationMillis(Duration.ofDays(30).toMillis());
   private static final ReadRequest WHOLE_TREE =
       ReadRequest.newBuilder().setPath("/").setMaxNodeCount(100_000).build();
 
@@ -125,6 +130,7 @@ final class RestoreScenario {
         .forEach(entry -> failedIds.add(entry.transaction().getId()));
     restored.verdicts.forEach(verdict -> failedIds.remove(verdict.getTransaction()));
 
+    allowPrunedBases(restored.content.horizon());
     startCluster(true);
     backupOperator.restoreBackup(restored.content);
     fleet.switchCluster(simulation, cluster);
@@ -136,6 +142,18 @@ final class RestoreScenario {
     if (drains) {
       work(random.nextInt(10));
       drainAndCheck(failedIds);
+    }
+  }
+
+  /** A pin can advance while a backup is read, which then lacks the history of a resend's base. */
+  private void allowPrunedBases(long horizon) {
+    for (int i = 0; i < DEVICE_COUNT; i++) {
+      DeviceRecorder recorder = fleet.getDevices().get(i).getMonitor().getRecorder();
+      for (OutboxEntry entry : stores.get(i).readEntries(0, Integer.MAX_VALUE)) {
+        if (entry.transaction().getBase() < horizon) {
+          recorder.allowError(ErrorCode.HISTORY_PRUNED, entry.transaction().getId());
+        }
+      }
     }
   }
 
@@ -153,7 +171,17 @@ final class RestoreScenario {
     }
   }
 
+  /** Faults can stall a backup for longer than the short retention. An operator then repeats it. */
   private Backup createBackup() {
+    try {
+      return attemptBackup();
+    } catch (NomadtreeException e) {
+      assertThat(retention).as(e.getMessage()).isNotEqualTo(RetentionPolicy.DEFAULT);
+      return attemptBackup();
+    }
+  }
+
+  private Backup attemptBackup() {
     Timeline timeline = backupOperator.readTimeline();
     BackupOperator.Backup content = backupOperator.createBackup(this::startCommits, () -> work(3));
     return new Backup(
@@ -176,9 +204,18 @@ final class RestoreScenario {
   private void drainAndCheck(Set<TransactionId> failedIds) {
     fleet.drainAll();
     List<Verdict> verdicts = backupOperator.listVerdicts(Long.MAX_VALUE);
-    assertThat(listEntries())
-        .extracting(OutboxEntry::verdict)
-        .containsExactlyInAnyOrderElementsOf(verdicts);
+    List<Verdict> known = listEntries().stream().map(OutboxEntry::verdict).toList();
+    assertThat(verdicts).containsAll(known);
+    // The differences between the clusters' clocks can add up to more than a device's retention.
+    long expiredTimestamp =
+        fleet.getEvents().stream()
+                .mapToLong(event -> event.getReplica().getWatermark())
+                .max()
+                .orElseThrow()
+            - DEVICE_RETENTION;
+    assertThat(verdicts)
+        .filteredOn(verdict -> verdict.getTimestamp() >= expiredTimestamp)
+        .isSubsetOf(known);
     assertThat(verdicts)
         .filteredOn(verdict -> failedIds.contains(verdict.getTransaction()))
         .allMatch(verdict -> verdict.getError().getCode() == ErrorCode.FAILED_BEFORE_RESTORE);
