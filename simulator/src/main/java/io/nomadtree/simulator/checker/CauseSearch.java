@@ -3,7 +3,9 @@ package io.nomadtree.simulator.checker;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,6 +38,9 @@ final class CauseSearch {
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparing(Candidate::differsFromBase)
           .thenComparing(Candidate::write, Write.COMMIT_ORDER);
+
+  /** Beyond this many sums of concurrent additions, any sum counts as possible. */
+  private static final int MAX_SUM_COUNT = 4096;
 
   private final ModelTree tree;
   private final Chain chain;
@@ -111,8 +116,11 @@ final class CauseSearch {
         .noneMatch(version -> isOtherChange(version) && canBeMissed(version.write()))) {
       return List.of();
     }
-    // Without the missed writes, the counter can equal its value at the base.
-    List<Cause> causes = new ArrayList<>(Stream.ofNullable(findFailedOperation()).toList());
+    List<Cause> causes = new ArrayList<>();
+    Cause failed = findFailedOperation();
+    if (failed != null && canEqualBaseWithoutMissedWrites(counter, versions)) {
+      causes.add(failed);
+    }
     for (Version version : versions) {
       if (isOtherChange(version) && isAdverse(counter, version)) {
         causes.add(createRefusal(List.of(version.write())));
@@ -123,6 +131,31 @@ final class CauseSearch {
     }
     causes.add(findCause((fact, version) -> !fact.equals(counter) && isAdverse(fact, version)));
     return causes;
+  }
+
+  /**
+   * Returns false if the counter differs from its value at the base, whichever additions the server
+   * has missed. {@code versions} are newest first.
+   */
+  private boolean canEqualBaseWithoutMissedWrites(Fact counter, List<Version> versions) {
+    FactHistory history = tree.getHistory(counter);
+    Set<BigDecimal> missedSums = new TreeSet<>(Set.of(BigDecimal.ZERO));
+    for (Version version : versions) {
+      if (isOtherChange(version) && canBeMissed(version.write())) {
+        if (version.write().kind() != OperationKind.ADD || missedSums.size() > MAX_SUM_COUNT) {
+          return true;
+        }
+        BigDecimal delta = toNumber(version.after()).subtract(toNumber(version.before()));
+        missedSums.addAll(missedSums.stream().map(delta::add).toList());
+      }
+    }
+    Value baseValue = history.getValueAt(chain.getEffectiveBase());
+    return missedSums.contains(toNumber(history.getValue()).subtract(toNumber(baseValue)));
+  }
+
+  /** A value of another type counts as 0. */
+  private static BigDecimal toNumber(Value value) {
+    return value.hasDecimal() ? new BigDecimal(value.getDecimal()) : BigDecimal.ZERO;
   }
 
   private boolean canBeMissed(Write write) {

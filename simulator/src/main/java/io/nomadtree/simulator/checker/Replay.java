@@ -174,6 +174,9 @@ final class Replay {
     }
     if (write == null
         || !Verdicts.namesWrite(resolvedBy, write)
+        // Another subject than the first attempt's gets no author.
+        || (!resolvedBy.getAuthor().isEmpty()
+            && !write.transaction().getSubjects().contains(resolvedBy.getAuthor()))
         || resolution.getDismissed() != isDismissal(write)) {
       findings.reportAt(
           resolvedBy.getCommitTimestamp(),
