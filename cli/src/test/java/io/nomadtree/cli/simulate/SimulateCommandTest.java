@@ -42,8 +42,9 @@ class SimulateCommandTest {
       """;
   private static final String TINY_WORKLOAD =
       """
-      {"tree": {"territoryCount": 4, "productCount": 100}, "fleet": {"deviceCount": 4},
-       "storm": {"seconds": 1}}
+      {"tree": {"territoryCount": 4, "productCount": 100, "stockedProductCount": 0},
+       "fleet": {"deviceCount": 4},
+       "storm": {"seconds": 1, "readers": [{"count": 2, "kilobitsPerSecond": 0, "arrivalSeconds": 0}]}}
       """;
 
   private static final String SECOND_ROOT_WORKLOAD =
@@ -114,6 +115,7 @@ class SimulateCommandTest {
       assertThat(joinRun(address, keyFile)).as(output::toString).isZero();
       assertThat(run.get()).as(output::toString).isZero();
       assertThat(readReport().at("/cohorts/all/deviceCount").asInt()).isEqualTo(4);
+      assertThat(readReport().at("/readers/startedCount").asInt()).isEqualTo(2);
 
       assertThat(simulate(TINY_WORKLOAD, clusterOption)).isEqualTo(1);
       assertThat(output.toString()).contains("the cluster's tree is not empty");
