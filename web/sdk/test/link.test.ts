@@ -82,7 +82,7 @@ test("divides an upload that a proxy rejects, and names the limit for one transa
   expect(rep.getPendingTransactions()).toHaveLength(1);
 });
 
-test("uploads the outbox in one request after an outage", async () => {
+test("uploads the outbox in one request after an outage, which ends during a probe", async () => {
   const { openRep, acme } = await createTree();
   const link = new FaultyLink();
   let remainingFailureCount = 0;
@@ -90,9 +90,7 @@ test("uploads the outbox in one request after an outage", async () => {
     fetch: async (url, init) => {
       const isDown = remainingFailureCount > 0;
       remainingFailureCount -= isDown && init?.method === "POST" ? 1 : 0;
-      // The last failure's probe also meets the outage.
-      const isProbe = init?.method !== "POST";
-      return isDown || isProbe ? Promise.reject(new TypeError("no route")) : link.fetch(url, init);
+      return isDown ? Promise.reject(new TypeError("no route")) : link.fetch(url, init);
     },
   });
   await queueOrders(rep, acme, 20, 1000);

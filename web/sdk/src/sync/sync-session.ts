@@ -30,6 +30,8 @@ export class SyncSession {
   readonly #link: LinkEstimator;
   #storedEstimate: LinkEstimate;
   #hasStartedResend = false;
+  /** Whether the last probe succeeded. */
+  #isReachable = false;
   #hasQueuedRetries = false;
 
   constructor(
@@ -184,10 +186,15 @@ export class SyncSession {
     const link = this.#link;
     if (error.isTimeout && link.isUploadLong(sentBytes, elapsedMillis)) {
       link.recordUploadTimeout(sentBytes, elapsedMillis);
-    } else if (upload.entries.length > 0 && link.recordDrop() && (await isNodeReachable(call))) {
-      link.reduceUploads(sentBytes);
-      if (error.isTimeout) {
-        link.recordUploadTimeout(sentBytes, elapsedMillis);
+    } else if (upload.entries.length > 0 && link.recordDrop()) {
+      const wasReachable = this.#isReachable;
+      this.#isReachable = await isNodeReachable(call);
+      // With only the later probe, the end of an outage would look like a dropped upload.
+      if (wasReachable && this.#isReachable) {
+        link.reduceUploads(sentBytes);
+        if (error.isTimeout) {
+          link.recordUploadTimeout(sentBytes, elapsedMillis);
+        }
       }
     }
   }
