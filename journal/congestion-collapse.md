@@ -32,11 +32,31 @@ Only the chosen ones were built. The others were judged by reasoning.
 
 ## Measurements
 
-Three servers of 4 cores with six shards and TLS, and 16 to 24 cores for the devices, on virtual machines whose
-network is a user-space tunnel. Their speeds differ between clusters, so compare only within a row group. The
-closed loop has 192 syncs in progress. Every run is listed.
+Three servers of 4 cores with six shards and TLS, and 16 to 56 cores for the devices, on virtual machines whose
+network is a user-space tunnel. Their speeds differ between clusters, so compare only within a row, or where a row names the cluster. The
+closed loop has 192 syncs in progress. Every run is listed here or under the failures.
 
-MEASUREMENTS
+| Backlog | Syncs/s | Closed loop | Requests for each sync | 90% goal |
+|---|---|---|---|---|
+| Java, 12,000 in 5 s (`backlog.json`) | 504 | 416, as the cluster's first run | 1.00, and 0.05 failed connects | Met |
+| Java, 30,000 in 5 s, on that cluster | 402 | Not run at this size | 1.02, and 0.58 failed connects | |
+| Java, 30,000 in 5 s, alternating on a second cluster | 443, 407 | 421, about 385 | 1.00, 1.02 | Met |
+| Java, 12,000 in 5 s, at `f144a83` | 374 | Not run | 1.74, with failed connects | |
+| TypeScript, 30,037 in 10 s (`backlog.ts`, 49 processes) | 1,126 | 1,370, with 14,994 devices | 1.16, and 0.30 without a reply | **Missed**: 82% |
+
+| Outage (`outage.json`, 3 minutes) | Syncs in each second after its end | Drained in | Requests for each sync | 5 s goal |
+|---|---|---|---|---|
+| Paused, at `f144a83` | None for about 10 s, then mostly under 100 for a minute | 107 s | 36, with failed connects | |
+| Paused, cold nodes | 150, 219, 260, 212, 255, 341, 362, 456 | 26 s | 1.00 | **Missed**: 8 s |
+| Paused, warm nodes (closed loop: 291), which also skip closed connections | 6, 232, 333, 290, 412, 347 | 22 s | 1.02, and 6.2 failed connects | Met |
+| Killed and restarted | None for 9 s, 200 after 25 s, 400 after 50 s | 59 s | 1.16 | **Missed** |
+| TypeScript, 30,037 devices, paused for 45 s | 205, 646, 458, 617, 699, 740, 979, and 1,239 after 12 s | 27 s | 1.08, and 4.0 without a reply and 3.0 probes | **Missed**: 12 s |
+
+The checker found no violation in the first two backlogs, the one at `f144a83` and the warm outage. The other Java runs
+were stopped before it ended. `backlog.ts` checks that every order commits.
+
+Probable causes of the misses, none of them profiled: a restarted node runs uncompiled code, and the TypeScript processes
+share their cores among 613 devices each. The warm closed loop fell from 450 to 150 syncs/s within its run, for an unknown reason.
 
 By itself, BoringSSL cut the event loop's CPU for a handshake and one small request from 5.4 to 6.2 ms to 1.4 to 1.7 ms
 (four alternating rounds of 2,000 after one of 7.9 and 2.5 ms, at a load average of 90 on 32 cores, with epoll as well).
@@ -54,7 +74,13 @@ most of the stall timeout of 60 s.
 | `TCP_NOTSENT_LOWAT` of 32 KiB (chosen) | Bounds only the unsent bytes |
 | A small limit for all pages after the first | A full repricing has several pages for every device, so it would cap the storm's rate on a slow network between nodes. Only first syncs have one |
 
-READERS
+| `slow-readers.json`, one run each | p99 ms at `f144a83` | p99 ms | Readers cut off |
+|---|---|---|---|
+| No readers | Not run | 120 | |
+| 1,500 stalled | 3,162 | 133 | |
+| 1,500 at 250 kbit/s | 1,465 | 97 | 0, also at `f144a83` |
+
+The 90 s of this workload cut no reader at `f144a83`. `LinkFaultTest` shows that fault with a stall timeout of 15 s.
 
 ## Wrong guesses and failures
 
@@ -66,3 +92,6 @@ READERS
   now starts once more.
 - A sync that the node ended 2 s before its timeout queued again at once, with half of the time each turn. The SDKs now
   wait those 2 s.
+- The TypeScript SDK first shrank its batches if one probe after a failure succeeded. A probe that is in flight when an outage
+  ends does succeed, so the outage took 2.05 answered requests for each sync and 32 s. It now needs a probe before the failure too.
+- One TypeScript closed loop gave 790 syncs/s because its processes started up to 11 s apart. One on the first cluster gave 1,251.

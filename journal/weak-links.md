@@ -22,7 +22,7 @@ In the test, 100 kB at 64 kbit/s after a restart take one request. At `f144a83` 
 
 Batches shrank at every failure, so an outage left 1 KiB batches for the moment of the highest load. Now only a request
 that reached a node counts, and not while it is queued. Java knows whether it had a connection. `fetch` does not say,
-so the TypeScript SDK asks `/health` after a repeated failure.
+so the TypeScript SDK asks `/health` after each repeated failure, and needs an answer before and after one.
 
 A 413 halves the batch. The limit is not stored as a ceiling, since the device may leave that network: the batch doubles
 after four successes. Behind nginx with a limit of 256 KiB, forty orders of 50 kB took 14 requests and 4 rejections in
