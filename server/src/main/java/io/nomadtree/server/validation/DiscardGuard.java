@@ -35,7 +35,7 @@ record DiscardGuard(
     try {
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
       boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
-      requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getBase()), observed);
+      requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
     } catch (FailedGuard | Failure failure) {
       if (!hasHash(root, observed.hash())) {
         throw failure;

@@ -82,16 +82,16 @@ class SaveDuringSyncScriptTest extends ScriptedTestBase {
 
   @Test
   void editDoesNotOverwriteAValueHiddenByAPendingWriteThatACloneCommitted() {
-    rep.delayNextRequest(5000);
-    rep.startSync(0);
-    queue(tx -> tx.set(acme, "phone", "first"));
-    sync(fleet.addClone(rep));
-    sync(office);
-    TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "office"));
-    fleet.awaitSyncs(List.of(rep));
-    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("first");
+    TransactionId edit = hideEditBehindCommitOfClone();
 
     assertRefused(queue(tx -> tx.set(acme, "phone", "second")), GuardFailure.VALUE_CHANGED, edit);
+  }
+
+  @Test
+  void deleteDoesNotDiscardAValueHiddenByAPendingWriteThatACloneCommitted() {
+    TransactionId edit = hideEditBehindCommitOfClone();
+
+    assertRefused(queue(tx -> tx.delete(west)), GuardFailure.UNSEEN_CHANGE, edit);
   }
 
   @Test
@@ -103,5 +103,18 @@ class SaveDuringSyncScriptTest extends ScriptedTestBase {
     assertRefused(first, GuardFailure.VALUE_CHANGED, edit);
     assertDepends(second, first);
     assertThat(getNode("/west/acme").getText("phone")).isEqualTo("office");
+  }
+
+  /** Returns the office's edit, which the rep has downloaded and does not display. */
+  private TransactionId hideEditBehindCommitOfClone() {
+    rep.delayNextRequest(5000);
+    rep.startSync(0);
+    queue(tx -> tx.set(acme, "phone", "first"));
+    sync(fleet.addClone(rep));
+    sync(office);
+    TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "office"));
+    fleet.awaitSyncs(List.of(rep));
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("first");
+    return edit;
   }
 }
