@@ -5,10 +5,15 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
 import io.nomadtree.server.rpc.Futures;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -16,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * line for each. docs/testing.md shows its use.
  */
 public final class SeedRunner {
-  private static final int MAX_MESSAGE_LENGTH = 600;
+  private static final int MAX_MESSAGE_LENGTH = 1500;
+  private static final Duration SEED_TIMEOUT = Duration.ofMinutes(1);
   private static final Map<String, LongFunction<RunResult>> SCENARIOS =
       Map.of(
           "full", Scenario::run,
@@ -25,7 +31,9 @@ public final class SeedRunner {
           "resend", ResendScenario::run,
           "small", SmallHistory::run);
 
-  private final ThreadLocal<Long> currentSeed = new ThreadLocal<>();
+  private record ActiveSeed(long seed, Instant deadline) {}
+
+  private final Map<Thread, ActiveSeed> activeSeeds = new ConcurrentHashMap<>();
   private final AtomicLong failureCount = new AtomicLong();
   private final RunTotals totals = new RunTotals();
   private final String scenarioName;
@@ -34,7 +42,7 @@ public final class SeedRunner {
     this.scenarioName = scenarioName;
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
           "usage: run-seeds full|conflict|restore|resend|small FIRST_SEED SEED_COUNT");
@@ -59,7 +67,9 @@ public final class SeedRunner {
         new AppenderBase<>() {
           @Override
           protected void append(ILoggingEvent event) {
-            reportFailure("logged error: " + event.getFormattedMessage());
+            reportFailure(
+                activeSeeds.get(Thread.currentThread()).seed,
+                "logged error: " + event.getFormattedMessage());
           }
         };
     appender.start();
@@ -68,44 +78,58 @@ public final class SeedRunner {
     logger.addAppender(appender);
   }
 
-  private void runSeeds(long firstSeed, long seedCount) {
+  private void runSeeds(long firstSeed, long seedCount) throws InterruptedException {
     AtomicLong nextSeed = new AtomicLong(firstSeed);
-    IntStream.range(0, Runtime.getRuntime().availableProcessors())
-        .parallel()
-        .forEach(
-            _ -> {
-              for (long seed = nextSeed.getAndIncrement();
-                  seed < firstSeed + seedCount;
-                  seed = nextSeed.getAndIncrement()) {
-                runSeed(seed, /* printsStackTrace= */ seedCount == 1);
-              }
-            });
+    Runnable worker =
+        () -> {
+          for (long seed = nextSeed.getAndIncrement();
+              seed < firstSeed + seedCount;
+              seed = nextSeed.getAndIncrement()) {
+            runSeed(seed, /* printsStackTrace= */ seedCount == 1);
+          }
+        };
+    List<Thread> threads =
+        Stream.generate(() -> Thread.ofPlatform().start(worker))
+            .limit(Runtime.getRuntime().availableProcessors())
+            .toList();
+    for (Thread thread : threads) {
+      awaitWorker(thread);
+    }
+  }
+
+  /** Abandons a thread whose seed does not end, and reports where it is. */
+  private void awaitWorker(Thread thread) throws InterruptedException {
+    while (!thread.join(Duration.ofSeconds(1))) {
+      ActiveSeed active = activeSeeds.get(thread);
+      if (active != null && Instant.now().isAfter(active.deadline)) {
+        reportFailure(active.seed, "timeout at " + Arrays.toString(thread.getStackTrace()));
+        return;
+      }
+    }
   }
 
   private void runSeed(long seed, boolean printsStackTrace) {
-    currentSeed.set(seed);
+    activeSeeds.put(Thread.currentThread(), new ActiveSeed(seed, Instant.now().plus(SEED_TIMEOUT)));
     try {
       RunResult result = SCENARIOS.get(scenarioName).apply(seed);
       if (result != null) {
         totals.addRun(result);
       }
-    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+    } catch (RuntimeException | Error e) {
       if (printsStackTrace) {
         e.printStackTrace(System.out);
       }
       // A summary of the checker lists its violations last.
       String message = e.toString();
-      reportFailure(message.substring(message.indexOf("\n- ") + 1));
+      reportFailure(seed, message.substring(message.indexOf("\n- ") + 1));
     }
   }
 
-  private void reportFailure(String message) {
+  private void reportFailure(long seed, String message) {
     failureCount.incrementAndGet();
     String line = message.replaceAll("\\s+", " ");
     System.out.printf(
         "FAILED %s %d: %s%n",
-        scenarioName,
-        currentSeed.get(),
-        line.substring(0, Math.min(line.length(), MAX_MESSAGE_LENGTH)));
+        scenarioName, seed, line.substring(0, Math.min(line.length(), MAX_MESSAGE_LENGTH)));
   }
 }
