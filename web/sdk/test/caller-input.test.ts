@@ -1,5 +1,6 @@
 /** Names, paths and tokens as callers really supply them. */
 import { expect, inject, test } from "vitest";
+import { getEnsuredId } from "../src/model/ids.js";
 import { commitTransaction, createTree, listNodes, openDevice, syncDevice } from "./fixtures.js";
 
 const NFC = "K\u00f6ln";
@@ -46,4 +47,16 @@ test("keeps a stored NFD name reachable, also through a merge", async () => {
   await syncDevice(office);
   await commitTransaction(office, (tx) => tx.mergeWithChildren(acme, bolt));
   expect(listNodes(office, bolt).map(({ name }) => name)).toEqual(["bolt", NFD]);
+});
+
+test("skips a merge in the view if its copy would form a cycle", async () => {
+  const { office, acme, bolt } = await createTree();
+
+  await office.transact((tx) => {
+    tx.insert(tx.ensure(acme, "archive"), "4711");
+    tx.move(bolt, getEnsuredId(bolt, "archive"));
+    tx.mergeWithChildren(acme, bolt);
+  });
+
+  expect(listNodes(office, acme).map(({ name }) => name)).toContain("4711");
 });

@@ -115,6 +115,11 @@ function changeStructure(
 }
 
 function applyMergePlan(overlay: Overlay, plan: MergePlan, commitTimestamp: Timestamp): void {
+  // A node that the view lacks can be both the last known ancestor of `into`, and a copy below it.
+  const lineage = plan.pairs[0] ? overlay.getLineage(plan.pairs[0].destination) : [];
+  if (plan.pairs.some((pair) => pair.copyParent && lineage.includes(pair.destination))) {
+    return;
+  }
   for (const { source, destination, copyParent } of plan.pairs) {
     if (copyParent) {
       const name = getName(source);

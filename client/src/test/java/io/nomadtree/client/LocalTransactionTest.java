@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LocalTransactionTest extends DeviceTestBase {
   @Test
@@ -283,6 +284,21 @@ class LocalTransactionTest extends DeviceTestBase {
 
     assertThat(findNode(ACME)).isNull();
     assertThat(findNode("/west/acme/order")).isNotNull();
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void viewSkipsAMergeWhoseCopyWouldFormACycle() {
+    downloadTree();
+    device.transact(
+        tx -> {
+          tx.insert(tx.ensure(ACME, "orders"), "4711", Map.of());
+          tx.move(EAST, NodeId.ofEnsured(EAST, "orders"));
+          tx.mergeWithChildren(ACME, EAST);
+        });
+
+    assertThat(findNode(EAST)).isNotNull();
+    assertThat(findNode("/west/acme/orders/4711")).isNotNull();
   }
 
   private void assertGuardFails(GuardFailure expected, Consumer<TransactionBuilder> body) {

@@ -117,6 +117,12 @@ final class Effects {
       return;
     }
     MergePlan plan = MergePlan.create(tree, id, into);
+    // A node that the view lacks can be both the last known ancestor of into, and a copy below it.
+    List<NodeId> lineage = overlay.getLineage(into);
+    if (plan.pairs().stream()
+        .anyMatch(pair -> pair.isCopy() && lineage.contains(pair.destination()))) {
+      return;
+    }
     for (MergePlan.Pair pair : plan.pairs()) {
       if (pair.isCopy()) {
         copyNode(pair, commitTimestamp);
