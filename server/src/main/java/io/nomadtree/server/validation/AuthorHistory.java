@@ -101,9 +101,10 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
         facts,
         fact -> {
           if (!isWrittenByChain(fact, 0)) {
-            throw Failure.createInvalid(
-                ErrorCode.NOT_AUTHORIZED,
-                "a withdrawn grant does not cover others' data in node " + fact.node());
+            String problem = "a withdrawn grant does not cover others' data in node " + fact.node();
+            throw chain.hasLostView()
+                ? Failure.createBaseLost(GuardFailure.GUARD_FAILURE_UNSPECIFIED, problem)
+                : Failure.createInvalid(ErrorCode.NOT_AUTHORIZED, problem);
           }
         });
   }

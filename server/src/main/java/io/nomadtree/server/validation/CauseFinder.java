@@ -146,7 +146,9 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       MissingFact.forEach(
           writes,
           write -> {
-            if (differing.isEmpty() && history.differsFrom(write.fact, base)) {
+            if (differing.isEmpty()
+                && history.differsFrom(write.fact, base)
+                && !(guard == GuardFailure.NAME_TAKEN && isNamedInView(write.fact))) {
               differing.add(write);
             }
           });
@@ -184,12 +186,23 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         return createRefusal(guard, merge.writer(), merge.getEndedRoot());
       }
     }
-    for (OwnOperation own : operations) {
-      if (!chain.isCurrent(own) && isPossibleCause.test(own)) {
-        return createRefusal(guard, own.getWriter(), own.getSubject());
-      }
-    }
-    return null;
+    List<OwnOperation> committed =
+        operations.stream()
+            .filter(own -> !chain.isCurrent(own) && isPossibleCause.test(own))
+            .toList();
+    return Stream.concat(committed.stream().filter(CauseFinder::isUnpredicted), committed.stream())
+        .findFirst()
+        .map(own -> createRefusal(guard, own.getWriter(), own.getSubject()))
+        .orElse(null);
+  }
+
+  private static boolean isUnpredicted(OwnOperation own) {
+    return own.isForwarded() || own.isMergeWithChildren() || own.hasUnexpectedOutcome(false);
+  }
+
+  /** The view showed the own write there, which another chain can have made too. */
+  private boolean isNamedInView(Fact fact) {
+    return !chain.listOperationsInView(fact).isEmpty();
   }
 
   /** Returns the newest merge that forwarded {@code own}, if a refusal can name it. */
@@ -228,7 +241,11 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         chain.findLastDivergent(
             last -> !chain.isCurrent(last) && (last.hasFailed() || last.isMergeWithChildren()));
     if (own == null) {
-      own = chain.findLastDivergent(last -> !chain.isCurrent(last));
+      // A mispredicted value changes no position unless a merge has read it.
+      boolean hasMerge = chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null;
+      own =
+          chain.findLastDivergent(
+              last -> !chain.isCurrent(last) && (hasMerge || last.isForwarded()));
     }
     if (own == null) {
       return null;

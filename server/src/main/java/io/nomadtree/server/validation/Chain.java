@@ -61,6 +61,7 @@ public final class Chain {
     private final String uploader;
     private final String author;
     private int indexedOperationCount;
+    private @Nullable Boolean hasEnding;
 
     private Link(
         Transaction transaction,
@@ -105,6 +106,15 @@ public final class Chain {
     Writer getWriter(int index, OperationKind kind) {
       TransactionId id = transaction.getId();
       return new Writer(id.getHomeKey(), id.getNonce(), timestamp, index, kind, author);
+    }
+
+    private boolean hasEnding() {
+      if (hasEnding == null) {
+        hasEnding =
+            transaction.getOperationsList().stream()
+                .anyMatch(operation -> operation.hasDelete() || operation.hasMerge());
+      }
+      return hasEnding;
     }
 
     private void addRedirect(int index, NodeId from, NodeId to) {
@@ -224,12 +234,15 @@ public final class Chain {
     if (effectiveBase == UNKNOWN) {
       Link lowest = findLowestFailedLink();
       effectiveBase = Math.min(getBase(), lowest == null ? getBase() : lowest.getEffectiveBase());
-      // A copy of the store can have committed a pending predecessor below the watermark.
+      // Pending work also hides later downloads if it ends nodes, or if a copy of the store has
+      // committed it below the watermark.
       for (Link link : links) {
-        if (link.timestamp > getBase()) {
+        if (link.base >= getBase()) {
           break;
         }
-        effectiveBase = isPending(link) ? Math.min(effectiveBase, link.base) : effectiveBase;
+        if (isPending(link) && (link.timestamp <= getBase() || link.hasEnding())) {
+          effectiveBase = Math.min(effectiveBase, link.base);
+        }
       }
     }
     return effectiveBase;

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 record DiscardGuard(
     TreeFacts tree, FactHistory history, Chain chain, AuthorHistory author, AccessCheck access) {
   private static final GuardFailure GUARD = GuardFailure.UNSEEN_CHANGE;
+  private static final ByteString HASH_OF_NOTHING = new DiscardedFacts(List.of()).computeHash();
 
   /** The operation's observed fields. It observed nothing if {@code hash} is empty. */
   record Observed(ByteString hash, List<ByteString> nodes) {}
@@ -144,6 +145,10 @@ record DiscardGuard(
     }
     if (cause == null) {
       cause = findLast(unlisted, this::findOwnPlacement);
+    }
+    if (cause == null && (observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING))) {
+      // That merge can have ended the node in the view alone, and shown its children elsewhere.
+      cause = chain.findLastDivergent(OwnOperation::isMergeWithChildren);
     }
     if (cause != null) {
       throw new FailedGuard(GUARD, problem, cause);

@@ -9,6 +9,7 @@ import io.nomadtree.core.ObservedHash;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Add;
+import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Expect;
@@ -152,6 +153,25 @@ class GuardsTest {
     TransactionId hidden = office.commit(set(acme, 9, 5));
     rep.base = clock;
     assertRefused(rep.decide(set(acme, 0, 5)), GuardFailure.VALUE_CHANGED, hidden);
+  }
+
+  @Test
+  void refusesDeleteOfOrderThatCommittedPendingDeleteHid() {
+    NodeId region = office.insert(acme, "region");
+    NodeId site = office.insert(region, "site");
+    rep.download();
+    Operation.Builder hiding = delete(acme);
+    office.insert(site, "order");
+    long secondBase = clock;
+    office.commit(
+        Operation.newBuilder()
+            .setMove(Move.newBuilder().setNode(region.toBytes()).setParent(bolt.toBytes())));
+    rep.commit(hiding);
+    rep.base = secondBase;
+    // The view shows the site as ended, so the second delete observes nothing.
+    Verdict verdict =
+        rep.decide(Operation.newBuilder().setDelete(Delete.newBuilder().setNode(site.toBytes())));
+    assertThat(verdict.getGuardFailure()).isEqualTo(GuardFailure.UNSEEN_CHANGE);
   }
 
   @Test

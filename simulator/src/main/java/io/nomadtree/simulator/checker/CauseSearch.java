@@ -179,7 +179,9 @@ final class CauseSearch {
     List<Candidate> candidates = new ArrayList<>();
     for (Fact fact : searchedFacts) {
       for (FactHistory history : tree.listHistories(fact)) {
-        boolean differs = !ModelValues.areEqual(history.getValueAt(base), history.getValue());
+        boolean differs =
+            !ModelValues.areEqual(history.getValueAt(base), history.getValue())
+                && !(failure.kind() == GuardFailure.NAME_TAKEN && isNamedInView(fact));
         for (Version version : history.getVersionsAbove(base).reversed()) {
           if (isOtherChange(version) && isAdverse.test(fact, version)) {
             candidates.add(new Candidate(version.write(), differs));
@@ -265,7 +267,8 @@ final class CauseSearch {
         return createRefusal(List.of(merge));
       }
     }
-    return possibleCauses.stream()
+    return Stream.concat(
+            possibleCauses.stream().filter(CauseSearch::isUnpredicted), possibleCauses.stream())
         .filter(own -> isEarlierCommit(own.entry()))
         .findFirst()
         .map(own -> createRefusal(List.of(own.createWrite())))
@@ -277,7 +280,8 @@ final class CauseSearch {
    * cause.
    */
   private @Nullable Cause findExpansionCause(List<Chain.OwnOperation> operations) {
-    if (!chain.hasOwnExpansion()
+    boolean hasExpansion = chain.hasOwnExpansion();
+    if (!hasExpansion
         && chain.listEarlierOperations().stream()
             .noneMatch(own -> own.getOutcome().isForwarded())) {
       return null;
@@ -291,7 +295,10 @@ final class CauseSearch {
     return Stream.concat(
             earlier.stream().filter(own -> own.hasFailed() || own.createWrite().isExpansion()),
             earlier.stream()
-                .filter(own -> own.getOutcome().isForwarded() || own.getOutcome().isMispredicted()))
+                .filter(
+                    own ->
+                        own.getOutcome().isForwarded()
+                            || (hasExpansion && own.getOutcome().isMispredicted())))
         .findFirst()
         .map(
             own ->
@@ -299,6 +306,15 @@ final class CauseSearch {
                     ? new Dependency(own.entry())
                     : createRefusal(List.of(own.createWrite())))
         .orElse(null);
+  }
+
+  private static boolean isUnpredicted(Chain.OwnOperation own) {
+    Outcome outcome = own.getOutcome();
+    return outcome.isForwarded() || outcome.isMispredicted() || own.createWrite().isExpansion();
+  }
+
+  private boolean isNamedInView(Fact fact) {
+    return chain.listOwnOperations().stream().anyMatch(own -> own.namesAny(Set.of(fact)));
   }
 
   private boolean isEarlierCommit(TransactionEntry entry) {

@@ -92,7 +92,7 @@ final class Chain {
     effectiveBase =
         Math.min(
             lowestBase,
-            entry.getLowestCoveredBase(
+            entry.getLowestHidingBase(
                 getBase(), Integer.toUnsignedLong(transaction.getPendingPredecessorCount())));
   }
 
@@ -228,10 +228,16 @@ final class Chain {
     return operations;
   }
 
-  /** Returns whether the author's view held an own {@code mergeWithChildren}. */
-  boolean hasOwnExpansion() {
+  /** Returns the newest own {@code mergeWithChildren} that the author's view held, or null. */
+  @Nullable OwnOperation findOwnExpansion() {
     return listOwnOperations().stream()
-        .anyMatch(own -> own.getOperation().getMerge().getWithChildren());
+        .filter(own -> own.getOperation().getMerge().getWithChildren())
+        .findFirst()
+        .orElse(null);
+  }
+
+  boolean hasOwnExpansion() {
+    return findOwnExpansion() != null;
   }
 
   /** Returns the operation of {@code write}, which is an own one. */

@@ -81,6 +81,11 @@ final class DiscardGuard {
     if (cause == null) {
       cause = findUnlistedPositioning(unlisted);
     }
+    if (cause == null
+        && (getObservedHash().isEmpty()
+            || getObservedHash().equals(ModelHashes.hashLosses(Map.of())))) {
+      cause = chain.findOwnExpansion();
+    }
     return cause == null ? null : FailedGuard.ofOwnCause(cause);
   }
 

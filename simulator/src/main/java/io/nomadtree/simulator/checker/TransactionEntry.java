@@ -53,6 +53,7 @@ final class TransactionEntry {
   // The replay computes the rest.
   private long storeSecret;
   private boolean namesPredecessor;
+  private boolean hasEnding;
   private long base;
   private long effectiveBase;
   private @Nullable TransactionEntry otherBasePredecessor;
@@ -129,6 +130,7 @@ final class TransactionEntry {
   void setHeader(Transaction transaction) {
     storeSecret = transaction.getStoreSecret();
     namesPredecessor = transaction.getPredecessorNonce() != 0;
+    hasEnding = transaction.getOperationsList().stream().anyMatch(ModelOperations::isEnding);
   }
 
   boolean namesPredecessor() {
@@ -154,14 +156,14 @@ final class TransactionEntry {
 
   /**
    * Returns the lowest of {@code watermark} and the bases of those of the last {@code count}
-   * predecessors that were decided at or below it. Only a copy of the store can have uploaded them.
+   * predecessors that end nodes, or that a copy of the store had uploaded at or below it.
    */
-  long getLowestCoveredBase(long watermark, long count) {
+  long getLowestHidingBase(long watermark, long count) {
     long lowestBase = watermark;
     for (TransactionEntry entry = skipPredecessorsAt(watermark);
         entry != null && chainIndex - entry.chainIndex <= count;
         entry = entry.predecessor) {
-      if (entry.getTimestamp() <= watermark) {
+      if (entry.hasEnding || entry.getTimestamp() <= watermark) {
         lowestBase = Math.min(lowestBase, entry.base);
       }
     }

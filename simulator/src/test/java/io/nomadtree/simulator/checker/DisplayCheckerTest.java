@@ -13,6 +13,7 @@ import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
 import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
@@ -101,6 +102,17 @@ class DisplayCheckerTest {
     rep.commit(set(ACME, "phone", "4"));
     scenario.assertLoses("overwrites");
     scenario.assertViolates(Promise.SERIALIZABLE, "expected {REFUSED");
+  }
+
+  @Test
+  void reportsDeleteOfNodeThatOwnMergeCombinedInViewAlone() {
+    office.commit(insert(ACME_CONTACT, "order"));
+    rep.advanceBase();
+    office.commit(rename(BOLT_CONTACT, "former"));
+    rep.commit(mergeWithChildren(ACME, BOLT));
+    rep.commit(delete(ACME_CONTACT));
+    scenario.assertLoses("discards the existence");
+    scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
   }
 
   @Test
