@@ -160,17 +160,13 @@ final class Authorization {
         .and(Certainty.of(true, isPinCertain));
   }
 
-  /** Returns whether an own insert or ensure opened the node's last interval above the base. */
+  /** Returns whether an own operation opened the node's last interval above the base. */
   private boolean isOwnPending(ModelNode node) {
     return node.streamVersions()
         .filter(PositionVersion::opensInterval)
         .limit(1)
         .map(PositionVersion::write)
-        .anyMatch(
-            write ->
-                write.getTimestamp() > chain.getBase()
-                    && chain.isOwn(write)
-                    && !write.isExpansion());
+        .anyMatch(write -> write.getTimestamp() > chain.getBase() && chain.isOwn(write));
   }
 
   /** Without a current grant, an operation overwrites, moves or ends only its chain's writes. */
