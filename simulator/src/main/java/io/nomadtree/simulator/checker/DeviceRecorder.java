@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.checker;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
@@ -37,15 +38,21 @@ public final class DeviceRecorder {
    * optional, because it is as large as the replica.
    *
    * @param nodes all nodes that the view displayed directly before the first operation
+   * @param stubIds those of them whose fields the view did not know
    * @param scope the scope of the replica at that moment
    */
-  public void recordView(TransactionId transaction, List<Node> nodes, List<Subscription> scope) {
+  public void recordView(
+      TransactionId transaction,
+      List<Node> nodes,
+      List<ByteString> stubIds,
+      List<Subscription> scope) {
     history.append(
         createEvent()
             .setView(
                 ViewEvent.newBuilder()
                     .setTransaction(transaction)
                     .addAllNodes(nodes)
+                    .addAllStubIds(stubIds)
                     .addAllScope(scope)));
   }
 

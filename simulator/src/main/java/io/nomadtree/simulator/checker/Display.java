@@ -1,9 +1,12 @@
 package io.nomadtree.simulator.checker;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -17,6 +20,7 @@ final class Display {
   private final int index;
   private final ScopeTree scope;
   private final DisplayedTree view;
+  private final Set<ByteString> stubIds;
 
   /** Takes operation {@code index} of {@code entry}, whose view is {@code event}. */
   Display(
@@ -26,6 +30,7 @@ final class Display {
     this.transaction = transaction;
     this.index = index;
     scope = ScopeTree.create(event.getScopeList());
+    stubIds = new HashSet<>(event.getStubIdsList());
     view = DisplayedTree.ofNodes(event.getNodesList());
     applyAsPredicted(view, transaction, index, _ -> true);
   }
@@ -41,11 +46,26 @@ final class Display {
 
   /** Returns whether the replica held {@code fact}, or would have if its node had existed. */
   boolean isCarried(Fact fact) {
+    if (fact.aspect() == Fact.Aspect.FIELD && isStub(fact.nodeId())) {
+      return false;
+    }
     DisplayedTree snapshot = DisplayedTree.ofSnapshot(tree, transaction.getBase());
     if (!snapshot.isLive(fact.nodeId())) {
-      return view.isLive(fact.nodeId());
+      return view.isLive(fact.nodeId())
+          && (fact.aspect() != Fact.Aspect.FIELD
+              || !Identifiers.isEnsured(fact.nodeId())
+              || isInScope(view, fact));
     }
-    ScopeTree carried = scope.findDescendant(snapshot.getPath(fact.nodeId()));
+    return isInScope(snapshot, fact);
+  }
+
+  /** Returns whether the view has the node, but does not know its fields and children. */
+  boolean isStub(ByteString id) {
+    return stubIds.contains(id);
+  }
+
+  private boolean isInScope(DisplayedTree state, Fact fact) {
+    ScopeTree carried = scope.findDescendant(state.getPath(fact.nodeId()));
     return carried != null && (carried.hasFields() || fact.aspect() != Fact.Aspect.FIELD);
   }
 

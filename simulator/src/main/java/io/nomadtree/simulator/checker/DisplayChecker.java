@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +129,7 @@ final class DisplayChecker {
           boolean isNodeShown =
               displayedNodes.contains(fact.nodeId())
                   || isUncarriedLoss(chain, display, fact.nodeId())
-                  || isEndedByFailedWork(chain, display, fact.nodeId());
+                  || isHiddenSinceEffectiveBase(chain, display, fact.nodeId());
           if (!isNodeShown
               || (fact.aspect() != Aspect.EXISTENCE && !isShown(chain, display, fact, value))) {
             reportUnseen(chain, "discards", fact);
@@ -186,7 +187,8 @@ final class DisplayChecker {
     }
     Write lastWrite = tree.getHistory(fact).findLastWrite();
     if (chain.isReplayed()) {
-      return lastWrite != null && lastWrite.transaction().equals(chain.getEntry());
+      Write write = lastWrite == null ? tree.getNode(fact.nodeId()).getCreation() : lastWrite;
+      return write.transaction().equals(chain.getEntry());
     }
     // The author named this parent, although the move can have formed a cycle in the view.
     if (lastWrite != null
@@ -195,12 +197,14 @@ final class DisplayChecker {
         && !chain.getOwnOperation(lastWrite).getOutcome().isForwarded()) {
       return true;
     }
-    // An own mergeWithChildren can hide a value in the view, and leave it in place at its commit.
-    Predicate<Operation> isNoExpansion = own -> !own.getMerge().getWithChildren();
-    if (chain.hasOwnExpansion()
-        && display
-            .reconstructView(chain.getEffectiveBase(), false, isNoExpansion)
-            .hasValue(fact, value)) {
+    // An own delete or merge can hide a value in the view, and leave it in place at its commit.
+    if (chain.listOwnOperations().stream()
+            .anyMatch(own -> ModelOperations.isEnding(own.getOperation()))
+        && (reconstructWithoutEndings(chain, display).hasValue(fact, value)
+            || display
+                .reconstructView(
+                    chain.getEffectiveBase(), false, own -> !own.getMerge().getWithChildren())
+                .hasValue(fact, value))) {
       return true;
     }
     boolean isHidden =
@@ -210,9 +214,12 @@ final class DisplayChecker {
     return isHidden
         && (reconstructView(chain, display).hasValue(fact, value)
             || (!display.isCarried(fact)
-                && display
-                    .reconstructView(chain.getBase(), false, _ -> true)
-                    .hasValue(fact, value)));
+                && Stream.of(false, true)
+                    .anyMatch(
+                        includesFailed ->
+                            display
+                                .reconstructView(chain.getBase(), includesFailed, _ -> true)
+                                .hasValue(fact, value))));
   }
 
   /** An uncarried node counts as shown where the base and the author's own work put it. */
@@ -224,26 +231,41 @@ final class DisplayChecker {
     // A namesake that the device did not carry was never shown as a duplicate.
     return (!operation.getMerge().getWithChildren() || id.equals(operation.getMerge().getNode()))
         && !display.isCarried(Fact.ofExistence(id))
-        && listNodeIds(
-                display.reconstructView(chain.getBase(), true, _ -> true).listLosses(operation))
-            .contains(id);
+        // No view can show what an own mergeWithChildren does with uncarried nodes.
+        && Stream.<Predicate<Operation>>of(_ -> true, own -> !own.getMerge().getWithChildren())
+            .map(isApplied -> display.reconstructView(chain.getBase(), true, isApplied))
+            .anyMatch(state -> listNodeIds(state.listLosses(operation)).contains(id));
   }
 
-  /** A failed delete or merge showed the node as discarded, and has hidden it since. */
-  private static boolean isEndedByFailedWork(Chain chain, Display display, ByteString id) {
+  /** The view lacks the named node and this one, which the effective base had in its subtree. */
+  private boolean isHiddenSinceEffectiveBase(Chain chain, Display display, ByteString id) {
     Operation operation = chain.getOperation();
+    ByteString topId = ModelOperations.listNamedNodes(operation).getFirst();
+    Set<Fact> parents =
+        tree.getNode(id).listLineage().stream()
+            .map(ModelNode::getId)
+            .takeWhile(step -> !step.equals(topId))
+            .map(step -> Fact.of(step, Aspect.PARENT))
+            .collect(Collectors.toSet());
     return !chain.isReplayed()
-        && !chain.getFailedPredecessors().isEmpty()
-        && !display.getView().isLive(ModelOperations.listNamedNodes(operation).getFirst())
+        && chain.findFailedWriter(parents, Operation::hasMove) == null
+        && !display.getView().isLive(topId)
         && !display.getView().isLive(id)
-        && !display.reconstructView(chain.getEffectiveBase(), true, _ -> true).isLive(id)
-        && listNodeIds(reconstructView(chain, display).listLosses(operation)).contains(id);
+        && Stream.of(reconstructView(chain, display), reconstructWithoutEndings(chain, display))
+            .anyMatch(state -> listNodeIds(state.listLosses(operation)).contains(id));
   }
 
   /** Returns the view that the author would have had without the predecessors that failed. */
   private static DisplayedTree reconstructView(Chain chain, Display display) {
     return display.reconstructView(
         chain.getEffectiveBase(), /* includesFailed= */ false, _ -> true);
+  }
+
+  private static DisplayedTree reconstructWithoutEndings(Chain chain, Display display) {
+    return display.reconstructView(
+        chain.getEffectiveBase(),
+        /* includesFailed= */ false,
+        own -> !ModelOperations.isEnding(own));
   }
 
   /** Returns whether the device had the whole tree, and each node that was named so far. */
@@ -253,7 +275,7 @@ final class DisplayChecker {
       Display display = Objects.requireNonNull(createDisplay(chain.getEntry(), transaction, index));
       if (!display.carriesWholeTree()
           || !ModelOperations.listNamedNodes(transaction.getOperations(index)).stream()
-              .allMatch(display.getView()::isLive)) {
+              .allMatch(id -> display.getView().isLive(id) && !display.isStub(id))) {
         return false;
       }
     }

@@ -297,6 +297,7 @@ final class Scenario {
       recorder.recordView(
           id,
           view.listNodes(),
+          List.of(),
           (carriesEast ? Stream.of("/") : Stream.of("/west", "/terms"))
               .map(path -> Subscription.newBuilder().setPath(path).build())
               .toList());

@@ -45,9 +45,16 @@ final class ViewRecorder {
       StorePrefix prefix = new StorePrefix(store, lastSequence);
       List<NodeId> named = listNamedNodes(prefix);
       try (Device device = Device.open(prefix, options)) {
+        List<Node> nodes = device.read(view -> listNodes(view, named));
         recorder.recordView(
             entry.transaction().getId(),
-            device.read(view -> listNodes(view, named)),
+            nodes,
+            device.read(
+                view ->
+                    nodes.stream()
+                        .map(Node::getId)
+                        .filter(id -> !view.getNode(NodeId.of(id)).carriesFields())
+                        .toList()),
             store.readState().getScopeList());
       }
       lastSequence = entry.sequence();
