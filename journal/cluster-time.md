@@ -73,6 +73,28 @@ was committed and read at the instant one second later.
 
 A first attempt did not reproduce the fault: its device subscribed to the root, so registration read no path.
 
+## Issued timestamps that became "future"
+
+In a large run of the simulation, 13 seeds failed with `FUTURE_TIMESTAMP` for a timestamp that the cluster
+had issued. In 10 of them it was a base, so valid work got a permanent `invalid` verdict.
+
+A node whose time is below a timestamp asks the shards before it rejects it. They answered with their last
+commit. But two kinds of timestamp come from the time and lie above every commit: that of a read at an
+instant, and the watermark of an idle scope. After a restart or a step back, nothing vouched for them.
+
+| Option | Verdict |
+|---|---|
+| Retry such a transaction instead of giving a verdict | A base that is really in the future would block its queue for good |
+| Answer with the ceiling | Not built. A read at the ceiling raises it, so a client could push the timestamps ahead |
+| Log each such timestamp as the shard's last commit | Not built. It costs a log entry for each of these reads |
+| **Answer with the leader's logical clock** | Chosen. It covers each read of the term, and starts at the ceiling, which covers those of earlier terms |
+
+A download with an empty scope reads no shard, so it now has one log a ceiling when its watermark rises.
+
+Our first tests of a base passed without the fix, and we guessed that the periodic logging of the shards'
+clocks hid the fault. The cause was the cursor: its signed watermark already counts as proof. The tests now
+upload without a download.
+
 ## What remains
 
 - While a majority is wrong, dates follow it. A jump of over 30 days also makes devices drop the commits

@@ -3,7 +3,9 @@ package io.nomadtree.server.download;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.proto.HeadersRequest;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's knowledge of the cluster's commit timestamps. No answer at a timestamp depends on a
  * wall clock being right. Thread-safe.
+ *
+ * <p>The cluster's time can step back or be unknown, so it never proves a timestamp to be in the
+ * future. Only the leaders' logical clocks do, and a timestamp may reach a client only after some
+ * shard has logged a commit or ceiling at or above it.
  */
 public final class ClusterClock {
   private static final int MAX_COVERAGE_SCORE = 8;
@@ -68,7 +74,7 @@ public final class ClusterClock {
                     router.call(map.getShard(shardId), ShardRequest.newBuilder().setProbe(true))),
             Runnable::run,
             response -> {
-              observe(response.getTimestamp());
+              observe(Math.max(response.getTimestamp(), response.getLogicalClock()));
               startNext();
               result.complete(response.getTimestamp());
             },
@@ -171,17 +177,45 @@ public final class ClusterClock {
    * that a result below {@code timestamp} proves it to be in the future.
    */
   public CompletableFuture<Long> confirmPast(long timestamp) {
-    if (timestamp <= getKnownPast()) {
-      return CompletableFuture.completedFuture(getKnownPast());
+    long knownPast = getKnownPast();
+    if (timestamp <= knownPast) {
+      return CompletableFuture.completedFuture(knownPast);
     }
     return probeAll()
         .handle(
             (_, error) -> {
-              if (error != null && timestamp > getKnownPast()) {
+              long probedPast = getKnownPast();
+              if (error != null && timestamp > probedPast) {
                 throw Futures.toError(error);
               }
-              return getKnownPast();
+              return probedPast;
             });
+  }
+
+  /**
+   * Completes once a shard has logged a ceiling at or above {@code timestamp}, as any read at it
+   * makes one do. It asks the owner of {@code placementKey}, and then the following shards in turn.
+   */
+  CompletableFuture<?> logCeiling(long timestamp, long placementKey) {
+    ShardRequest.Builder emptyRead =
+        ShardRequest.newBuilder()
+            .setHeaders(HeadersRequest.newBuilder().setMinimumTimestamp(timestamp));
+    return router.route(
+        map -> {
+          List<ShardMap.Shard> shards = map.shards();
+          int ownerIndex = shards.indexOf(map.getOwner(placementKey));
+          CompletableFuture<ShardResponse> result = router.call(shards.get(ownerIndex), emptyRead);
+          for (int i = 1; i < shards.size(); i++) {
+            ShardMap.Shard next = shards.get((ownerIndex + i) % shards.size());
+            result =
+                result.exceptionallyCompose(
+                    error ->
+                        Futures.isShardUnavailable(Futures.toError(error))
+                            ? router.call(next, emptyRead)
+                            : CompletableFuture.failedFuture(error));
+          }
+          return result;
+        });
   }
 
   /** Completes with {@code timestamp}, or fails if that is in the future. */

@@ -60,6 +60,7 @@ public final class Download {
 
   private final ReadServices services;
   private final String subject;
+  private final long homeKey;
   private final int pageBytes;
   private final @Nullable ResumeState resumed;
   private final List<Subscription> subscriptions;
@@ -89,7 +90,8 @@ public final class Download {
   public Download(ReadServices services, Principal principal, SyncRequest request) {
     this.services = services;
     subject = principal.subject();
-    registration = hashRegistration(principal, request.getHomeKey());
+    homeKey = request.getHomeKey();
+    registration = hashRegistration(principal, homeKey);
     int requestedBytes = request.getPageBytes();
     // Powers of two, so that devices share cached pages.
     pageBytes =
@@ -252,7 +254,7 @@ public final class Download {
         Runnable::run,
         () ->
             tasks.isEmpty()
-                ? sendEnd(sink).thenApply(_ -> false)
+                ? logWatermark().thenCompose(_ -> sendEnd(sink)).thenApply(_ -> false)
                 : services.router().route(map -> runRound(map, sink)).thenApply(_ -> true));
   }
 
@@ -434,6 +436,13 @@ public final class Download {
         SyncFrame.newBuilder()
             .setResumeToken(services.signer().sign(TokenSigner.Purpose.RESUME_TOKEN, state)),
         sink);
+  }
+
+  /** A scan logs a ceiling above the watermark, but an empty scope has no scan. */
+  private CompletableFuture<?> logWatermark() {
+    return shardIds.isEmpty() && (cursor == null || watermark > cursor.getWatermark())
+        ? services.clock().logCeiling(watermark, homeKey)
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> sendEnd(Function<SyncFrame, CompletableFuture<Void>> sink) {

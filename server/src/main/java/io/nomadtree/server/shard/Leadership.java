@@ -86,6 +86,11 @@ public final class Leadership {
     return clock;
   }
 
+  /** Returns a timestamp that is at least that of each read that any term has served. */
+  public long getLogicalClock() {
+    return clock;
+  }
+
   public void observe(long timestamp) {
     clock = Math.max(clock, timestamp);
     time.observeTimestamp(clock);

@@ -150,6 +150,7 @@ final class ShardLeader {
                   _ ->
                       response
                           .setTimestamp(leadership.getState().getCounters().getClock())
+                          .setLogicalClock(leadership.getLogicalClock())
                           .build());
       case SCAN -> scans.scan(request.getScan()).thenApply(scan -> response.setScan(scan).build());
       case READ_PAGE ->

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
@@ -15,6 +17,7 @@ import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -116,6 +119,30 @@ class DeadShardScriptTest {
     writer.startSync(0);
     simulation.runFor(15_000);
     assertThat(writer.getDevice().findVerdict(id)).isNull();
+  }
+
+  @Test
+  void commitsOnWatermarkOfEmptyScopeAfterClocksStepBack() {
+    SimulatedDevice device = addDevice(Principal.createAdministrator("clerk"), 5, "/");
+    device.getDevice().subscribe(List.of());
+    fleet.drain(List.of(device));
+    long previousWatermark = device.getDevice().getWatermark();
+    removeMajority(5);
+    simulation.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(2).toMillis()));
+    simulation.runFor(10_000);
+    fleet.drain(List.of(device));
+    assertThat(device.getDevice().getWatermark() - previousWatermark)
+        .isGreaterThan(Timestamps.fromDurationMillis(Duration.ofHours(12).toMillis()));
+
+    simulation.getNodes().stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(node -> node.setClockOffset(0));
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(10_000);
+    TransactionId id = device.getDevice().transact(tx -> insert(tx, NodeId.ROOT, "logs", 5)).id();
+    // A download would present the cursor, whose signature proves the watermark to be past.
+    device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    fleet.awaitSyncs(List.of(device));
+    assertThat(device.getDevice().findVerdict(id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
   }
 
   private void assertDownloadStalls() {
