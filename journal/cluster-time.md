@@ -91,9 +91,9 @@ instant, and the watermark of an idle scope. After a restart or a step back, not
 
 A download with an empty scope reads no shard, so it now has one log a ceiling when its watermark rises.
 
-Our first tests of a base passed without the fix, and we guessed that the periodic logging of the shards'
-clocks hid the fault. The cause was the cursor: its signed watermark already counts as proof. The tests now
-upload without a download.
+Our first tests of a base passed without the fix, for two reasons. A cursor's signed watermark already
+counts as proof, so the tests now upload without a download. And with a short retention the shards log
+their clocks every 200 ms, so the upload has to follow the restart at once.
 
 ## What remains
 

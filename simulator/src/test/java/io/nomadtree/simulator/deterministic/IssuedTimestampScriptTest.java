@@ -51,7 +51,7 @@ class IssuedTimestampScriptTest extends ScriptedTestBase {
     restartWithUnknownTime();
     // A download would present the cursor, whose signature proves the watermark to be past.
     rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
-    simulation.runFor(1000);
+    simulation.runFor(2000);
     deliverClockMessages();
     fleet.awaitSyncs(List.of(rep));
     assertCommitted(id);
@@ -87,7 +87,6 @@ class IssuedTimestampScriptTest extends ScriptedTestBase {
     simulation.getNodes().forEach(SimulatedNode::kill);
     simulation.getNetwork().dropMessages((channel, _) -> channel == Transport.Channel.CLOCK);
     simulation.getNodes().forEach(SimulatedNode::start);
-    simulation.runFor(5000);
   }
 
   private void deliverClockMessages() {
