@@ -54,9 +54,22 @@ list_cores() {
   done
 }
 
+# Prints the value of the figure $1 in the result line $2.
+get_figure() {
+  [[ $2 =~ .*\ $1=([0-9.]+) ]] || fail "the result line '$2' has no figure $1"
+  echo "${BASH_REMATCH[1]}"
+}
+
+# Prints the scenario $1, with connections=previous replaced by the count in the result line $2.
+resolve_connections() {
+  local count=previous
+  [[ $1 != *connections=previous* ]] || count=$(get_figure connections "$2") || return
+  echo "${1//connections=previous/connections=$count}"
+}
+
 # Runs a load generator on the cores $1. The other arguments go to the JVM.
 run_java() {
-  taskset -c "$1" "$java_home/bin/java" -Xms3g -Xmx3g -XX:+UseParallelGC \
+  taskset -c "$1" "$java_home/bin/java" -Xms3g -Xmx8g -XX:+UseParallelGC \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -cp "$BENCH_CLASS_PATH" "${@:2}"
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Objects;
 public final class Comparison {
   private static final String OURS = "nomadtree";
   private static final String THEIRS = "postgres";
+  private static final String STEADY = "steady";
 
   /** The refusals depend on the interleaving of the syncs, and on how many of them ran. */
   private static final double REFUSAL_SHARE_TOLERANCE = 0.25;
@@ -70,6 +72,13 @@ public final class Comparison {
       summary.put(scenario + "Ratio", Math.round(100 * ratio) / 100.0);
       summary.put(scenario + "SyncsPerSecond", getMedians(scenario, "syncs_per_s"));
       summary.put(scenario + "P99Millis", getMedians(scenario, "p99_ms"));
+      summary.put(scenario + "CpuMillisPerSync", getMedians(scenario, "server_cpu_ms_per_sync"));
+      summary.put(scenario + "ConnectionCount", getMedians(scenario, "connections"));
+      if (scenario.equals(STEADY)) {
+        checkSameOfferedRate();
+        summary.put("openLoopOfferedRate", getMedian(THEIRS, STEADY, "open_loop_rate"));
+        summary.put("openLoopP99Millis", getMedians(STEADY, "open_loop_p99_ms"));
+      }
     }
     summary.put("runs", runs);
     return summary;
@@ -90,6 +99,19 @@ public final class Comparison {
       throw new IllegalStateException(
           "refused_percent in scenario %s is %s for %s, but %s for %s"
               .formatted(scenario, ours, OURS, theirs, THEIRS));
+    }
+  }
+
+  private void checkSameOfferedRate() {
+    Map<Integer, Double> ratesByRound = new HashMap<>();
+    for (Run run : runs) {
+      if (run.scenario.equals(STEADY)) {
+        double rate = run.getFigure("open_loop_rate");
+        checkEqual(
+            "open_loop_rate in round " + run.round,
+            ratesByRound.computeIfAbsent(run.round, _ -> rate),
+            rate);
+      }
     }
   }
 

@@ -46,12 +46,14 @@ final class Fleet {
   private final List<Object> locks;
   private final TokenSigner signer;
   private final PriceHistory prices = new PriceHistory();
+  private final LeafHistory leaves;
   private final AtomicLong priceUpdateCount = new AtomicLong();
 
   Fleet(LocalCluster cluster, Path clusterDirectory, TreeLayout layout, Registrations registrations)
       throws IOException {
     this.layout = layout;
     this.registrations = registrations;
+    leaves = new LeafHistory(registrations.initialSnapshot().timestamp());
     administratorToken = cluster.getAdministratorToken();
     tokens =
         IntStream.range(0, layout.getDeviceCount())
@@ -77,6 +79,10 @@ final class Fleet {
 
   PriceHistory getPrices() {
     return prices;
+  }
+
+  LeafHistory getLeaves() {
+    return leaves;
   }
 
   String getToken(int deviceId) {
@@ -180,7 +186,8 @@ final class Fleet {
         SetField.newBuilder()
             .setNode(layout.getLeaf(upload, index).toBytes())
             .setField(VALUE_FIELD)
-            .setValue(Values.ofText(upload.leafValues()[index]));
+            .setValue(Values.ofText(upload.leafValues()[index]))
+            .setObservedHash(leaves.getObservedHash(upload, index, transaction.getBase()));
     transaction.addOperations(Operation.newBuilder().setSet(edit));
   }
 }

@@ -28,7 +28,7 @@ record NomadtreeSession(ApiConnection connection, Fleet fleet, SyncLog log, bool
     ApiConnection.SyncReply reply;
     // A device runs one sync at a time. That matters only if the fleet is small.
     synchronized (fleet.getLock(upload.deviceId())) {
-      reply = connection.sync(token, request.build());
+      reply = fleet.getLeaves().recordUpload(upload, () -> connection.sync(token, request.build()));
     }
     log.add(syncIndex, reply);
     long watermark = reply.end().getWatermark();

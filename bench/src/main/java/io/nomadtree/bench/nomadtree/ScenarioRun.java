@@ -12,6 +12,8 @@ import java.util.concurrent.ExecutionException;
 
 /** One scenario on one tree of a running cluster. One thread calls its methods, in their order. */
 final class ScenarioRun {
+  private record Counters(double cpuSeconds, long replyByteCount, long retryCount) {}
+
   private final LocalCluster cluster;
   private final Fleet fleet;
   private final Scenario scenario;
@@ -42,22 +44,20 @@ final class ScenarioRun {
 
   /** Runs the measured phase, and returns its figures as {@code name=value} pairs. */
   String measure(LoadDriver.Listener onEnd) throws Exception {
-    long startByteCount = log.getReplyByteCount();
-    long startRetryCount = countRetries();
-    double startCpuSeconds = cluster.getServerCpuSeconds();
-    CompletableFuture<Double> endCpuSeconds = new CompletableFuture<>();
+    Counters start = readCounters();
+    CompletableFuture<Counters> end = new CompletableFuture<>();
     Measurement measurement =
         driver.measure(
             () -> {
-              endCpuSeconds.complete(cluster.getServerCpuSeconds());
+              end.complete(readCounters());
               onEnd.run();
             });
     return String.format(
         Locale.ROOT,
         "%s reply_kib_per_sync=%.1f retries=%d",
-        measurement.format(endCpuSeconds.join() - startCpuSeconds),
-        (log.getReplyByteCount() - startByteCount) / 1024.0 / measurement.syncCount(),
-        countRetries() - startRetryCount);
+        measurement.format(end.join().cpuSeconds - start.cpuSeconds),
+        (end.join().replyByteCount - start.replyByteCount) / 1024.0 / measurement.syncCount(),
+        end.join().retryCount - start.retryCount);
   }
 
   void checkAnswers() throws IOException, ExecutionException, InterruptedException {
@@ -70,7 +70,10 @@ final class ScenarioRun {
     }
   }
 
-  private long countRetries() {
-    return connections.stream().mapToLong(ApiConnection::getRetryCount).sum();
+  private Counters readCounters() throws IOException {
+    return new Counters(
+        cluster.getServerCpuSeconds(),
+        log.getReplyByteCount(),
+        connections.stream().mapToLong(ApiConnection::getRetryCount).sum());
   }
 }

@@ -28,7 +28,7 @@ final class TreeLoader {
   private static final int CONNECTION_COUNT = 24;
   private static final int ACCOUNTS_PER_UPLOAD = 100;
   private static final Field INITIAL_VALUE =
-      createField(TreeLayout.VALUE_FIELD, Values.ofText("x".repeat(48)));
+      createField(TreeLayout.VALUE_FIELD, Values.ofText(LeafHistory.INITIAL_TEXT));
 
   private final LocalCluster cluster;
   private final TreeLayout layout;

@@ -1,6 +1,8 @@
 package io.nomadtree.bench.workload;
 
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -24,7 +26,17 @@ public final class ScenarioProperties {
   }
 
   public int takeInteger(String name, int defaultValue, int minimum) {
-    String text = takeText(name, Integer.toString(defaultValue));
+    return parseInteger(name, takeText(name, Integer.toString(defaultValue)), minimum);
+  }
+
+  /** Takes integers that are separated by slashes. */
+  public List<Integer> takeIntegers(String name, int defaultValue, int minimum) {
+    return Arrays.stream(takeText(name, Integer.toString(defaultValue)).split("/", -1))
+        .map(text -> parseInteger(name, text, minimum))
+        .toList();
+  }
+
+  private static int parseInteger(String name, String text, int minimum) {
     if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < minimum) {
       throw new IllegalArgumentException(
           name + "=" + text + " is not an integer of at least " + minimum);
