@@ -40,6 +40,20 @@ class SimulateCommandTest {
        "storm": {"seconds": 4, "faults":
          [{"atSeconds": 1.5, "action": "kill", "target": "leader", "id": 1, "durationSeconds": 1}]}}
       """;
+  private static final String UNEVEN_FLEET_WORKLOAD =
+      """
+      {"cluster": {"nodeCount": 1, "replicaCount": 1, "shardCount": 3},
+       "tree": {"territoryCount": 10, "accountsPerTerritory": 10, "productCount": 200,
+                "stockedProductCount": 30, "initialStock": 300, "keyAccounts":
+                  [{"repCount": 5, "orderCount": 5, "transactionShare": 0.3, "arrivalSeconds": 0}]},
+       "fleet": {"deviceCount": 20, "firstSyncDeviceCount": 1,
+                 "restoredShare": 0.4, "concurrentResendShare": 0.4},
+       "work": {"operationsPerDevice": 100, "operationCountSigma": 1, "mix": {"amendment": 8}},
+       "backOffice": {"historyStepCount": 1, "clerkCount": 1,
+         "overnight": {"repricedShare": 0.2, "reassignedShare": 0.05, "mergedShare": 0.03,
+                       "archivedShare": 0.03, "creditHoldShare": 0.05}},
+       "storm": {"seconds": 1, "morningCount": 3}}
+      """;
   private static final String TINY_WORKLOAD =
       """
       {"tree": {"territoryCount": 4, "productCount": 100, "stockedProductCount": 0},
@@ -84,6 +98,22 @@ class SimulateCommandTest {
                 "/check/counts/replicas"))
         .allSatisfy(key -> assertThat(report.at(key).asDouble()).as(key).isPositive());
     assertThat(ProcessHandle.current().children()).isSubsetOf(earlierChildren);
+  }
+
+  @Test
+  void unevenFleetPassesTheCheckOverSeveralMornings() throws IOException {
+    assertThat(simulate(UNEVEN_FLEET_WORKLOAD)).as(output::toString).isZero();
+
+    JsonNode report = readReport();
+    assertThat(report.at("/traffic/maxOperationCount").asInt()).isGreaterThan(200);
+    assertThat(report.at("/cohorts/all/orders/pendingCount").asInt(-1)).isZero();
+    assertThat(
+            List.of(
+                "/orders/amendmentCount",
+                "/cohorts/restored/orders/committedCount",
+                "/cohorts/concurrentResend/orders/committedCount",
+                "/backOfficeCounts/overnight-3/pricesChanged"))
+        .allSatisfy(key -> assertThat(report.at(key).asDouble()).as(key).isPositive());
   }
 
   @Test

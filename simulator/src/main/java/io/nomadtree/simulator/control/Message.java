@@ -36,7 +36,10 @@ public sealed interface Message {
   record GoOffline(int step) implements Message {}
 
   /** Fills the outboxes. */
-  record WorkOffline() implements Message {}
+  record WorkOffline(boolean precedesStorm) implements Message {}
+
+  /** Syncs every device on a morning before that of the storm. */
+  record SyncAll() implements Message {}
 
   /** Starts the arrivals {@code delayMillis} after the message, so that clocks need not agree. */
   record StartStorm(int delayMillis) implements Message {}

@@ -101,7 +101,8 @@ public final class DeviceProcess {
         double startCpuSeconds = getCpuSeconds();
         switch (phase) {
           case Message.GoOffline(int step) -> reps.goOffline(step);
-          case Message.WorkOffline() -> reps.workOffline();
+          case Message.WorkOffline(boolean precedesStorm) -> reps.workOffline(precedesStorm);
+          case Message.SyncAll() -> reps.syncAll();
           case Message.StartStorm(int delayMillis) ->
               reps.runStorm(System.nanoTime() + delayMillis * 1_000_000L, coordinator);
           case Message.SendHistory() -> sendHistory(historyFile);

@@ -58,8 +58,12 @@ final class Fleet {
     runPhase(_ -> new Message.GoOffline(step), (_, _) -> {});
   }
 
-  void workOffline() throws InterruptedException {
-    runPhase(_ -> new Message.WorkOffline(), (_, _) -> {});
+  void workOffline(boolean precedesStorm) throws InterruptedException {
+    runPhase(_ -> new Message.WorkOffline(precedesStorm), (_, _) -> {});
+  }
+
+  void syncAll() throws InterruptedException {
+    runPhase(_ -> new Message.SyncAll(), (_, _) -> {});
   }
 
   /** Passes on each outcome, from several threads, and returns the processes' CPU seconds. */

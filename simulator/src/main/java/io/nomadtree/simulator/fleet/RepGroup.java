@@ -23,11 +23,13 @@ import java.util.concurrent.Semaphore;
 /** The devices of one process, through the phases of a run. One thread calls the methods. */
 final class RepGroup implements AutoCloseable {
   private static final int CONCURRENT_PROVISION_COUNT = 12;
+  private static final int CONCURRENT_MORNING_SYNC_COUNT = 48;
 
   private final Workload workload;
   private final DeviceFactory devices;
   private final Path storeDirectory;
   private final List<DeviceProfile> profiles;
+  private final SalesModel sales;
   private final Templates templates;
   private final Semaphore syncPermits;
 
@@ -39,6 +41,7 @@ final class RepGroup implements AutoCloseable {
     this.devices = devices;
     this.storeDirectory = storeDirectory;
     profiles = new FleetPlan(workload).getProfiles(processIndex);
+    sales = new SalesModel(workload);
     templates = new Templates(devices, new TreeLayout(workload.tree()), processIndex);
     int maxSyncCount = workload.storm().maxConcurrentSyncCount();
     syncPermits =
@@ -59,14 +62,20 @@ final class RepGroup implements AutoCloseable {
         profile -> addRep(profile).goOffline());
   }
 
-  /** Fills every outbox, and creates the devices that have never synced. */
-  void workOffline() throws InterruptedException {
-    SalesModel sales = new SalesModel(workload);
+  /** Fills every outbox. Before the storm, it also creates the devices that have never synced. */
+  void workOffline(boolean precedesStorm) throws InterruptedException {
     Parallel.forEach(
         List.copyOf(reps.values()),
         Runtime.getRuntime().availableProcessors(),
-        rep -> rep.workOffline(sales));
-    profiles.stream().filter(RepGroup::isNew).forEach(this::addRep);
+        rep -> rep.workOffline(precedesStorm));
+    if (precedesStorm) {
+      profiles.stream().filter(RepGroup::isNew).forEach(this::addRep);
+    }
+  }
+
+  /** Syncs every device that has worked offline, unmeasured. */
+  void syncAll() throws InterruptedException {
+    Parallel.forEach(List.copyOf(reps.values()), CONCURRENT_MORNING_SYNC_COUNT, Rep::goOffline);
   }
 
   /**
@@ -104,7 +113,7 @@ final class RepGroup implements AutoCloseable {
           case SQLITE -> SqliteStore.open(storeDirectory.resolve(profile.getName()));
           case FIRST_SYNC -> devices.createCompactStore();
         };
-    Rep rep = new Rep(workload, profile, devices, store);
+    Rep rep = new Rep(workload, profile, sales, devices, store);
     reps.put(profile.index(), rep);
     return rep;
   }

@@ -65,8 +65,9 @@ public final class Simulation {
     try (BackOffice office = new BackOffice(workload, devices);
         Auditor auditor = devices.openAuditor("auditor")) {
       replayHistory(fleet, office);
+      runEarlierMornings(fleet, office);
       progress.startPhase("offlineWork", "filling " + workload.fleet().deviceCount() + " outboxes");
-      fleet.workOffline();
+      fleet.workOffline(true);
 
       runHook("beforeStorm", options.hooks().beforeStorm());
       progress.startPhase("storm", workload.storm().seconds() + " s of arrivals");
@@ -81,11 +82,15 @@ public final class Simulation {
       progress.startPhase("audit", "reading snapshots and the inbox");
       Report.Audit audit =
           FinalAudit.run(workload, auditor, office.getWatermarks(), analysis.getFailedOrders());
-      int roundCountBeforeStorm = workload.backOffice().historyStepCount() + 1;
+      int roundCountBeforeStorm =
+          workload.backOffice().historyStepCount() + workload.storm().morningCount();
+      int firstMissedRound = workload.storm().morningCount() > 1 ? roundCountBeforeStorm - 1 : 0;
       LongToIntFunction getShardId = testbed.cluster().getShardMap()::getShardId;
       Report.Traffic traffic =
           analysis.measureTraffic(
-              getShardId, step -> office.getRepricedShare(step, roundCountBeforeStorm));
+              getShardId,
+              step ->
+                  office.getRepricedShare(Math.max(step, firstMissedRound), roundCountBeforeStorm));
 
       progress.startPhase("check", "replaying the history on the model");
       List<Path> historyFiles = new ArrayList<>(fleet.fetchHistories(workspace));
@@ -137,6 +142,16 @@ public final class Simulation {
                 : launcher.awaitRemoteProcesses(remote));
     fleet.assignDevices(testbed, options.getClockUncertaintyMillis());
     return fleet;
+  }
+
+  private void runEarlierMornings(Fleet fleet, BackOffice office) throws InterruptedException {
+    for (int morning = 1; morning < workload.storm().morningCount(); morning++) {
+      progress.startPhase("earlierMornings", "the fleet works and syncs for morning " + morning);
+      fleet.workOffline(false);
+      fleet.syncAll();
+      String period = "overnight-" + (morning + 1);
+      office.runRound(office.planRounds(period, workload.backOffice().overnight(), 1).getFirst());
+    }
   }
 
   private void replayHistory(Fleet fleet, BackOffice office) throws InterruptedException {

@@ -28,6 +28,7 @@ final class UploadAnalysis {
   private Tally otherTransactions = Tally.EMPTY;
   private int fallbackOrderCount;
   private int forwardedOrderCount;
+  private int amendmentCount;
 
   private UploadAnalysis() {}
 
@@ -45,6 +46,7 @@ final class UploadAnalysis {
         analysis.otherTransactions,
         analysis.fallbackOrderCount,
         analysis.forwardedOrderCount,
+        analysis.amendmentCount,
         analysis.failedOrders,
         analysis.writtenPlacementKeys,
         analysis.editedFields);
@@ -55,6 +57,10 @@ final class UploadAnalysis {
       addOrder(transaction, verdict);
     } else {
       otherTransactions = otherTransactions.add(toTally(verdict.getStatus()));
+    }
+    if (transaction.getMetadata().getLabel().equals(SalesModel.AMENDMENT_LABEL)
+        && verdict.getStatus() == VerdictStatus.COMMITTED) {
+      amendmentCount++;
     }
     for (int index = 0; index < transaction.getOperationsCount(); index++) {
       Operation operation = transaction.getOperations(index);
@@ -98,7 +104,8 @@ final class UploadAnalysis {
   }
 
   /**
-   * Covers the operations of {@link OfflineWork}; an ensure shares its partition with an insert.
+   * Covers the operations of {@link OfflineWork}; an ensure shares its partition with an insert,
+   * and a delete with a set.
    */
   private static @Nullable NodeId findWrittenNode(Transaction transaction, int index) {
     Operation operation = transaction.getOperations(index);

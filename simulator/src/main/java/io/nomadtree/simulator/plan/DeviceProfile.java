@@ -9,6 +9,8 @@ import java.util.List;
  * @param keyAccounts indexes into the workload's key accounts
  * @param lastSyncStep how many history steps have run when the device goes offline
  * @param arrivalMicros when it reconnects, from the start of the storm
+ * @param isRestored its store is replaced by a backup before the storm
+ * @param hasConcurrentResend a copy of its store syncs at the same time in the storm
  */
 public record DeviceProfile(
     int index,
@@ -19,7 +21,9 @@ public record DeviceProfile(
     int offlineHours,
     int lastSyncStep,
     Link link,
-    long arrivalMicros) {
+    long arrivalMicros,
+    boolean isRestored,
+    boolean hasConcurrentResend) {
 
   /** The store of a device, and whether it has synced before the storm. */
   public enum Kind {

@@ -30,6 +30,11 @@ public final class Distribution {
     return (int) (mean + random.nextDouble());
   }
 
+  /** Returns a log-normal value whose mean is 1. If {@code sigma} is 0, it draws no number. */
+  public static double sampleLogNormal(double sigma, RandomGenerator random) {
+    return sigma == 0 ? 1 : Math.exp(random.nextGaussian(-sigma * sigma / 2, sigma));
+  }
+
   /** Returns {@code count} different indexes below {@code bound}, in random order. */
   public static int[] sampleDistinct(int count, int bound, RandomGenerator random) {
     return bound == 0

@@ -77,7 +77,9 @@ public final class FleetPlan {
         offlineHours,
         getLastSyncStep(offlineHours),
         fleet.links().get(links.sampleIndex(random)),
-        (long) (sampleArrivalSeconds(keyAccounts, random) * MICROS_PER_SECOND));
+        (long) (sampleArrivalSeconds(keyAccounts, random) * MICROS_PER_SECOND),
+        kind == DeviceProfile.Kind.COMPACT && random.nextDouble() < fleet.restoredShare(),
+        kind == DeviceProfile.Kind.COMPACT && random.nextDouble() < fleet.concurrentResendShare());
   }
 
   /** Returns the warehouse that supplies a territory. */

@@ -57,7 +57,11 @@ public record Report(
   public record Readers(long startedCount, long completedCount, long cutCount, long byteCount) {}
 
   /** How orders survived conflicts, and why others failed. */
-  public record Orders(long fallbackCount, long forwardedCount, Map<String, Long> failureCauses) {}
+  public record Orders(
+      long fallbackCount,
+      long forwardedCount,
+      long amendmentCount,
+      Map<String, Long> failureCauses) {}
 
   /**
    * What the administrator found on the server after the storm.
@@ -69,6 +73,7 @@ public record Report(
   /** The measured shape of the load. Means are per device that worked offline. */
   public record Traffic(
       double meanOperationCount,
+      int maxOperationCount,
       double meanCarriedAccountCount,
       double meanRepsPerAccount,
       double threeShardUploadShare,

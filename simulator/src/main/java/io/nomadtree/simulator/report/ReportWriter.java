@@ -17,7 +17,7 @@ public final class ReportWriter {
     StringBuilder text = new StringBuilder();
     appendLine(
         text,
-        "%-15s %8s %10s %10s %10s %18s",
+        "%-17s %8s %10s %10s %10s %18s",
         "Cohort",
         "Devices",
         "p50 ms",
@@ -56,7 +56,7 @@ public final class ReportWriter {
     Tally orders = cohort.orders();
     appendLine(
         text,
-        "%-15s %,8d %,10.1f %,10.1f %,10.1f %18s",
+        "%-17s %,8d %,10.1f %,10.1f %,10.1f %18s",
         name,
         cohort.deviceCount(),
         cohort.waitMillis().p50(),

@@ -118,13 +118,18 @@ public final class StormAnalysis {
     filters.put("keyAccount", sync -> !sync.profile().keyAccounts().isEmpty());
     filters.put(
         "offline72Hours",
-        sync -> !sync.isFirst() && sync.profile().offlineHours() >= LONG_OFFLINE_HOURS);
+        sync ->
+            !sync.isFirst()
+                && workload.storm().morningCount() == 1
+                && sync.profile().offlineHours() >= LONG_OFFLINE_HOURS);
     filters.put("firstSync", Sync::isFirst);
     filters.put(
         "fault",
         sync -> storm.faults().stream().anyMatch(f -> f.interval().overlaps(sync.getWait())));
     filters.put("droppedLink", sync -> sync.timing().dropCount() > 0);
     filters.put("sqlite", sync -> sync.profile().kind() == DeviceProfile.Kind.SQLITE);
+    filters.put("restored", sync -> sync.profile().isRestored());
+    filters.put("concurrentResend", sync -> sync.profile().hasConcurrentResend());
     filters.put("other", filters.values().stream().reduce(_ -> false, Predicate::or).negate());
     Map<String, Report.Cohort> cohorts = new LinkedHashMap<>();
     cohorts.put("all", fleet);
@@ -142,6 +147,7 @@ public final class StormAnalysis {
     return new Report.Orders(
         uploads.stream().mapToLong(sync -> sync.upload().fallbackOrderCount()).sum(),
         uploads.stream().mapToLong(sync -> sync.upload().forwardedOrderCount()).sum(),
+        uploads.stream().mapToLong(sync -> sync.upload().amendmentCount()).sum(),
         getFailedOrders().stream()
             .collect(groupingBy(UploadSummary.FailedOrder::cause, TreeMap::new, counting())));
   }
@@ -163,6 +169,7 @@ public final class StormAnalysis {
         (double) workload.fleet().territoriesPerDevice() * workload.tree().accountsPerTerritory();
     return new Report.Traffic(
         computeMean(sync -> sync.upload().operationCount()),
+        uploads.stream().mapToInt(sync -> sync.upload().operationCount()).max().orElse(0),
         accountsPerDevice,
         accountsPerDevice * uploads.size() / workload.tree().getAccountCount(),
         computeMean(sync -> sync.countWrittenShards(getShardId) >= 3 ? 1 : 0),

@@ -8,6 +8,7 @@ import java.util.Set;
  *
  * @param fallbackOrderCount the committed orders in which an {@code otherwise} ran
  * @param forwardedOrderCount the committed orders that a merge forwarded
+ * @param amendmentCount the committed changes to earlier orders
  * @param writtenPlacementKeys the partitions that its committed transactions wrote
  * @param editedFields a hash of the node and field of each leaf edit of an existing node
  */
@@ -17,6 +18,7 @@ public record UploadSummary(
     Tally otherTransactions,
     int fallbackOrderCount,
     int forwardedOrderCount,
+    int amendmentCount,
     List<FailedOrder> failedOrders,
     Set<Long> writtenPlacementKeys,
     List<Long> editedFields) {

@@ -43,6 +43,15 @@ public final class CompactStore implements DeviceStore {
     return clone;
   }
 
+  /** Returns a new store with this one's replica, state and outbox, as a backup has them. */
+  public CompactStore createCopy() {
+    CompactStore copy = new CompactStore(cache);
+    copy.replica = replica;
+    copy.stagedChunks.addAll(stagedChunks);
+    copy.writeEntries(readState(), readEntries(0, Integer.MAX_VALUE));
+    return copy;
+  }
+
   /** Returns the sum of the stored nodes' hashes, in time linear in the number of partitions. */
   long computeDigest() {
     return replica.computeDigest();

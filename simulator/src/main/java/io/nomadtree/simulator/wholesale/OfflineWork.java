@@ -15,8 +15,10 @@ import io.nomadtree.simulator.workload.WorkSettings;
 import io.nomadtree.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * never takes an order with it. Not thread-safe.
  */
 public final class OfflineWork {
+  private final Series series;
   private final TreeLayout layout;
   private final Workload workload;
   private final WorkSettings work;
@@ -45,25 +48,55 @@ public final class OfflineWork {
    */
   public record Result(List<Transaction> transactions, int rejectedOrderCount) {
     public static final Result EMPTY = new Result(List.of(), 0);
+
+    public Result append(Result later) {
+      return new Result(
+          Stream.concat(transactions.stream(), later.transactions.stream()).toList(),
+          rejectedOrderCount + later.rejectedOrderCount);
+    }
   }
 
-  private OfflineWork(Workload workload, SalesModel sales, DeviceProfile rep, Device device) {
-    this.workload = workload;
+  /** One rep's periods without signal. A later one can amend the orders of an earlier one. */
+  public static final class Series {
+    private final Workload workload;
+    private final SalesModel sales;
+    private final DeviceProfile rep;
+    private final RandomGenerator random;
+    private final List<NodeId> orders = new ArrayList<>();
+    private int transactionCount;
+
+    public Series(Workload workload, SalesModel sales, DeviceProfile rep) {
+      this.workload = workload;
+      this.sales = sales;
+      this.rep = rep;
+      random = RandomStream.OFFLINE_WORK.createRandom(workload.seed(), rep.index());
+    }
+
+    /**
+     * Queues {@code share} of a period's work on {@code device}, which carries the rep's
+     * subscriptions.
+     */
+    public Result queueTransactions(Device device, double share) {
+      return new OfflineWork(this, device).run(share);
+    }
+  }
+
+  private OfflineWork(Series series, Device device) {
+    workload = series.workload;
     layout = new TreeLayout(workload.tree());
-    this.work = workload.work();
-    this.sales = sales;
-    this.rep = rep;
+    work = workload.work();
+    this.series = series;
+    sales = series.sales;
+    rep = series.rep;
+    random = series.random;
     this.device = device;
-    random = RandomStream.OFFLINE_WORK.createRandom(workload.seed(), rep.index());
   }
 
-  /** Fills the outbox of {@code device}, which carries the subscriptions of {@code rep}. */
-  public static Result queueTransactions(
-      Workload workload, SalesModel sales, DeviceProfile rep, Device device) {
-    return new OfflineWork(workload, sales, rep, device).run();
-  }
-
-  private Result run() {
+  private Result run(double share) {
+    double operationLimit =
+        share
+            * work.operationsPerDevice()
+            * Distribution.sampleLogNormal(work.operationCountSigma(), random);
     for (int territory : rep.territories()) {
       String path = layout.getTerritoryPath(territory);
       List<TreeNode> accounts = device.read(view -> view.getChildren(view.getNode(path).id()));
@@ -74,11 +107,17 @@ public final class OfflineWork {
     }
     WorkSettings.Mix mix = work.mix();
     List<Runnable> activities =
-        List.of(() -> placeOrder(pickCustomer()), this::visit, this::editRemarks, this::runChain);
+        List.of(
+            () -> placeOrder(pickCustomer()),
+            this::visit,
+            this::editRemarks,
+            this::runChain,
+            this::amendOrder);
     Distribution activityIndexes =
         Distribution.ofWeights(
-            List.of(mix.order(), mix.visit(), mix.edit(), mix.chain()), Double::doubleValue);
-    while (operationCount < work.operationsPerDevice() && !accountsByTerritory.isEmpty()) {
+            List.of(mix.order(), mix.visit(), mix.edit(), mix.chain(), mix.amendment()),
+            Double::doubleValue);
+    while (operationCount < operationLimit && !accountsByTerritory.isEmpty()) {
       activities.get(activityIndexes.sampleIndex(random)).run();
     }
     return new Result(List.copyOf(transactions), rejectedOrderCount);
@@ -126,7 +165,7 @@ public final class OfflineWork {
   /** Opens an account and places orders for it, each of which depends on the first transaction. */
   private void runChain() {
     String territoryPath = layout.getTerritoryPath(rep.territories().getFirst());
-    String name = "account-of-" + rep.getName() + "-" + transactions.size();
+    String name = "account-of-" + rep.getName() + "-" + series.transactionCount;
     queue(
         transaction -> {
           transaction.setMetadata("new account", name);
@@ -142,15 +181,48 @@ public final class OfflineWork {
   private void placeOrder(NodeId account) {
     try {
       queue(transaction -> sales.placeOrder(transaction, account, rep.warehouse(), random));
+      series.orders.add(getFirstInsertedNode(transactions.getLast()));
     } catch (GuardException _) {
       rejectedOrderCount++;
       operationCount += (int) sales.getMeanOperationsPerOrder();
     }
   }
 
+  /** Places an order instead if the view lacks the selected one, or that has no lines left. */
+  private void amendOrder() {
+    List<NodeId> orders = series.orders;
+    TreeNode order =
+        orders.isEmpty()
+            ? null
+            : device.read(view -> view.findNode(orders.get(random.nextInt(orders.size()))));
+    List<TreeNode> lines =
+        order == null ? List.of() : device.read(view -> view.getChildren(order.id()));
+    if (order == null || lines.isEmpty()) {
+      placeOrder(pickCustomer());
+      return;
+    }
+    NodeId account = getParent(getParent(order.id()));
+    queue(transaction -> sales.amendOrder(transaction, account, order, lines, random));
+  }
+
+  private NodeId getParent(NodeId node) {
+    TreeNode child = Objects.requireNonNull(device.read(view -> view.findNode(node)));
+    return Objects.requireNonNull(child.parent());
+  }
+
+  private static NodeId getFirstInsertedNode(Transaction transaction) {
+    int index = 0;
+    while (!transaction.getOperations(index).hasInsert()) {
+      index++;
+    }
+    return NodeId.ofInserted(
+        transaction.getId(), index, transaction.getOperations(index).getInsert());
+  }
+
   private void queue(Consumer<TransactionBuilder> body) {
     Transaction transaction = device.transact(body).transaction();
     transactions.add(transaction);
+    series.transactionCount++;
     operationCount += transaction.getOperationsCount();
   }
 
@@ -185,6 +257,7 @@ public final class OfflineWork {
         orderCount * sales.getMeanOperationsPerOrder()
             + mix.visit() * SalesModel.OPERATIONS_PER_VISIT
             + mix.edit()
+            + mix.amendment() * SalesModel.OPERATIONS_PER_AMENDMENT
             + mix.chain() * SalesModel.OPERATIONS_PER_ACCOUNT;
     double uncontestedCount = work.operationsPerDevice() * mix.edit() / operationsPerMix;
     return uncontestedCount * (1 + work.contestedEditShare());

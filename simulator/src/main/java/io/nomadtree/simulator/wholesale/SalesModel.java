@@ -37,6 +37,10 @@ public final class SalesModel {
   /** The metadata label of an order. */
   public static final String ORDER_LABEL = "order";
 
+  /** The metadata label of a change to an earlier order. */
+  public static final String AMENDMENT_LABEL = "amendment";
+
+  static final int OPERATIONS_PER_AMENDMENT = 3;
   static final int OPERATIONS_PER_ACCOUNT = 3;
   static final int OPERATIONS_PER_VISIT = 3;
 
@@ -45,6 +49,8 @@ public final class SalesModel {
   private static final int MAX_QUANTITY = 10;
   private static final LocalDate FIRST_DATE = LocalDate.of(2027, 1, 1);
   private static final String STATUS = "status";
+  private static final String QUANTITY = "quantity";
+  private static final String TOTAL = "total";
 
   private final TreeLayout layout;
   private final TreeSettings tree;
@@ -95,6 +101,31 @@ public final class SalesModel {
           transaction.add(account, CREDIT, order.total().negate(), Bounds.atLeast(0), hold);
     }
     return order.total();
+  }
+
+  /**
+   * Lowers the quantity of one of {@code lines}, or deletes it, and corrects the total of {@code
+   * order} and the balance of {@code account}. It returns no stock.
+   */
+  void amendOrder(
+      TransactionBuilder transaction,
+      NodeId account,
+      TreeNode order,
+      List<TreeNode> lines,
+      RandomGenerator random) {
+    transaction.setMetadata(AMENDMENT_LABEL, "");
+    TreeNode line = lines.get(random.nextInt(lines.size()));
+    int oldQuantity = getNumber(line, QUANTITY).intValueExact();
+    int quantity = random.nextInt(oldQuantity);
+    if (quantity == 0) {
+      transaction.delete(line.id());
+    } else {
+      transaction.set(line.id(), QUANTITY, quantity);
+    }
+    BigDecimal difference =
+        getNumber(line, PRICE).multiply(BigDecimal.valueOf((long) quantity - oldQuantity));
+    transaction.set(order.id(), TOTAL, getNumber(order, TOTAL).add(difference));
+    transaction.add(account, BALANCE, difference);
   }
 
   /** Inserts an order that was delivered and paid before the history begins. */
@@ -172,11 +203,11 @@ public final class SalesModel {
       BigDecimal price = getNumber(product, PRICE);
       int quantity = random.nextInt(1, MAX_QUANTITY + 1);
       Map<String, ?> fields =
-          Map.of("product", NodeReference.pinned(product.id()), PRICE, price, "quantity", quantity);
+          Map.of("product", NodeReference.pinned(product.id()), PRICE, price, QUANTITY, quantity);
       lines.add(new Line(transaction.insert(order, "", fields), productIndex, quantity));
       total = total.add(price.multiply(BigDecimal.valueOf(quantity)));
     }
-    transaction.set(order, "total", total);
+    transaction.set(order, TOTAL, total);
     return new Order(order, total, lines);
   }
 

@@ -13,12 +13,16 @@ import java.util.List;
  * @param deviceCount the devices that work offline
  * @param sqliteDeviceCount how many of them use the SQLite store, and not the compact one
  * @param firstSyncDeviceCount further devices, whose first sync arrives in the storm
+ * @param restoredShare of the compact stores: restored from a backup whose outbox was uploaded
+ * @param concurrentResendShare of the compact stores: a copy syncs at the same time in the storm
  * @param territoriesPerDevice consecutive territories, so that neighboring devices overlap
  */
 public record FleetSettings(
     int deviceCount,
     int sqliteDeviceCount,
     int firstSyncDeviceCount,
+    double restoredShare,
+    double concurrentResendShare,
     int processCount,
     int territoriesPerDevice,
     List<OfflineDuration> offline,
@@ -32,6 +36,8 @@ public record FleetSettings(
     checkAtLeast("sqliteDeviceCount", sqliteDeviceCount, 0);
     checkAtMost("sqliteDeviceCount", sqliteDeviceCount, "deviceCount", deviceCount);
     checkAtLeast("firstSyncDeviceCount", firstSyncDeviceCount, 0);
+    checkShare("restoredShare", restoredShare);
+    checkShare("concurrentResendShare", concurrentResendShare);
     checkAtLeast(
         "processCount",
         processCount,

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param arrivalCurve the relative arrival rates of equal intervals of the storm
  * @param maxConcurrentSyncCount further devices wait for their turn; 0 means no limit
+ * @param morningCount how often the fleet works offline and syncs; the last time is the storm
  * @param pastReadShare the share of the territories that is read at an earlier timestamp afterwards
  */
 public record StormSettings(
@@ -19,6 +20,7 @@ public record StormSettings(
     List<Double> arrivalCurve,
     int maxConcurrentSyncCount,
     int syncTimeoutSeconds,
+    int morningCount,
     List<Fault> faults,
     List<ReaderSettings> readers,
     double pastReadShare) {
@@ -28,6 +30,7 @@ public record StormSettings(
     checkWeights("arrivalCurve", arrivalCurve, Double::doubleValue);
     checkAtLeast("maxConcurrentSyncCount", maxConcurrentSyncCount, 0);
     checkAtLeast("syncTimeoutSeconds", syncTimeoutSeconds, 1);
+    checkAtLeast("morningCount", morningCount, 1);
     checkShare("pastReadShare", pastReadShare);
     for (Fault fault : faults) {
       checkAtMost("atSeconds in faults", fault.atSeconds(), "seconds", seconds);

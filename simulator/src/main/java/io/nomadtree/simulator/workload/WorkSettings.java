@@ -12,6 +12,7 @@ import java.util.List;
  * What a rep does while offline.
  *
  * @param operationsPerDevice a rep stops after the transaction that reaches this count
+ * @param operationCountSigma if not 0, that count is log-normal with this sigma and the same mean
  * @param chainLength the transactions in a dependent chain: a new account, then orders for it
  * @param contestedEditShare the share of leaf edits whose field another rep also edits
  * @param useOtherwise whether stock and credit checks have a fallback
@@ -19,6 +20,7 @@ import java.util.List;
  */
 public record WorkSettings(
     int operationsPerDevice,
+    double operationCountSigma,
     Mix mix,
     int minLinesPerOrder,
     int maxLinesPerOrder,
@@ -30,6 +32,7 @@ public record WorkSettings(
 
   public WorkSettings {
     checkAtLeast("operationsPerDevice", operationsPerDevice, 0);
+    checkAtLeast("operationCountSigma", operationCountSigma, 0);
     checkAtLeast("minLinesPerOrder", minLinesPerOrder, 1);
     checkAtMost("minLinesPerOrder", minLinesPerOrder, "maxLinesPerOrder", maxLinesPerOrder);
     checkAtLeast("chainLength", chainLength, 1);
@@ -37,9 +40,9 @@ public record WorkSettings(
   }
 
   /** The weights of a rep's activities. */
-  public record Mix(double order, double visit, double edit, double chain) {
+  public record Mix(double order, double visit, double edit, double chain, double amendment) {
     public Mix {
-      checkWeights("mix", List.of(order, visit, edit, chain), Double::doubleValue);
+      checkWeights("mix", List.of(order, visit, edit, chain, amendment), Double::doubleValue);
     }
   }
 

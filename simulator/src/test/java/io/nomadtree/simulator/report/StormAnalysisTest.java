@@ -132,6 +132,7 @@ class StormAnalysisTest {
             new Tally(2, 0, 0, 0, 0),
             0,
             0,
+            0,
             List.of(),
             index % 2 == 0 ? Set.of(0L, 1L, 2L) : Set.of(0L, 1L, 3L),
             List.of((long) index, -1L - index / 2)));

@@ -48,7 +48,7 @@ class WorkloadReaderTest {
       quoteCharacter = '`',
       textBlock =
           """
-          {'fleet': {'devices': 3}}                 | fleet.devices is not a setting; expected one of [deviceCount,
+          {'fleet': {'devices': 3}}                 | fleet.devices is not a setting; expected one of [concurrentResendShare, deviceCount,
           {'fleet': {'deviceCount': 0}}             | in fleet, deviceCount is 0; expected at least 1
           {'fleet': {'deviceCount': 'many'}}        | fleet.deviceCount is many; expected an integer
           {'fleet': {'deviceCount': 1.5}}           | fleet.deviceCount is 1.5; expected an integer
