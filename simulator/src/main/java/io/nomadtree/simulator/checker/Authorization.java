@@ -180,9 +180,12 @@ final class Authorization {
     if (!isDestructive || requirement.permission() != Permission.WRITE) {
       return Certainty.CERTAINLY;
     }
+    // An own pending destination needs no grant, whatever moves there.
+    if (!requirement.node().equals(subject) && isOwnPending(requirement.node())) {
+      return Certainty.CERTAINLY;
+    }
     if (!isOwnPending(subject)) {
-      // An own pending destination needs no grant, whatever moves there.
-      return Certainty.of(isOwnPending(requirement.node()), true);
+      return Certainty.NO;
     }
     // A failed guard comes first.
     return Certainty.of(
