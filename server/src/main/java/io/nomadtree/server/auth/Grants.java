@@ -1,10 +1,15 @@
 package io.nomadtree.server.auth;
 
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.proto.GrantSet;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -52,6 +57,17 @@ public final class Grants {
         .addAllAddPaths(principal.addPaths())
         .addAllWritePaths(principal.writePaths())
         .build();
+  }
+
+  /**
+   * Returns the {@code registration} of a cursor. {@code grants} is a serialized {@link GrantSet}.
+   */
+  public static long hashRegistration(String subject, long homeKey, ByteString grants) {
+    MessageDigest digest = Hashes.createSha256();
+    digest.update(
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(homeKey).putLong(grants.size()).flip());
+    digest.update(grants.toByteArray());
+    return ByteBuffer.wrap(digest.digest(subject.getBytes(StandardCharsets.UTF_8))).getLong();
   }
 
   public static Grants of(GrantSet set) {

@@ -135,7 +135,8 @@ final class Authorizer implements AccessCheck {
       return false;
     }
     NodeId edited = right == Grants.Right.WRITE ? findEditedNode() : null;
-    if (edited == null) {
+    // An own pending destination needs no grant, so a withdrawn one does not limit the operation.
+    if (edited == null || (!node.equals(edited) && isOwnPendingNode(node))) {
       return true;
     }
     if (!isOwnPendingNode(edited)) {

@@ -35,8 +35,7 @@ record PinnedGrants(@Nullable Grants grants, boolean hasEnded) {
     boolean hasEnded = false;
     for (int i = 0; i < entries.size(); i++) {
       RecordedGrants entry = entries.get(i);
-      if (base < entry.getSince()
-          || (i + 1 < entries.size() && base > entries.get(i + 1).getSince())) {
+      if (base < entry.getSince() || base > GrantHistory.getLastBase(entries, i)) {
         continue;
       }
       if (entry.getIsEnded() || base < horizon) {

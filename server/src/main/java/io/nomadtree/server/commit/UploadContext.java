@@ -8,7 +8,6 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
-import io.nomadtree.server.proto.RecordedGrants;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
@@ -102,7 +101,11 @@ record UploadContext(
   /** Returns what the device's pin recorded for {@code base}. */
   PinnedGrants getPinnedGrants(long base) {
     return PinnedGrants.find(
-        device, base, state.getCounters().getHorizon(), request.getGrants(), grants);
+        device == null ? null : GrantHistory.applyCursor(device, request),
+        base,
+        state.getCounters().getHorizon(),
+        request.getGrants(),
+        grants);
   }
 
   /** Returns the device record to store once all transactions have verdicts, or null. */
@@ -112,17 +115,15 @@ record UploadContext(
     }
     long clock = Math.max(state.getCounters().getClock(), request.getMinimumWatermark());
     long pin = device != null ? device.getPin() : request.getOldestBase() > 0 ? 0 : clock;
-    DeviceRecord.Builder updated = device != null ? device.toBuilder() : DeviceRecord.newBuilder();
+    DeviceRecord.Builder updated =
+        device != null
+            ? GrantHistory.applyCursor(device, request).toBuilder()
+            : DeviceRecord.newBuilder();
     updated.setPin(Math.max(pin, request.getOldestBase()));
-    if (request.getNeedsPin()
-        && (device == null
-            || device.getGrantsList().getLast().getIsEnded()
-            || !device.getGrantsList().getLast().getGrants().equals(request.getGrants()))) {
-      updated.addGrants(RecordedGrants.newBuilder().setSince(clock).setGrants(request.getGrants()));
+    if (request.getNeedsPin()) {
+      GrantHistory.recordGrants(updated, request, clock);
     }
-    while (updated.getGrantsCount() > 1 && updated.getGrants(1).getSince() < updated.getPin()) {
-      updated.removeGrants(0);
-    }
+    GrantHistory.removeEntriesBelowPin(updated);
     boolean hasChanged = !Objects.equals(updated.build(), device);
     if (hasChanged) {
       updated.setUpdatedAt(clock);

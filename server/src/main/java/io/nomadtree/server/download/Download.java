@@ -2,7 +2,6 @@ package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Chunks;
-import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
@@ -22,9 +21,6 @@ import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -91,19 +87,15 @@ public final class Download {
     this.services = services;
     subject = principal.subject();
     homeKey = request.getHomeKey();
-    registration = hashRegistration(principal, homeKey);
+    registration =
+        Grants.hashRegistration(subject, homeKey, Grants.toGrantSet(principal).toByteString());
     int requestedBytes = request.getPageBytes();
     // Powers of two, so that devices share cached pages.
     pageBytes =
         requestedBytes <= 0
             ? DEFAULT_PAGE_BYTES
             : Integer.highestOneBit(Math.clamp(requestedBytes, MIN_PAGE_BYTES, DEFAULT_PAGE_BYTES));
-    cursor =
-        request.getCursor().isEmpty()
-            ? null
-            : services
-                .signer()
-                .verify(TokenSigner.Purpose.CURSOR, request.getCursor(), CursorState.parser());
+    cursor = verifyCursor(services, request);
     resumed =
         request.getResumeToken().isEmpty()
             ? null
@@ -138,14 +130,18 @@ public final class Download {
                 resumed == null ? 0 : resumed.getTarget().getWatermark()));
   }
 
-  private static long hashRegistration(Principal principal, long homeKey) {
-    MessageDigest digest = Hashes.createSha256();
-    byte[] grants = Grants.toGrantSet(principal).toByteArray();
-    digest.update(
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(homeKey).putLong(grants.length).flip());
-    digest.update(grants);
-    return ByteBuffer.wrap(digest.digest(principal.subject().getBytes(StandardCharsets.UTF_8)))
-        .getLong();
+  /** Returns null if {@code request} has no cursor. Throws if this cluster did not issue it. */
+  public static @Nullable CursorState verifyCursor(ReadServices services, SyncRequest request) {
+    return request.getCursor().isEmpty()
+        ? null
+        : services
+            .signer()
+            .verify(TokenSigner.Purpose.CURSOR, request.getCursor(), CursorState.parser());
+  }
+
+  /** Returns the result of {@link #verifyCursor}. */
+  public @Nullable CursorState getRequestCursor() {
+    return cursor;
   }
 
   /** Returns whether the cursor proves that the home shard has recorded the pin and the grants. */

@@ -15,6 +15,7 @@ import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.Download;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.ScanService;
+import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
@@ -24,9 +25,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sync request on the node that accepted it: the upload goes to the home shard in bounded
@@ -47,6 +50,7 @@ final class Sync {
   private Epochs epochs = Epochs.INITIAL;
   private long knownPast;
   private long minimumWatermark;
+  private CursorState cursor = CursorState.getDefaultInstance();
   private int decidedCount;
   private boolean isRevoked;
 
@@ -103,6 +107,7 @@ final class Sync {
             : CompletableFuture.completedFuture(request)
                 .thenApply(_ -> new Download(services, principal, request))
                 .thenApply(created -> created.startProbes(!transactions.isEmpty()));
+    cursor = Objects.requireNonNullElse(findCursor(download), cursor);
     long highestTimestamp = Math.max(request.getMinimumWatermark(), request.getOldestBase());
     for (SyncInput.SerializedTransaction transaction : transactions) {
       highestTimestamp = Math.max(highestTimestamp, transaction.base());
@@ -129,6 +134,17 @@ final class Sync {
               ClusterClock.checkPast(request.getMinimumWatermark(), knownPast);
               return download.thenCompose(this::runDownload);
             });
+  }
+
+  /** Returns null if the request has no valid cursor. */
+  private @Nullable CursorState findCursor(CompletableFuture<Download> download) {
+    try {
+      return download.state() == Future.State.SUCCESS
+          ? download.resultNow().getRequestCursor()
+          : Download.verifyCursor(services, request);
+    } catch (NomadtreeException _) {
+      return null;
+    }
   }
 
   /**
@@ -171,6 +187,8 @@ final class Sync {
             .setSubject(principal.subject())
             .setGrants(Grants.toGrantSet(principal).toByteString())
             .setKnownPast(knownPast)
+            .setCursorRegistration(cursor.getRegistration())
+            .setCursorWatermark(cursor.getWatermark())
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getEpochOriginsList())
             .addAllFailedNonces(request.getFailedNoncesList())

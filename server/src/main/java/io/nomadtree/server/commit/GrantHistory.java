@@ -1,0 +1,83 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.proto.DeviceRecord;
+import io.nomadtree.server.proto.RecordedGrants;
+import io.nomadtree.server.proto.UploadRequest;
+import java.util.List;
+
+/**
+ * Maintains which bases each {@link RecordedGrants} of a device covers.
+ *
+ * <p>A download selects its watermark after the home shard has recorded its grants. A clone of the
+ * store, or a delayed request, can record other grants with a {@code since} below that watermark.
+ * The download's cursor names its grants and watermark, so the next request corrects the record.
+ */
+final class GrantHistory {
+  /** Exceeds the time from recording a download's grants to selecting its watermark. */
+  private static final long MAX_WATERMARK_DELAY = Timestamps.fromDurationMillis(600_000);
+
+  private GrantHistory() {}
+
+  /** Returns the highest base that the entry at {@code index} covers. */
+  static long getLastBase(List<RecordedGrants> entries, int index) {
+    return index + 1 == entries.size()
+        ? Long.MAX_VALUE
+        : Math.max(entries.get(index + 1).getSince(), entries.get(index).getProvenThrough());
+  }
+
+  /** Returns {@code device}, in which the grants of the request's cursor cover its watermark. */
+  static DeviceRecord applyCursor(DeviceRecord device, UploadRequest request) {
+    List<RecordedGrants> entries = device.getGrantsList();
+    long watermark = request.getCursorWatermark();
+    if (entries.size() == 1) {
+      return device;
+    }
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      RecordedGrants entry = entries.get(index);
+      if (!entry.getIsEnded()
+          && entry.getSince() <= watermark
+          && request.getCursorRegistration()
+              == Grants.hashRegistration(
+                  request.getSubject(), request.getHomeKey(), entry.getGrants())) {
+        return watermark <= getLastBase(entries, index)
+            ? device
+            : device.toBuilder()
+                .setGrants(index, entry.toBuilder().setProvenThrough(watermark))
+                .build();
+      }
+    }
+    return device;
+  }
+
+  /** Makes the request's grants cover the bases from {@code since} on, unless they are recorded. */
+  static void recordGrants(DeviceRecord.Builder device, UploadRequest request, long since) {
+    List<RecordedGrants> entries = device.getGrantsList();
+    // A delayed duplicate must not restore grants that a later request has replaced.
+    boolean isDelayed =
+        !entries.isEmpty() && request.getKnownPast() < entries.getLast().getReplacedPreviousAt();
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      RecordedGrants entry = entries.get(index);
+      if ((isDelayed || index == entries.size() - 1)
+          && !entry.getIsEnded()
+          && entry.getGrants().equals(request.getGrants())) {
+        return;
+      }
+    }
+    device.addGrants(
+        RecordedGrants.newBuilder()
+            .setSince(since)
+            .setGrants(request.getGrants())
+            .setReplacedPreviousAt(entries.isEmpty() ? 0 : request.getKnownPast()));
+  }
+
+  /** Removes the leading entries that no cursor can extend to the pin of {@code device}. */
+  static void removeEntriesBelowPin(DeviceRecord.Builder device) {
+    while (device.getGrantsCount() > 1
+        && getLastBase(device.getGrantsList(), 0) < device.getPin()
+        && device.getGrants(1).getReplacedPreviousAt() + MAX_WATERMARK_DELAY < device.getPin()) {
+      device.removeGrants(0);
+    }
+  }
+}
