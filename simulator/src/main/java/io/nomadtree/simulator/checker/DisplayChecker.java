@@ -181,11 +181,16 @@ final class DisplayChecker {
    * the author's own committed work, and the view must have had a reason not to display it.
    */
   private boolean isShown(Chain chain, Display display, Fact fact, Value value) {
+    Write lastWrite = tree.getHistory(fact).findLastWrite();
+    boolean isOwn = lastWrite != null && chain.isOwn(lastWrite);
+    // A view also lacks a field that it does not carry.
     if (display.getView().hasValue(fact, value)
-        && (!ModelValues.isAbsent(value) || chain.isReplayed() || display.isCarried(fact))) {
+        && (!ModelValues.isAbsent(value)
+            || isOwn
+            || chain.isReplayed()
+            || display.isCarried(fact))) {
       return true;
     }
-    Write lastWrite = tree.getHistory(fact).findLastWrite();
     if (chain.isReplayed()) {
       Write write = lastWrite == null ? tree.getNode(fact.nodeId()).getCreation() : lastWrite;
       return write.transaction().equals(chain.getEntry());
@@ -208,9 +213,7 @@ final class DisplayChecker {
       return true;
     }
     boolean isHidden =
-        !chain.getFailedPredecessors().isEmpty()
-            || !display.isCarried(fact)
-            || (lastWrite != null && chain.isOwn(lastWrite));
+        !chain.getFailedPredecessors().isEmpty() || !display.isCarried(fact) || isOwn;
     return isHidden
         && (reconstructView(chain, display).hasValue(fact, value)
             || (!display.isCarried(fact)

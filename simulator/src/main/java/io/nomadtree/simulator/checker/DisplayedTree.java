@@ -147,6 +147,13 @@ final class DisplayedTree {
     if (operation.hasMerge() && listLineage(merge.getInto()).contains(id)) {
       return;
     }
+    if (merge.getWithChildren()) {
+      // A copy replaces the failed work that the view has below a node which it lacks.
+      pairNodes(id, merge.getInto()).values().stream()
+          .filter(destination -> !destination.equals(merge.getInto()) && !isLive(destination))
+          .toList()
+          .forEach(destination -> removeNodes(listSubtree(destination)));
+    }
     List<ByteString> endedIds = listEndedNodes(operation, /* includesCopies= */ true);
     if (merge.getWithChildren()) {
       Map<ByteString, ByteString> destinations = pairNodes(id, merge.getInto());
@@ -162,7 +169,11 @@ final class DisplayedTree {
             }
           });
     }
-    values.keySet().removeIf(fact -> endedIds.contains(fact.nodeId()));
+    removeNodes(endedIds);
+  }
+
+  private void removeNodes(List<ByteString> ids) {
+    values.keySet().removeIf(fact -> ids.contains(fact.nodeId()));
   }
 
   private List<ByteString> listEndedNodes(Operation operation, boolean includesCopies) {
@@ -178,7 +189,11 @@ final class DisplayedTree {
               });
       return ids;
     }
-    ids.add(top);
+    return listSubtree(top);
+  }
+
+  private List<ByteString> listSubtree(ByteString top) {
+    List<ByteString> ids = new ArrayList<>(List.of(top));
     for (int i = 0; i < ids.size(); i++) {
       listChildren(ids.get(i)).stream().filter(child -> !child.equals(top)).forEach(ids::add);
     }
