@@ -49,6 +49,8 @@ that reopens its own parent.
 | **A lost order.** A failed delete hid a downloaded order, and a second delete by ID ended it | Displayed views, 8 in 10,000 seeds | Clause (a) at the effective base |
 | A delete discarded an unseen move that a failed move hid | Displayed views, 4 in 10,000 | The same |
 | **A lost update** behind pending work that a clone had committed | Displayed views, 1 in 40,000 | That work lowers the effective base |
+| **A lost order** behind a pending delete that commits: an ancestor had left its subtree, and a second delete by ID ended the order | A directed test, after a seed showed a hidden reference | A pending delete or merge lowers the effective base |
+| **A lost order** behind an own `mergeWithChildren` that combined a node in the view alone | A directed history for the checker | A delete of a node outside the view fails there |
 | An `expectChildren` that observed nothing passed behind an own `mergeWithChildren` | Displayed views | It fails there |
 | **A wrong replica**: a node that one commit inserted and moved, in a partial scope of a busy partition | Replica digests, 1 in 20,000 | The change index marks its first position |
 | `HISTORY_PRUNED` in place of `BASE_LOST`, which no device retries | Equality, 33 in 10,000 | A replay reads no predecessor |
@@ -65,7 +67,13 @@ reported orders whose cause was a decisive merge. The first check of copied valu
 happened to equal a displayed value. And I blamed the wrong replica on the storage of a retry's nodes, because
 its new parent was one.
 
-A [review](validation-review.md) then passed ten forged histories through, all by inputs that the checker trusted.
+Of 48 findings of the check of displayed views and of grants in a run of 615,000 conflict seeds and a part of the
+short histories, most were false alarms. The check did not know which nodes a view holds without fields, and it
+applied own merges to uncarried nodes. Each correction makes it accept more, so another model tried to fool it
+afterwards, and succeeded three times. The check is no longer short: it needs about 400 lines, and as many for
+its tree.
+
+A [review](validation-review.md) also passed ten forged histories through, all by inputs that the checker trusted.
 Of its two open points, a grant that was withdrawn before the base is now rejected. The views of conflict seeds 78
 and 472 differ from the tree in an ensured node that the view holds without its fields, which is a documented limit.
 An edit there observes nothing. Views are still trusted.
