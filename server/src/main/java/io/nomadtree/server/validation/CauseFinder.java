@@ -148,7 +148,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
           write -> {
             if (differing.isEmpty()
                 && history.differsFrom(write.fact, base)
-                && !(guard == GuardFailure.NAME_TAKEN && isNamedInView(write.fact))) {
+                && !(guard == GuardFailure.NAME_TAKEN && canMatchView(write.fact))) {
               differing.add(write);
             }
           });
@@ -186,12 +186,12 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         return createRefusal(guard, merge.writer(), merge.getEndedRoot());
       }
     }
-    List<OwnOperation> committed =
-        operations.stream()
-            .filter(own -> !chain.isCurrent(own) && isPossibleCause.test(own))
-            .toList();
-    return Stream.concat(committed.stream().filter(CauseFinder::isUnpredicted), committed.stream())
-        .findFirst()
+    return operations.stream()
+        .filter(own -> !chain.isCurrent(own) && isPossibleCause.test(own))
+        .max(
+            Comparator.comparing(CauseFinder::isUnpredicted)
+                .thenComparing(own -> isUnpredicted(own) && own.hasRunFallback())
+                .thenComparing(Comparator.naturalOrder()))
         .map(own -> createRefusal(guard, own.getWriter(), own.getSubject()))
         .orElse(null);
   }
@@ -200,9 +200,10 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     return own.isForwarded() || own.isMergeWithChildren() || own.hasUnexpectedOutcome(false);
   }
 
-  /** The view showed the own write there, which another chain can have made too. */
-  private boolean isNamedInView(Fact fact) {
-    return !chain.listOperationsInView(fact).isEmpty();
+  /** The view showed the base's value, or an own write that another chain can have made too. */
+  private boolean canMatchView(Fact fact) {
+    return !chain.listOperationsInView(fact).isEmpty()
+        || !history.differsFrom(fact, chain.getBase());
   }
 
   /** Returns the newest merge that forwarded {@code own}, if a refusal can name it. */

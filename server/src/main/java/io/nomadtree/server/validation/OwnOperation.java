@@ -44,6 +44,10 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
     return link.isForwarded(index);
   }
 
+  boolean hasRunFallback() {
+    return link.fallbackIndexes.contains(index);
+  }
+
   boolean isMergeWithChildren() {
     return getOperation().getMerge().getWithChildren();
   }
@@ -60,8 +64,7 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
     }
     boolean hasPrediction = add.hasPredictsFallback() || expect.hasPredictsFallback();
     return hasPrediction
-        ? link.fallbackIndexes.contains(index)
-            != (add.getPredictsFallback() || expect.getPredictsFallback())
+        ? hasRunFallback() != (add.getPredictsFallback() || expect.getPredictsFallback())
         : !isCurrent;
   }
 

@@ -147,6 +147,32 @@ class GuardsTest {
   }
 
   @Test
+  void namesNoRenameThatRestoredTheNameAtTheBase() {
+    NodeId holder = office.insert(acme, "draft");
+    rep.download();
+    office.commit(rename(holder, "orders"));
+    long secondBase = clock;
+    office.commit(rename(holder, "draft"));
+    office.commit(rename(holder, "orders"));
+    Verdict failed = rep.decide(ensure(acme, "orders"));
+    rep.base = secondBase;
+    assertThat(rep.decide(ensure(acme, "orders")).getDependsOn())
+        .isEqualTo(failed.getTransaction());
+  }
+
+  @Test
+  void namesTheUnpredictedFallbackThatRan() {
+    office.commit(set(bolt, 10, null));
+    NodeId order = rep.insert(acme, "order");
+    TransactionId sale =
+        rep.commit(
+            addOrSet(acme, set(order, 1, null), false), addOrSet(bolt, set(order, 2, null), true));
+    Verdict verdict = rep.decide(set(order, 3, 2));
+    assertRefused(verdict, GuardFailure.VALUE_CHANGED, sale);
+    assertThat(verdict.getConflict().getOperationIndex()).isEqualTo(0);
+  }
+
+  @Test
   void refusesEditOfValueThatPendingCommitOfCloneHid() {
     rep.commit(set(acme, 5, null));
     office.download();
@@ -312,6 +338,23 @@ class GuardsTest {
                 .setNode(node.toBytes())
                 .setField("count")
                 .setEquals(toValue(value)));
+  }
+
+  private static Operation.Builder addOrSet(
+      NodeId node, Operation.Builder fallback, boolean predictsFallback) {
+    Operation.Builder operation = add(node, -1);
+    operation
+        .getAddBuilder()
+        .setMin("0")
+        .addOtherwise(fallback.getSet())
+        .setPredictsFallback(predictsFallback);
+    return operation;
+  }
+
+  private static Operation.Builder rename(NodeId node, String name) {
+    Operation.Builder operation = Operation.newBuilder();
+    operation.getRenameBuilder().setNode(node.toBytes()).setName(name);
+    return operation;
   }
 
   private static Operation.Builder ensure(NodeId parent, String name) {

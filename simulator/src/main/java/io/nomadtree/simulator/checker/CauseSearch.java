@@ -181,7 +181,10 @@ final class CauseSearch {
       for (FactHistory history : tree.listHistories(fact)) {
         boolean differs =
             !ModelValues.areEqual(history.getValueAt(base), history.getValue())
-                && !(failure.kind() == GuardFailure.NAME_TAKEN && isNamedInView(fact));
+                && !(failure.kind() == GuardFailure.NAME_TAKEN
+                    && (isNamedInView(fact)
+                        || ModelValues.areEqual(
+                            history.getValueAt(chain.getBase()), history.getValue())));
         for (Version version : history.getVersionsAbove(base).reversed()) {
           if (isOtherChange(version) && isAdverse.test(fact, version)) {
             candidates.add(new Candidate(version.write(), differs));
@@ -267,8 +270,10 @@ final class CauseSearch {
         return createRefusal(List.of(merge));
       }
     }
-    return Stream.concat(
-            possibleCauses.stream().filter(CauseSearch::isUnpredicted), possibleCauses.stream())
+    return possibleCauses.stream()
+        .sorted(
+            Comparator.comparingInt(
+                own -> !isUnpredicted(own) ? 2 : own.getOutcome().runsFallback() ? 0 : 1))
         .filter(own -> isEarlierCommit(own.entry()))
         .findFirst()
         .map(own -> createRefusal(List.of(own.createWrite())))
