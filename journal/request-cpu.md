@@ -107,3 +107,30 @@ after checking in the change index that nothing lies in between.
 The first draft used the *first* watermark seen. That is wrong if it is the higher one: a reader can
 lack a commit above its own watermark, and would take two different states for one. The gain has not
 been measured on a large cluster, and concurrent misses still compute the same page.
+
+## The profile before requests become indexed bytes
+
+Nothing in this section has been built. It is one run for each column of `bench/run-nomadtree` at
+`b8987b5`, with 96 connections on 6 server cores of a virtual machine: 11.2 ms of CPU for each sync.
+The JIT compiler still took 10% of the samples after 40 s of warm-up.
+
+| Part | CPU, % | Allocation, % |
+|---|---|---|
+| `Chain.updateIndex`, for sets without an observed value | 3.4 | 10.0 |
+| The rest of the evaluation | 5.6 | 10.1 |
+| Parsing, checking and decoding | 2.7 | 12.0 |
+| Counting the request's objects before that | 0.5 | 0.0 |
+| Planning, and encoding locks and queries | 1.2 | 4.4 |
+| Decoding locks, and the lock table | 1.9 | 1.4 |
+| Reading facts, of which `tree` is about 6.9% of the CPU | 7.9 | 6.6 |
+| Decoding facts | 0.7 | 4.8 |
+| Encoding the decision, of which zstd is 1.1% of the CPU | 1.8 | 2.8 |
+| Garbage collection, of which page faults are 2.0% | 8.8 | |
+
+It suggests this order:
+
+1. `hasMispredicted` indexes every operation of the chain by fact, and reads only the misleading ones.
+   A separate index of those would skip most of that work. A contested edit takes the same path.
+2. Inserts are about two thirds of a request's messages. Their fields can stay bytes, with
+   `TransactionFormat` reading a view, and the chain parsing an operation only when a guard asks.
+3. Half of the lock table's time is in the look-ups and removals of its hash map.

@@ -35,3 +35,32 @@ needs no grant while a pin covers its base. The device gains nothing that the ol
 An expired pin keeps its record, so a base between the pin and the horizon shows that grants are gone.
 `devices retire` deleted the record. It now replaces the grants by one entry marked as ended, which
 covers the old bases until the pin passes them, also over several uploads.
+
+## Which grants cover a base
+
+Each recorded set of grants covered the bases from its `since` to the next one's. Long runs of seeds
+found three histories in which that was wrong:
+
+- In `full` 10048477 and 10282465, a store downloaded a watermark, and another copy of it recorded
+  other grants with a lower `since`. That value is the home shard's last logged timestamp, which can
+  be far below a watermark. After a withdrawal, work at that base was `NOT_AUTHORIZED`.
+- In 10238214, a request reached the home shard a quarter of a second late, after a later one with a
+  new token, and restored the old grants.
+
+| Option | Result |
+|---|---|
+| Take `since` from the present time | Not built. It leaves syncs that overlap, and clock skew |
+| Let replaced grants count until the pin passes them | Not built. A device could use a withdrawn grant for one more day of work |
+| Check the record again after selecting the watermark | Not built. It costs every sync a round trip |
+| **Extend an entry to the watermark of a signed cursor that names its grants** | Chosen. The cursor already had the hash, and a record with one entry costs nothing |
+
+A replaced entry now stays until the pin is ten minutes past its replacement, so that a clone cannot
+remove it before the cursor arrives. A request that was accepted before the last replacement records
+no grants that the record already has. One that is delayed on the device's own link looks like a
+clone's, and is recorded; its token is still valid then.
+
+Seed 10053390 showed that the rule was not monotonic: a merge into an own pending node committed with
+no grant on that node, and failed with a withdrawn one. The destination now adds no limit.
+
+A wrong guess: we first meant to exclude the copies of an own `mergeWithChildren` from the pending
+nodes. The limit to own writes already protects the copied values, and the contract includes them.
