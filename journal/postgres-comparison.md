@@ -52,3 +52,31 @@ Against PostgreSQL's later runs, that is 0.17 for steady and 0.22 for the storm.
 
 - A steady run lasts 15 s, so neither system reaches a steady state of vacuum, checkpoints or compaction.
 - The three replicas share one disk and the loopback interface.
+
+## A stricter comparison
+
+The steady runs lasted 15 s with 32 connections for both systems. That hid compaction, vacuum and checkpoints,
+and no run compared latency at equal load. Now a sweep selects each system's connection count, the steady phase
+lasts 120 s, and an open loop follows.
+
+- **One cluster for the sweep, the steady phase and the open loop.** A fresh copy for each step costs about a
+  minute of start, warm-up and checks. On one cluster, the open loop also inherits the steady phase's compaction
+  and vacuum. All three are in `LoadDriver`, so an earlier release can run them with its own load client.
+- **The peak is PostgreSQL's steady rate**, and not its best step of the sweep. 90% of a burst can exceed the
+  sustained rate, and the queue would then favor us.
+- **The storm reuses the steady count.** A sweep of storms would take a fresh copy for each count. The best count
+  for a storm may differ; that was not measured.
+- **Observed values.** `LeafHistory` gives each edit the hash that an SDK would record. Waiting for every upload
+  in progress on a leaf would serialize the key account's devices in the client, so it waits only for those sent
+  before the base was issued.
+
+A rehearsal, once, on a virtual machine with 6 server cores and 2 client cores, with steps of 2 s, a steady phase
+of 15 s, an open loop of 10 s at 385 syncs/s, and without the nodes' own warm-up:
+
+| | Sweep at 16, 32, 96, 192 | Steady syncs/s; CPU ms | Open-loop p99 ms | Storm syncs/s; CPU ms |
+|---|---|---|---|---|
+| PostgreSQL | 477, 449, 425, 473 | 427; 10.0 | 204 | 345; 15.1 |
+| nomadtree | 242, 292, 376, 331 | 496; 11.5 | 506 | 373; 15.4 |
+
+Steps of 2 s did not separate PostgreSQL's counts, and with the selected 16 it used only 4.3 of the 6 cores, so
+these ratios may favor us. The default step is 4 s. nomadtree was still compiling during its sweep.
