@@ -391,7 +391,10 @@ test.for([
     await ana.main.getByRole("article").getByText("Committed").waitFor();
     expect(await ana.main.innerText()).not.toContain("not applied");
   }
-  await ana.waitForTopBar("1 notice");
+  // The notice is stored before the outbox entry is removed. A reload in between would show both.
+  await expect
+    .poll(() => ana.page.getByRole("banner").locator(".badge").allInnerTexts())
+    .toEqual(action === "retry" ? ["1 notice", "All committed"] : ["1 notice"]);
   await ana.saveScreenshot(`${action}-account`);
   await ana.page.reload();
   await ana.openOutbox();
