@@ -5,7 +5,7 @@ import { join } from "node:path";
 import type { BrowserContext } from "playwright-core";
 import { afterAll, beforeAll, expect, inject, onTestFinished, test } from "vitest";
 import { launchChromium, openPageWithModule } from "../../test-support/chromium.js";
-import { createTemporaryDirectory } from "../../test-support/cluster.js";
+import { createTemporaryDirectory, issueToken, runCommand } from "../../test-support/cluster.js";
 import type { NodeId, TransactionId } from "../src/index.js";
 import {
   commitTransaction,
@@ -19,7 +19,8 @@ import type * as pageModule from "./page-module.js";
 
 declare const sdk: typeof pageModule;
 
-const { urls, token } = inject("cluster");
+const cluster = inject("cluster");
+const { urls } = cluster;
 let profileDirectory: string;
 let context: BrowserContext;
 
@@ -34,7 +35,11 @@ afterAll(async () => {
 });
 
 /** Opens a page with a device on the store that is named after `path`. It calls all nodes, so it needs CORS. */
-async function openTab({ path, acme }: { path: string; acme: NodeId }, nodeUrl = urls[0]) {
+async function openTab(
+  { path, acme }: { path: string; acme: NodeId },
+  nodeUrl = urls[0],
+  token = cluster.token,
+) {
   const module = new URL("page-module.ts", import.meta.url);
   const page = await openPageWithModule(context, nodeUrl, module, "sdk");
   onTestFinished(() => page.close());
@@ -213,19 +218,50 @@ test("saves orders after a download or other data has filled the quota, also in 
   expect(await tab.evaluate(({ total }) => total)).toBe("201");
 });
 
-test("resetCache erases the replica from the browser's files", async () => {
+test.for(["resetCache", "a revocation"])(
+  "%s erases the replica from the browser's files",
+  async (cause) => {
+    const tree = await createTree();
+    const secret = createSecret();
+    await commitTransaction(tree.office, (tx) => tx.set(tree.bolt, "terms", secret));
+    const subject = `ana${tree.path}`;
+    const token = await issueToken(cluster, subject, "--write", tree.path);
+    const { tab, sync } = await openTab(tree, urls[0], token);
+    await sync();
+    const listFiles = () =>
+      listFilesWithText(join(profileDirectory, "Default", "IndexedDB"), secret);
+    expect(await listFiles()).not.toEqual([]);
+
+    if (cause === "resetCache") {
+      await tab.evaluate(({ device }) => device.resetCache());
+    } else {
+      await runCommand("devices", "revoke", subject, "--cluster", cluster.directory);
+      await expect(sync()).rejects.toThrow(/revoked/);
+    }
+
+    expect(await tab.evaluate(({ total }) => total)).toBeUndefined();
+    // The browser rewrites its files in the background.
+    await expect.poll(listFiles, { timeout: 30_000 }).toEqual([]);
+  },
+);
+
+test("queued work in a shared store commits only as the subject that made it", async () => {
   const tree = await createTree();
-  const secret = createSecret();
-  await commitTransaction(tree.office, (tx) => tx.set(tree.bolt, "terms", secret));
-  const { tab, sync } = await openTab(tree);
-  await sync();
-  const listFiles = () => listFilesWithText(join(profileDirectory, "Default", "IndexedDB"), secret);
-  expect(await listFiles()).not.toEqual([]);
+  const openTabAs = async (name: string) =>
+    openTab(tree, urls[0], await issueToken(cluster, name + tree.path, "--write", tree.path));
+  const ana = await openTabAs("ana");
+  await ana.sync();
+  const anasOrder = await ana.tab.evaluate(({ addOne }) => addOne());
+  await ana.page.close();
 
-  await tab.evaluate(({ device }) => device.resetCache());
+  const ben = await openTabAs("ben");
+  expect((await ben.sync()).verdicts).toEqual([]);
+  expect(await ben.tab.evaluate(({ total }) => total)).toBe("0");
 
-  // The browser rewrites its files in the background.
-  await expect.poll(listFiles, { timeout: 30_000 }).toEqual([]);
+  const { verdicts } = await (await openTabAs("ana")).sync();
+  expect(verdicts).toMatchObject([{ transaction: anasOrder, status: "committed" }]);
+  const result = await tree.office.server.findTransactions({ id: anasOrder }).next();
+  expect(result.value).toMatchObject({ author: `ana${tree.path}` });
 });
 
 test("continues as a new store after the browser has cleared the site's data", async () => {
