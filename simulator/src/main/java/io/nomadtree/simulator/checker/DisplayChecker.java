@@ -203,8 +203,7 @@ final class DisplayChecker {
       return true;
     }
     // An own delete or merge can hide a value in the view, and leave it in place at its commit.
-    if (chain.listOwnOperations().stream()
-            .anyMatch(own -> ModelOperations.isEnding(own.getOperation()))
+    if (isHiddenByOwnEnding(chain, display, fact)
         && (reconstructWithoutEndings(chain, display).hasValue(fact, value)
             || display
                 .reconstructView(
@@ -225,17 +224,36 @@ final class DisplayChecker {
                                 .hasValue(fact, value))));
   }
 
+  /** Returns whether an own delete or merge can have changed what the view has for {@code fact}. */
+  private static boolean isHiddenByOwnEnding(Chain chain, Display display, Fact fact) {
+    Predicate<Operation> isNoEnding = own -> !ModelOperations.isEnding(own);
+    if (chain.listOwnOperations().stream().allMatch(own -> isNoEnding.test(own.getOperation()))) {
+      return false;
+    }
+    return !display.getView().isLive(fact.nodeId())
+        || !display.isCarried(fact)
+        || Stream.of(chain.getBase(), chain.getEffectiveBase())
+            .anyMatch(
+                base ->
+                    !display
+                        .reconstructView(base, true, _ -> true)
+                        .hasValue(
+                            fact, display.reconstructView(base, true, isNoEnding).getValue(fact)));
+  }
+
   /** An uncarried node counts as shown where the base and the author's own work put it. */
   private boolean isUncarriedLoss(Chain chain, Display display, ByteString id) {
     Operation operation = chain.getOperation();
     if (chain.isReplayed()) {
       return tree.getNode(id).getCreation().transaction().equals(chain.getEntry());
     }
+    boolean wasToBeMovedOut = isBelowFailedExpansion(chain, id);
     // A namesake that the device did not carry was never shown as a duplicate.
     return (!operation.getMerge().getWithChildren() || id.equals(operation.getMerge().getNode()))
         && !display.isCarried(Fact.ofExistence(id))
         // No view can show what an own mergeWithChildren does with uncarried nodes.
-        && Stream.<Predicate<Operation>>of(_ -> true, own -> !own.getMerge().getWithChildren())
+        && Stream.<Predicate<Operation>>of(
+                _ -> true, own -> !own.getMerge().getWithChildren() || wasToBeMovedOut)
             .map(isApplied -> display.reconstructView(chain.getBase(), true, isApplied))
             .anyMatch(state -> listNodeIds(state.listLosses(operation)).contains(id));
   }
@@ -250,12 +268,34 @@ final class DisplayChecker {
             .takeWhile(step -> !step.equals(topId))
             .map(step -> Fact.of(step, Aspect.PARENT))
             .collect(Collectors.toSet());
+    // Another device can have ensured the same ID again.
+    boolean isKnown =
+        tree.getNode(id).getCreation().getTimestamp() <= chain.getEffectiveBase()
+            || chain.isOwn(tree.getNode(id).getCreation())
+            || chain.listOwnOperations().stream()
+                .anyMatch(
+                    own -> own.getOperation().hasEnsure() && own.getOutcome().nodeId().equals(id));
     return !chain.isReplayed()
+        && isKnown
         && chain.findFailedWriter(parents, Operation::hasMove) == null
+        && !isBelowFailedExpansion(chain, id)
         && !display.getView().isLive(topId)
         && !display.getView().isLive(id)
         && Stream.of(reconstructView(chain, display), reconstructWithoutEndings(chain, display))
             .anyMatch(state -> listNodeIds(state.listLosses(operation)).contains(id));
+  }
+
+  /** Returns whether a failed mergeWithChildren named a node between this and the named one. */
+  private boolean isBelowFailedExpansion(Chain chain, ByteString id) {
+    ByteString topId = ModelOperations.listNamedNodes(chain.getOperation()).getFirst();
+    Set<Fact> ancestors =
+        tree.getNode(id).listLineage().stream()
+            .map(ModelNode::getId)
+            .takeWhile(step -> !step.equals(topId))
+            .skip(1)
+            .map(Fact::ofExistence)
+            .collect(Collectors.toSet());
+    return chain.findFailedWriter(ancestors, own -> own.getMerge().getWithChildren()) != null;
   }
 
   /** Returns the view that the author would have had without the predecessors that failed. */
