@@ -247,6 +247,32 @@ class AuthorizationTest {
   }
 
   @Test
+  void ownPendingDestinationGivesNoGrantOnTheMovedNode() {
+    syncAcme();
+    rep.recorder.recordCredentials(Credentials.newBuilder().setAuthor("rep").build());
+    ByteString order = rep.commit(insert(ACME_ORDERS, "")).getNodeId(0);
+    rep.commit(move(ACME_NOTE, order));
+    scenario.assertViolates(Promise.ACCESS_CONTROL, "NOT_AUTHORIZED");
+  }
+
+  @Test
+  void copyOfOwnMergeGivesNoGrantOnTheCopiedFields() {
+    office.commit(set(ACME_ORDERS, "count", 3));
+    rep.sync(
+        ACME_ALONE,
+        scenario.getLastTimestamp(),
+        createAcmeReplica(createField("phone", "1"), createField("stock", 10)));
+    rep.advanceBase();
+    ByteString survivor = rep.commit(insert(WEST, "survivor")).getNodeId(0);
+    rep.commit(Operations.mergeWithChildren(ACME, survivor));
+    rep.recorder.recordCredentials(Credentials.newBuilder().setAuthor("rep").build());
+    scenario.assertPasses();
+
+    rep.commit(set(Scenario.getEnsuredId(survivor, "orders"), "count", 0));
+    scenario.assertViolates(Promise.ACCESS_CONTROL, "NOT_AUTHORIZED");
+  }
+
+  @Test
   void reportsCommitUnderGrantThatWasWithdrawnBeforeBase() {
     syncAcme();
     rep.recorder.recordCredentials(

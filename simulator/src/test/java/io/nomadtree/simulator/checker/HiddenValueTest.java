@@ -62,6 +62,16 @@ class HiddenValueTest {
   }
 
   @Test
+  void ownWriteDoesNotShowALaterRemovalOfAnUncarriedField() {
+    rep.evictEast();
+    rep.commit(set(BOLT, "phone", "2"));
+    office.advanceBase();
+    office.commit(set(BOLT, "phone", null));
+    rep.commit(set(BOLT, "phone", "4"));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
   void reportsDeleteByIdOfARescuedNodeWithAnUnseenField() {
     var pending = rep.save(delete(WEST));
     office.commit(move(ACME, EAST), set(ACME, "phone", "3"));
