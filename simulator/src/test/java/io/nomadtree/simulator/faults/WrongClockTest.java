@@ -42,7 +42,7 @@ final class WrongClockTest extends FaultTestBase {
     token =
         cluster
             .getTokenIssuer()
-            .issueToken(Principal.createAdministrator("auditor"), EIGHTY_YEARS.multipliedBy(2));
+            .issueToken(Principal.createAdministrator("office"), EIGHTY_YEARS.multipliedBy(2));
     clocks = new FakeClocks(cluster);
     restartNodes();
   }
@@ -73,7 +73,7 @@ final class WrongClockTest extends FaultTestBase {
 
   @Test
   void clusterThatRanAheadGetsTrueDatesAgain() throws Exception {
-    office.setToken(Principal.createAdministrator("auditor"), token);
+    office.setToken(Principal.createAdministrator("office"), token);
     clocks.setAllOffsets(EIGHTY_YEARS);
     long nextDecade =
         Timestamps.fromUnixMillis(Instant.now().plus(Duration.ofDays(3650)).toEpochMilli());
