@@ -1,6 +1,7 @@
 package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
@@ -110,9 +111,7 @@ public final class Chain {
 
     private boolean hasEnding() {
       if (hasEnding == null) {
-        hasEnding =
-            transaction.getOperationsList().stream()
-                .anyMatch(operation -> operation.hasDelete() || operation.hasMerge());
+        hasEnding = transaction.getOperationsList().stream().anyMatch(Chain::isEnding);
       }
       return hasEnding;
     }
@@ -246,6 +245,30 @@ public final class Chain {
       }
     }
     return effectiveBase;
+  }
+
+  /**
+   * Returns the last own delete or merge that has hidden a later download from the view, or null.
+   */
+  @Nullable OwnOperation findLastHidingEnding() {
+    requireOperationsAfter(getBase());
+    for (Link link : links.reversed()) {
+      if (link.timestamp <= getBase()) {
+        break;
+      }
+      if (link.failure == null && link.base < getBase() && link.hasEnding()) {
+        int index = link.transaction.getOperationsCount() - 1;
+        while (!isEnding(link.transaction.getOperations(index))) {
+          index--;
+        }
+        return new OwnOperation(link, index);
+      }
+    }
+    return null;
+  }
+
+  private static boolean isEnding(Operation operation) {
+    return operation.hasDelete() || operation.hasMerge();
   }
 
   /** Returns the oldest of the failed pending predecessors with the lowest effective base. */

@@ -149,6 +149,7 @@ record DiscardGuard(
     if (cause == null && (observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING))) {
       // That merge can have ended the node in the view alone, and shown its children elsewhere.
       cause = chain.findLastDivergent(OwnOperation::isMergeWithChildren);
+      cause = cause == null ? chain.findLastHidingEnding() : cause;
     }
     if (cause != null) {
       throw new FailedGuard(GUARD, problem, cause);

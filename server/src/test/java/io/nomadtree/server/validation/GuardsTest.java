@@ -31,6 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the guards and the search for a cause on a tree in memory, with operations built by hand.
@@ -181,8 +183,9 @@ class GuardsTest {
     assertRefused(rep.decide(set(acme, 0, 5)), GuardFailure.VALUE_CHANGED, hidden);
   }
 
-  @Test
-  void refusesDeleteOfOrderThatCommittedPendingDeleteHid() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 0})
+  void refusesDeleteOfOrderThatCommittedDeleteHid(int pendingCount) {
     NodeId region = office.insert(acme, "region");
     NodeId site = office.insert(region, "site");
     rep.download();
@@ -194,6 +197,7 @@ class GuardsTest {
             .setMove(Move.newBuilder().setNode(region.toBytes()).setParent(bolt.toBytes())));
     rep.commit(hiding);
     rep.base = secondBase;
+    rep.pendingCount = pendingCount;
     // The view shows the site as ended, so the second delete observes nothing.
     Verdict verdict =
         rep.decide(Operation.newBuilder().setDelete(Delete.newBuilder().setNode(site.toBytes())));

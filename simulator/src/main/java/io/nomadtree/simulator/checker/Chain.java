@@ -236,6 +236,15 @@ final class Chain {
         .orElse(null);
   }
 
+  /** Returns the newest own delete or merge that spans the download of the base, or null. */
+  @Nullable OwnOperation findHidingEnding() {
+    return listOwnOperations().stream()
+        .filter(own -> !own.hasFailed() && ModelOperations.isEnding(own.getOperation()))
+        .filter(own -> own.entry().getBase() < getBase() && own.entry().getTimestamp() > getBase())
+        .findFirst()
+        .orElse(null);
+  }
+
   boolean hasOwnExpansion() {
     return findOwnExpansion() != null;
   }

@@ -148,6 +148,11 @@ final class TransactionEntry {
     return effectiveBase;
   }
 
+  /** Returns its base in the epoch of its verdict. */
+  long getBase() {
+    return base;
+  }
+
   void setBases(long newBase, long newEffectiveBase) {
     base = newBase;
     effectiveBase = newEffectiveBase;
