@@ -1,8 +1,10 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,7 +61,7 @@ final class Replay {
       }
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
-      entry.setBases(chain.getBase(), chain.getEffectiveBase());
+      entry.setBases(chain.getBase(), getStoredEffectiveBase(chain));
       checkBase(chain);
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);
@@ -122,6 +124,22 @@ final class Replay {
     }
     long base = Math.min(transaction.getBase(), history.getSharedTimestamp(transaction.getEpoch()));
     return Math.max(base, predecessor == null ? 0 : predecessor.getTimestamp());
+  }
+
+  /** The server cannot tell whether a pruned predecessor has lowered the effective base. */
+  private static long getStoredEffectiveBase(Chain chain) {
+    Verdict verdict = chain.getEntry().getVerdict();
+    if (verdict.getError().getCode() != ErrorCode.HISTORY_PRUNED || verdict.hasDependsOn()) {
+      return chain.getEffectiveBase();
+    }
+    long highestBase =
+        chain.getFailedPredecessors().stream()
+            .mapToLong(TransactionEntry::getEffectiveBase)
+            .reduce(chain.getBase(), Math::min);
+    return Math.clamp(
+        verdict.hasEffectiveBase() ? verdict.getEffectiveBase() : highestBase,
+        chain.getEffectiveBase(),
+        highestBase);
   }
 
   private void checkBase(Chain chain) {

@@ -81,8 +81,9 @@ final class Verdicts {
     if (verdict.hasError() && !verdict.hasDependsOn()) {
       switch (code) {
         case GUARD_FALSE_AT_BASE, BASE_LOST -> {}
-        case NOT_AUTHORIZED, NOT_FOUND, HISTORY_PRUNED, UNSUPPORTED_VERSION ->
-            result.clearGuardFailure();
+        // Its effective base depends on which predecessors have lost their operations.
+        case HISTORY_PRUNED -> result.clearGuardFailure().clearEffectiveBase();
+        case NOT_AUTHORIZED, NOT_FOUND, UNSUPPORTED_VERSION -> result.clearGuardFailure();
         default -> result.clearGuardFailure().clearOperationIndex();
       }
     }
