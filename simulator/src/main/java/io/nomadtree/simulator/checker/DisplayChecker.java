@@ -182,7 +182,11 @@ final class DisplayChecker {
    */
   private boolean isShown(Chain chain, Display display, Fact fact, Value value) {
     Write lastWrite = tree.getHistory(fact).findLastWrite();
-    boolean isOwn = lastWrite != null && chain.isOwn(lastWrite);
+    if (lastWrite == null) {
+      // Nobody has ever written the field.
+      return true;
+    }
+    boolean isOwn = chain.isOwn(lastWrite);
     // A view also lacks a field that it does not carry.
     if (display.getView().hasValue(fact, value)
         && (!ModelValues.isAbsent(value)
@@ -192,12 +196,10 @@ final class DisplayChecker {
       return true;
     }
     if (chain.isReplayed()) {
-      Write write = lastWrite == null ? tree.getNode(fact.nodeId()).getCreation() : lastWrite;
-      return write.transaction().equals(chain.getEntry());
+      return lastWrite.transaction().equals(chain.getEntry());
     }
     // The author named this parent, although the move can have formed a cycle in the view.
-    if (lastWrite != null
-        && lastWrite.kind() == OperationKind.MOVE
+    if (lastWrite.kind() == OperationKind.MOVE
         && chain.isOwn(lastWrite)
         && !chain.getOwnOperation(lastWrite).getOutcome().isForwarded()) {
       return true;
