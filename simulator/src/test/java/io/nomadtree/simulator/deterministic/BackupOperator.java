@@ -100,7 +100,8 @@ final class BackupOperator {
     return horizon;
   }
 
-  void restoreBackup(Backup backup) {
+  /** Returns the origin of the new epoch. */
+  EpochOrigin restoreBackup(Backup backup) {
     EpochOrigin.Builder origin =
         EpochOrigin.newBuilder()
             .setEpoch(random.nextInt(2, Integer.MAX_VALUE))
@@ -111,6 +112,7 @@ final class BackupOperator {
             .setBeginRestore(backup.epochs.getState().toBuilder().addOrigins(origin)));
     backup.pages.forEach(page -> runStep(BackupRequest.newBuilder().setRestorePage(page)));
     runStep(BackupRequest.newBuilder().setFinishRestore(backup.horizon));
+    return origin.build();
   }
 
   /** Leaves out the end of each node, which can lie after a backup. */

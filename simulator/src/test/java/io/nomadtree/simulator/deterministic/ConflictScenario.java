@@ -99,8 +99,7 @@ final class ConflictScenario {
         backup = new BackupOperator(simulation, cluster).createBackup();
       } else if (step == restoreStep) {
         startCluster(/* isRestoreTarget= */ true);
-        new BackupOperator(simulation, cluster).restoreBackup(backup);
-        fleet.switchCluster(simulation, cluster);
+        fleet.restoreBackup(backup, simulation, cluster);
       }
       SimulatedDevice device = devices.get(random.nextInt(devices.size()));
       if (random.nextInt(100) < syncPercent) {

@@ -123,8 +123,7 @@ final class ResendScenario {
 
   private void restoreBackup(BackupOperator.Backup backup) {
     startCluster(/* isRestoreTarget= */ true);
-    new BackupOperator(simulation, cluster).restoreBackup(backup);
-    fleet.switchCluster(simulation, cluster);
+    fleet.restoreBackup(backup, simulation, cluster);
     for (int step = random.nextInt(30); step > 0; step--) {
       pick(devices).startSync(0.05);
       simulation.runFor(random.nextInt(1 << random.nextInt(12)));

@@ -132,8 +132,7 @@ final class RestoreScenario {
 
     allowPrunedBases(restored.content.horizon());
     startCluster(true);
-    backupOperator.restoreBackup(restored.content);
-    fleet.switchCluster(simulation, cluster);
+    fleet.restoreBackup(restored.content, simulation, cluster);
     assertThat(backupOperator.readTree(WHOLE_TREE)).isEqualTo(restored.tree);
     assertThat(backupOperator.listVerdicts(Long.MAX_VALUE)).isEqualTo(restored.verdicts);
     simulation.runFor(1000);

@@ -119,8 +119,7 @@ abstract class ScriptedTestBase {
   final void restoreBackup(BackupOperator.Backup backup) {
     simulation = new Simulation(simulation.getRandom().nextLong());
     cluster = new SimulatedCluster(simulation, 3, 3, getRetention(), /* isRestoreTarget= */ true);
-    new BackupOperator(simulation, cluster).restoreBackup(backup);
-    fleet.switchCluster(simulation, cluster);
+    fleet.restoreBackup(backup, simulation, cluster);
   }
 
   /** Queues a transaction of the rep. */

@@ -3,7 +3,9 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
@@ -33,8 +35,20 @@ final class SimulatedFleet {
     coverage = cluster.getCoverage();
   }
 
-  /** Restarts every device, and aims it at a restored cluster. The former one stops for good. */
-  void switchCluster(Simulation newSimulation, SimulatedCluster newCluster) {
+  /**
+   * Restores {@code backup} into {@code newCluster}, and restarts every device against it. The
+   * former cluster stops for good.
+   */
+  void restoreBackup(
+      BackupOperator.Backup backup, Simulation newSimulation, SimulatedCluster newCluster) {
+    EpochOrigin origin = new BackupOperator(newSimulation, newCluster).restoreBackup(backup);
+    // Devices can get verdicts in an epoch without completing a download that names its origin.
+    history
+        .openDevice(
+            "operator-" + origin.getEpoch(),
+            SimulatedDevice.toCredentials(SimulatedCluster.OPERATOR))
+        .recordEpoch(
+            SyncEnd.newBuilder().setEpoch(origin.getEpoch()).addEpochOrigins(origin).build());
     simulation = newSimulation;
     cluster = newCluster;
     devices.forEach(device -> device.switchCluster(newSimulation, newCluster));
