@@ -130,7 +130,9 @@ final class RestoreScenario {
         .forEach(entry -> failedIds.add(entry.transaction().getId()));
     restored.verdicts.forEach(verdict -> failedIds.remove(verdict.getTransaction()));
 
-    allowPrunedBases(restored.content.horizon());
+    if (!retention.equals(RetentionPolicy.DEFAULT)) {
+      allowPrunedBases(restored.content.horizon());
+    }
     startCluster(true);
     fleet.restoreBackup(restored.content, simulation, cluster);
     assertThat(backupOperator.readTree(WHOLE_TREE)).isEqualTo(restored.tree);
@@ -204,7 +206,8 @@ final class RestoreScenario {
     fleet.drainAll();
     List<Verdict> verdicts = backupOperator.listVerdicts(Long.MAX_VALUE);
     List<Verdict> known = listEntries().stream().map(OutboxEntry::verdict).toList();
-    assertThat(verdicts).containsAll(known);
+    assertThat(known).doesNotHaveDuplicates();
+    assertThat(verdicts).doesNotHaveDuplicates().containsAll(known);
     // The differences between the clusters' clocks can add up to more than a device's retention.
     long expiredTimestamp =
         fleet.getEvents().stream()
