@@ -79,4 +79,19 @@ class HiddenValueTest {
     rep.commit(delete(ACME));
     scenario.assertLoses("discards");
   }
+
+  @Test
+  void fieldThatOnlyAnInsertWroteCountsAsWritten() {
+    var reference = Operations.createField("terms", Operations.createLiveReference(TERMS));
+    office.commit(insert(WEST, "account", reference));
+    rep.commit(delete(TERMS));
+    scenario.assertLoses("ends the target of");
+  }
+
+  @Test
+  void fieldThatOnlyAMergeCopiedCountsAsWritten() {
+    office.commit(set(ACME_ORDERS, "count", 3), mergeWithChildren(ACME, BOLT));
+    rep.commit(ensure(BOLT, "orders"), set(Scenario.getEnsuredId(BOLT, "orders"), "count", 0));
+    scenario.assertLoses("overwrites");
+  }
 }
