@@ -256,7 +256,7 @@ public final class Chain {
       if (link.timestamp <= getBase()) {
         break;
       }
-      if (link.failure == null && link.base < getBase() && link.hasEnding()) {
+      if (hidesDownload(link)) {
         int index = link.transaction.getOperationsCount() - 1;
         while (!isEnding(link.transaction.getOperations(index))) {
           index--;
@@ -265,6 +265,28 @@ public final class Chain {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the timestamp above which own work can have hidden a write from the view. It is below
+   * the effective base if the device already had the verdict of a delete or merge that did so.
+   */
+  long getOldestHiddenTimestamp() {
+    loadWhile(oldest -> oldest.timestamp > getBase());
+    long timestamp = lastPrunedTimestamp > getBase() ? 0 : getEffectiveBase();
+    for (Link link : links) {
+      if (link.base >= getBase()) {
+        break;
+      }
+      if (link.timestamp > getBase() && hidesDownload(link)) {
+        timestamp = Math.min(timestamp, link.base);
+      }
+    }
+    return timestamp;
+  }
+
+  private boolean hidesDownload(Link link) {
+    return link.failure == null && link.base < getBase() && link.hasEnding();
   }
 
   private static boolean isEnding(Operation operation) {

@@ -185,6 +185,27 @@ class GuardsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 0})
+  void refusesDeleteOfTargetOfReferenceThatCommittedDeleteHid(int pendingCount) {
+    NodeId region = office.insert(acme, "region");
+    NodeId site = office.insert(region, "site");
+    NodeId product = office.insert(bolt, "product");
+    rep.download();
+    Operation.Builder hiding = delete(acme);
+    Operation.Builder reference = set(site, 0, null);
+    reference.getSetBuilder().setValue(Values.ofLiveReference(product));
+    office.commit(reference);
+    long secondBase = clock;
+    office.commit(
+        Operation.newBuilder()
+            .setMove(Move.newBuilder().setNode(region.toBytes()).setParent(bolt.toBytes())));
+    rep.commit(hiding);
+    rep.base = secondBase;
+    rep.pendingCount = pendingCount;
+    assertThat(rep.decide(delete(product)).getGuardFailure()).isEqualTo(GuardFailure.UNSEEN_CHANGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 0})
   void refusesDeleteOfOrderThatCommittedDeleteHid(int pendingCount) {
     NodeId region = office.insert(acme, "region");
     NodeId site = office.insert(region, "site");

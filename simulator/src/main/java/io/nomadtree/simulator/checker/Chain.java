@@ -238,11 +238,15 @@ final class Chain {
 
   /** Returns the newest own delete or merge that spans the download of the base, or null. */
   @Nullable OwnOperation findHidingEnding() {
+    return listHidingEndings().stream().findFirst().orElse(null);
+  }
+
+  /** Returns them all, newest first. */
+  List<OwnOperation> listHidingEndings() {
     return listOwnOperations().stream()
         .filter(own -> !own.hasFailed() && ModelOperations.isEnding(own.getOperation()))
         .filter(own -> own.entry().getBase() < getBase() && own.entry().getTimestamp() > getBase())
-        .findFirst()
-        .orElse(null);
+        .toList();
   }
 
   boolean hasOwnExpansion() {

@@ -57,9 +57,17 @@ final class DiscardGuard {
 
   /** Returns the first clause that fails, or null. */
   @Nullable FailedGuard findFailure() {
-    List<Fact> references = listUnseenReferences();
+    List<Fact> references = listUnseenReferences(chain.getEffectiveBase());
     if (!references.isEmpty()) {
       return FailedGuard.of(GuardFailure.UNSEEN_CHANGE, references);
+    }
+    // Only a remaining reference has read the history so far.
+    for (Chain.OwnOperation hiding :
+        readsHistory ? chain.listHidingEndings() : List.<Chain.OwnOperation>of()) {
+      if (!listUnseenReferences(Math.min(hiding.entry().getBase(), chain.getEffectiveBase()))
+          .isEmpty()) {
+        return FailedGuard.ofOwnCause(Objects.requireNonNull(chain.findHidingEnding()));
+      }
     }
     if (getObservedHash().equals(ModelHashes.hashLosses(losses))) {
       return null;
@@ -102,7 +110,7 @@ final class DiscardGuard {
   }
 
   /** Returns the newest of the remaining references to ended nodes that are not unchanged. */
-  private List<Fact> listUnseenReferences() {
+  private List<Fact> listUnseenReferences(long base) {
     NavigableMap<Write, List<Fact>> factsByWrite = new TreeMap<>(Write.COMMIT_ORDER);
     for (ModelNode node : endedNodes) {
       for (Fact fact : tree.listReferences(node)) {
@@ -110,7 +118,7 @@ final class DiscardGuard {
           continue;
         }
         readsHistory = true;
-        if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
+        if (!chain.isUnchanged(fact, base)) {
           Write write = Objects.requireNonNull(tree.getHistory(fact).findLastWrite());
           factsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(fact);
         }
