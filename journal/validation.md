@@ -55,3 +55,26 @@ authorized at the order's base after a download had evicted the account. Authori
   block that reserves the IDs. Retries are rare, so their larger size does not matter.
 - **One operation writes several versions.** A merge can create a copy, fill its fields and move children under it,
   all with one operation index. Comparisons with a node's creator therefore include equality.
+
+## A reference that an own delete hid
+
+A delete hides its subtree from the view, also what a later download brings there. While it is pending, it lowers the
+effective base. Once the device has its verdict it does not, although it stays in the view until the next download. If
+the referrer had left that subtree, a second delete could end the target of a reference that nobody was shown. No seed
+found this. It came from reasoning about the neighbouring order loss, and a directed test then reproduced it.
+
+| Option | Result |
+|---|---|
+| Lower the effective base for every ending in the view | One rule, and it would replace the last sentence of clause (c). But every overwrite would load stored predecessors, and could need history below the pin. Not tried |
+| Lower it for the references of a delete or merge only | Chosen. 1,500 conflict seeds pass |
+| Keep a delete out of the view once a download shows that its subtree has changed | Not tried. It removes the cause, but only for new SDKs |
+
+This is the third clause for what an own ending hides, so the first or the last option is probably the right rule.
+
+## Causes that touched an order
+
+In about 900,000 seeds, 40 refusals of orders named an operation whose result the view had shown. Each order had to fail; only the
+explanation was poor. One general rule, to skip every fact that has the value which the author expected, passed
+26 of the 28 seeds that were tried. It was dropped for narrower preferences, because each broken bound would have
+needed another round for the value at the base, and shared counter locks would have loosened the checker. Putting all of step 2
+before undone writes, for a forwarded own move, changed two correct causes in `MergeScriptTest`, and was dropped too.
