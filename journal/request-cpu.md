@@ -134,3 +134,13 @@ It suggests this order:
 2. Inserts are about two thirds of a request's messages. Their fields can stay bytes, with
    `TransactionFormat` reading a view, and the chain parsing an operation only when a guard asks.
 3. Half of the lock table's time is in the look-ups and removals of its hash map.
+
+The new validation was compared with `f144a83` on a saturated storm of 5,000 devices, with 5 server
+cores and 3 for the devices, in the order old, old, new, new, old, new. Every run passed the checker
+with the same counts of commits and refusals. The medians of the CPU are equal, but the old version's
+runs differ by a fifth, so a small loss would not show.
+
+| Version | Server CPU ms for each sync | Syncs/s |
+|---|---|---|
+| `f144a83` | 27.2, 32.1, 33.2 | 166, 138, 133 |
+| `c7d2900` | 31.4, 33.0, 32.1 | 141, 133, 131 |
