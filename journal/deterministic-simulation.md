@@ -375,3 +375,45 @@ between them is read from a second device on a prefix of the outbox. The product
 `SmallHistory` starts a new cluster for each history. Sharing one would be cheaper, but a profile put the
 start at a small part of the cost. Most entries contain an operation that the SDK rejects, so rejected
 prefixes are cached.
+
+The sources of the SDK of `f144a83` ran `ConflictScenario`, without retries or recorded views, against the
+server and checker of `16b0524`. Seeds 1 to 5,000 had no violation.
+
+## Two runs of a million seeds
+
+Both ran on 32 virtual machines of 8 cores, in about 15 minutes. The first, at `b8987b5`, failed about one
+seed in 4,500, and two machines never finished. Among its findings:
+
+| Effect | Cause | Test |
+|---|---|---|
+| **Both SDKs looped for ever** | The view made a copy for `mergeWithChildren` under an ID that was the uncarried ancestor of its target | `LocalTransactionTest.viewSkipsAMergeWhoseCopyWouldFormACycle` |
+| A delete ended the target of an unseen reference | A merge of the same upload had copied it, and the target's ancestors were not loaded | `MergeScriptTest.refusesDeleteOfTargetOfReferenceThatOwnMergeCopiedInSameUpload` |
+| A delete discarded a hidden value | A clone had committed the pending write that hid it. The effective base had just been amended for that, but the delete still read changes from the base | `SaveDuringSyncScriptTest.deleteDoesNotDiscardAValueHiddenByAPendingWriteThatACloneCommitted` |
+
+The second ran at `8d8a082`, from seed 20,000,001. The counts are of the seeds that passed.
+
+| Scenario | Seeds | Failed | Commits | Refusals | Deletes and merges failed on displayed data | Conflicts with a displayed result |
+|---|---|---|---|---|---|---|
+| Conflicts | 656,000 | 90 | 25,718,322 | 5,814,885 | 35,844 | 36,564 |
+| Full | 304,000 | 55 | 22,193,484 | 4,687,569 | 27,981 | 35,727 |
+| Resends | 32,000 | 0 | 1,626,326 | 1,142 | 0 | 0 |
+| Restores | 8,000 | 2 | 744,853 | 88,913 | 58 | 43 |
+| All short histories | 4.78 million possible ones | 0 | 16,410,692 | 1,291,713 | 700 | 476 |
+
+So a million seeds in a row have not passed yet. Of the 147 failures, 9 reported a loss. Eight of those
+pass on the same server with the checker of `24ae682`, which reports no loss for a field that nobody has
+written. The two restore seeds were a gap in the recording. Server and checker have changed since, without
+another long run.
+
+## Open
+
+Replayed at `f00854c`, 31 of the failures remain. A seed that passes there may only have shifted.
+
+| Seeds | Commit | Disagreement |
+|---|---|---|
+| 19, such as conflict 20208935, 20265359 and 20123704, and full 20049299 | `f00854c` | In those that were opened, only `effective_base` of a failed verdict differs. Probably the server cannot see that a pruned predecessor was a delete |
+| Conflict 20003954, 20531483, 20650194; full 20000003, 20124402, 20165368, 20172429, 20235204, 20292281 | `f00854c` | Server and checker name different causes for `NAME_TAKEN`. Not analysed |
+| Conflict 20092103, 20222911; full 20243837 | `f00854c` | An order is refused on data that its view displayed, which the checker forbids. Not analysed |
+| Full 10252894 | `725d4e4` | A forwarded own move kept a name taken, and the refusal names a rename away and back. Putting all of step 2 before undone writes breaks two merge scripts |
+| Full 20090825 | `8d8a082` | A delete that observed nothing ends a node that its own transaction had just ensured under an uncarried parent. The contract allows it, and the check of displayed views reports a loss. The seed has shifted since |
+| Full 20196339 | `8d8a082` | Exceeds the runner's 60 s in `DisplayChecker.isUncarriedLoss`, so it has no result |
