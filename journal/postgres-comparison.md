@@ -80,3 +80,21 @@ of 15 s, an open loop of 10 s at 385 syncs/s, and without the nodes' own warm-up
 
 Steps of 2 s did not separate PostgreSQL's counts, and with the selected 16 it used only 4.3 of the 6 cores, so
 these ratios may favor us. The default step is 4 s. nomadtree was still compiling during its sweep.
+
+## The last steady figures of the 15 s method
+
+At `e79d1c2`, with three shards, 32 connections, the nodes' warm-up and 15 s of syncs on another tree. The systems
+ran alternately on an idle machine, whose host was short of CPU during the first round.
+
+| System | Syncs/s | p99 ms | CPU ms for each sync |
+|---|---|---|---|
+| nomadtree | 1,237, 1,273, 1,233 | 59, 55, 55 | 7.7, 8.0, 8.2 |
+| PostgreSQL 18 | 977, 1,672, 1,588 | 182, 48, 50 | 7.7, 5.6, 5.9 |
+
+The ratio of the medians was 0.78, and the p99 goal was missed. Between these runs, `9282ed7` gave 524, 931 and
+1,009 syncs/s; the median of `e79d1c2` was 1.33 times that.
+
+The stricter method, shortened to steady phases of 40 s, gave 0.91 at `48a34c6`
+([every run](../docs/performance.md#steady-workload)). That is no evidence of a gain: the method differs, the host
+was short of CPU in every round, both systems' medians were lower, and no earlier commit ran beside it. Steps of 3 s
+selected a different connection count for PostgreSQL in each round, which may favor us.
