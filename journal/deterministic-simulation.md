@@ -417,3 +417,12 @@ Replayed at `f00854c`, 31 of the failures remain. A seed that passes there may o
 | Full 10252894 | `725d4e4` | A forwarded own move kept a name taken, and the refusal names a rename away and back. Putting all of step 2 before undone writes breaks two merge scripts |
 | Full 20090825 | `8d8a082` | A delete that observed nothing ends a node that its own transaction had just ensured under an uncarried parent. The contract allows it, and the check of displayed views reports a loss. The seed has shifted since |
 | Full 20196339 | `8d8a082` | Exceeds the runner's 60 s in `DisplayChecker.isUncarriedLoss`, so it has no result |
+
+A model's review with forged histories left these open:
+
+- A rename's new path is authorized with the node's parent at the base, and that parent's present path. If both have moved,
+  a rename can commit although neither the old nor the present tree has its new path in a grant. The checker accepts
+  that, and by reading, the server does too. `docs/security.md` does not state the rule.
+- The check of displayed views misses a `mergeWithChildren` that discards an uncarried namesake, and a merge with an
+  observed hash that copies a failed write. The check of verdicts rejects both.
+- The restore scenario takes the server's horizon as given, and a resolution with an empty author passes.

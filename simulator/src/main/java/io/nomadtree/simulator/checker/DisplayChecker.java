@@ -204,6 +204,9 @@ final class DisplayChecker {
         && !chain.getOwnOperation(lastWrite).getOutcome().isForwarded()) {
       return true;
     }
+    if (isChangedByOthersAboveBase(chain, display, fact, value)) {
+      return false;
+    }
     // An own delete or merge can hide a value in the view, and leave it in place at its commit.
     if (isHiddenByOwnEnding(chain, display, fact)
         && (reconstructWithoutEndings(chain, display).hasValue(fact, value)
@@ -224,6 +227,15 @@ final class DisplayChecker {
                             display
                                 .reconstructView(chain.getBase(), includesFailed, _ -> true)
                                 .hasValue(fact, value))));
+  }
+
+  /** Own work cannot have hidden a {@code value} that only other chains wrote above the base. */
+  private boolean isChangedByOthersAboveBase(Chain chain, Display display, Fact fact, Value value) {
+    List<Version> versions = tree.getHistory(fact).getVersionsAbove(chain.getBase());
+    return versions.stream().anyMatch(Version::isChange)
+        && versions.stream().map(Version::write).noneMatch(chain::isOwn)
+        && !DisplayedTree.ofSnapshot(tree, chain.getBase()).hasValue(fact, value)
+        && !display.reconstructView(chain.getBase(), true, _ -> true).hasValue(fact, value);
   }
 
   /** Returns whether an own delete or merge can have changed what the view has for {@code fact}. */
@@ -271,10 +283,12 @@ final class DisplayChecker {
             .map(step -> Fact.of(step, Aspect.PARENT))
             .collect(Collectors.toSet());
     // Another device can have ensured the same ID again.
+    Write creation = tree.getNode(id).getCreation();
     boolean isKnown =
-        tree.getNode(id).getCreation().getTimestamp() <= chain.getEffectiveBase()
-            || chain.isOwn(tree.getNode(id).getCreation())
+        creation.getTimestamp() <= chain.getEffectiveBase()
+            || chain.isOwn(creation)
             || chain.listOwnOperations().stream()
+                .filter(own -> own.entry().getTimestamp() > creation.getTimestamp())
                 .anyMatch(
                     own -> own.getOperation().hasEnsure() && own.getOutcome().nodeId().equals(id));
     return !chain.isReplayed()
@@ -287,13 +301,15 @@ final class DisplayChecker {
             .anyMatch(state -> listNodeIds(state.listLosses(operation)).contains(id));
   }
 
-  /** Returns whether a failed mergeWithChildren named a node between this and the named one. */
+  /** Returns whether a failed mergeWithChildren named an ancestor, up to the named node. */
   private boolean isBelowFailedExpansion(Chain chain, ByteString id) {
     ByteString topId = ModelOperations.listNamedNodes(chain.getOperation()).getFirst();
     Set<Fact> ancestors =
-        tree.getNode(id).listLineage().stream()
-            .map(ModelNode::getId)
-            .takeWhile(step -> !step.equals(topId))
+        Stream.concat(
+                tree.getNode(id).listLineage().stream()
+                    .map(ModelNode::getId)
+                    .takeWhile(step -> !step.equals(topId)),
+                Stream.of(topId))
             .skip(1)
             .map(Fact::ofExistence)
             .collect(Collectors.toSet());

@@ -63,6 +63,29 @@ class ForgedLossTest {
   }
 
   @Test
+  void unrelatedMergeDoesNotExcuseUncarriedValueThatBaseLacked() {
+    rep.evictEast();
+    var pending = rep.save(mergeWithChildren(TERMS, WEST));
+    office.commit(set(BOLT, "phone", "3"));
+    rep.download();
+    office.commit(set(BOLT, "phone", null));
+    rep.send(pending).commit();
+    rep.commit(set(BOLT, "phone", "2"));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void unrelatedFailureDoesNotExcuseValueThatOnlyEarlierViewDisplayed() {
+    var pending = rep.save(delete(TERMS));
+    var unseen = office.commit(set(TERMS, "days", 30), set(ACME, "phone", "3"));
+    rep.download();
+    office.commit(set(ACME, "phone", "1"));
+    rep.send(pending).refuse(UNSEEN_CHANGE, unseen.getOperation(0));
+    rep.commit(set(ACME, "phone", "2"));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
   void reportsDeleteOfUnseenOrderThatOwnMergeMoved() {
     office.commit(insert(ACME, "order"));
     rep.commit(mergeWithChildren(ACME, BOLT));
@@ -103,6 +126,32 @@ class ForgedLossTest {
     scenario.refuseAfter(office, rep, move(ACME_NOTE, EAST), delete(WEST));
     rep.commit(delete(ACME));
     scenario.assertLoses("discards the existence");
+  }
+
+  @Test
+  void reportsDeleteOfCounterThatFailedMergeDisplaysAtItsTarget() {
+    office.commit(delete(ACME_NOTE), set(ACME_ORDERS, "count", 3));
+    rep.advanceBase();
+    scenario.refuseAfter(office, rep, mergeWithChildren(ACME, BOLT));
+    rep.commit(delete(ACME));
+    scenario.assertLoses("discards");
+  }
+
+  @Test
+  void reportsDeleteOfUncarriedDuplicateWhoseChildFailedMergeWasToSave() {
+    rep.evictEast();
+    scenario.refuseAfter(office, rep, mergeWithChildren(BOLT, WEST));
+    rep.commit(delete(BOLT));
+    scenario.assertLoses("discards");
+  }
+
+  @Test
+  void ownEnsureBeforeDeleteDoesNotShowLaterEnsureOfAnotherDevice() {
+    rep.commit(ensure(ACME, "orders"), delete(ACME_ORDERS));
+    office.advanceBase();
+    office.commit(ensure(ACME, "orders"));
+    rep.commit(delete(ACME_ORDERS));
+    scenario.assertLoses("discards");
   }
 
   @Test
