@@ -4,6 +4,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -85,15 +86,26 @@ final class Chain {
     failedPredecessors =
         entry.getFailedPredecessors(
             Integer.toUnsignedLong(transaction.getPendingPredecessorCount()));
-    long lowestBase = hasLostView ? 0 : getBase();
+    effectiveBase = Collections.min(listPossibleEffectiveBases());
+  }
+
+  /**
+   * Returns the effective base, and the higher values that result from ignoring predecessors whose
+   * operations are pruned. A failed one keeps its verdict, so it always counts.
+   */
+  List<Long> listPossibleEffectiveBases() {
+    long highestBase = hasLostView ? 0 : getBase();
     for (TransactionEntry predecessor : failedPredecessors) {
-      lowestBase = Math.min(lowestBase, predecessor.getEffectiveBase());
+      highestBase = Math.min(highestBase, predecessor.getEffectiveBase());
     }
-    effectiveBase =
-        Math.min(
-            lowestBase,
-            entry.getLowestHidingBase(
-                getBase(), Integer.toUnsignedLong(transaction.getPendingPredecessorCount())));
+    List<Long> bases = new ArrayList<>(List.of(highestBase));
+    long pendingCount = Integer.toUnsignedLong(transaction.getPendingPredecessorCount());
+    for (long hidingBase : entry.listHidingBases(getBase(), pendingCount)) {
+      if (hidingBase < highestBase && hidingBase != bases.getLast()) {
+        bases.add(hidingBase);
+      }
+    }
+    return bases;
   }
 
   TransactionEntry getEntry() {

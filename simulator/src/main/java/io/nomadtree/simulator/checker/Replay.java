@@ -61,7 +61,7 @@ final class Replay {
       }
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
-      entry.setBases(chain.getBase(), getStoredEffectiveBase(chain));
+      entry.setBases(chain.getBase(), checkStoredEffectiveBase(chain));
       checkBase(chain);
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);
@@ -126,20 +126,32 @@ final class Replay {
     return Math.max(base, predecessor == null ? 0 : predecessor.getTimestamp());
   }
 
-  /** The server cannot tell whether a pruned predecessor has lowered the effective base. */
-  private static long getStoredEffectiveBase(Chain chain) {
-    Verdict verdict = chain.getEntry().getVerdict();
+  /**
+   * Checks and returns the effective base that the verdict stores. That of {@code HISTORY_PRUNED}
+   * can ignore pruned predecessors, so the base of any predecessor that hid values can be the
+   * lowest.
+   */
+  private long checkStoredEffectiveBase(Chain chain) {
+    TransactionEntry entry = chain.getEntry();
+    Verdict verdict = entry.getVerdict();
     if (verdict.getError().getCode() != ErrorCode.HISTORY_PRUNED || verdict.hasDependsOn()) {
       return chain.getEffectiveBase();
     }
-    long highestBase =
-        chain.getFailedPredecessors().stream()
-            .mapToLong(TransactionEntry::getEffectiveBase)
-            .reduce(chain.getBase(), Math::min);
-    return Math.clamp(
-        verdict.hasEffectiveBase() ? verdict.getEffectiveBase() : highestBase,
-        chain.getEffectiveBase(),
-        highestBase);
+    long storedBase =
+        verdict.hasEffectiveBase() ? verdict.getEffectiveBase() : chain.getTransaction().getBase();
+    List<Long> possibleBases = chain.listPossibleEffectiveBases();
+    if (possibleBases.contains(storedBase)) {
+      return storedBase;
+    }
+    findings.reportAt(
+        entry.getTimestamp(),
+        Promise.JUSTIFIED_REFUSAL,
+        "%s: its effective base is %s; expected one of %s"
+            .formatted(
+                entry,
+                Identifiers.formatTimestamp(storedBase),
+                possibleBases.stream().map(Identifiers::formatTimestamp).toList()));
+    return chain.getEffectiveBase();
   }
 
   private void checkBase(Chain chain) {

@@ -160,19 +160,19 @@ final class TransactionEntry {
   }
 
   /**
-   * Returns the lowest of {@code watermark} and the bases of those of the last {@code count}
-   * predecessors that end nodes, or that a copy of the store had uploaded at or below it.
+   * Returns the bases of those of the last {@code count} predecessors that end nodes, or that a
+   * copy of the store had uploaded at or below {@code watermark}.
    */
-  long getLowestHidingBase(long watermark, long count) {
-    long lowestBase = watermark;
+  List<Long> listHidingBases(long watermark, long count) {
+    List<Long> bases = new ArrayList<>();
     for (TransactionEntry entry = skipPredecessorsAt(watermark);
         entry != null && chainIndex - entry.chainIndex <= count;
         entry = entry.predecessor) {
       if (entry.hasEnding || entry.getTimestamp() <= watermark) {
-        lowestBase = Math.min(lowestBase, entry.base);
+        bases.add(entry.base);
       }
     }
-    return lowestBase;
+    return bases;
   }
 
   /** Returns the newest predecessor before the run of those whose base is {@code watermark}. */

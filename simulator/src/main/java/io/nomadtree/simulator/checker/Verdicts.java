@@ -81,7 +81,7 @@ final class Verdicts {
     if (verdict.hasError() && !verdict.hasDependsOn()) {
       switch (code) {
         case GUARD_FALSE_AT_BASE, BASE_LOST -> {}
-        // Its effective base depends on which predecessors have lost their operations.
+        // Replay checks its effective base, which depends on which predecessors are pruned.
         case HISTORY_PRUNED -> result.clearGuardFailure().clearEffectiveBase();
         case NOT_AUTHORIZED, NOT_FOUND, UNSUPPORTED_VERSION -> result.clearGuardFailure();
         default -> result.clearGuardFailure().clearOperationIndex();
