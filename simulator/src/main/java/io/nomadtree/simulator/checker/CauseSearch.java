@@ -98,7 +98,8 @@ final class CauseSearch {
 
   /**
    * Returns the causes that a shared counter lock allows too. Under one, the server can miss the
-   * writes of concurrent uploads, but none that was acknowledged before this transaction was sent.
+   * additions of concurrent uploads, but none that was acknowledged before this transaction was
+   * sent.
    */
   List<Cause> listSharedLockCauses() {
     Operation operation = chain.getOperation();
@@ -118,13 +119,27 @@ final class CauseSearch {
     }
     List<Cause> causes = new ArrayList<>();
     Cause failed = findFailedOperation();
-    if (failed != null && canEqualBaseWithoutMissedWrites(counter, versions)) {
+    if (failed != null
+        && failsOn(tree.getHistory(counter).getValueAt(chain.getEffectiveBase()))
+        && canEqualBaseWithoutMissedWrites(counter, versions)) {
       causes.add(failed);
     }
+    // The value that is furthest beyond the bound, of those that the server can have read.
+    BigDecimal extremeValue = toNumber(tree.getHistory(counter).getValue());
     for (Version version : versions) {
+      if (isOtherChange(version) && canBeMissed(version.write()) && !isAdverse(counter, version)) {
+        extremeValue = extremeValue.subtract(getDelta(version));
+      }
+    }
+    boolean isSum = !hasOwnExtremum(counter);
+    for (Version version : versions) {
+      isSum &= version.write().kind() == OperationKind.ADD;
       if (isOtherChange(version) && isAdverse(counter, version)) {
         causes.add(createRefusal(List.of(version.write())));
-        if (!canBeMissed(version.write())) {
+        extremeValue = extremeValue.subtract(getDelta(version));
+        // The lock is shared only if the guard also fails without this addition.
+        if (!canBeMissed(version.write())
+            || (isSum && !failsOn(ModelValues.createDecimal(extremeValue.toPlainString())))) {
           return causes;
         }
       }
@@ -142,15 +157,23 @@ final class CauseSearch {
     Set<BigDecimal> missedSums = new TreeSet<>(Set.of(BigDecimal.ZERO));
     for (Version version : versions) {
       if (isOtherChange(version) && canBeMissed(version.write())) {
-        if (version.write().kind() != OperationKind.ADD || missedSums.size() > MAX_SUM_COUNT) {
+        if (missedSums.size() > MAX_SUM_COUNT) {
           return true;
         }
-        BigDecimal delta = toNumber(version.after()).subtract(toNumber(version.before()));
+        BigDecimal delta = getDelta(version);
         missedSums.addAll(missedSums.stream().map(delta::add).toList());
       }
     }
     Value baseValue = history.getValueAt(chain.getEffectiveBase());
     return missedSums.contains(toNumber(history.getValue()).subtract(toNumber(baseValue)));
+  }
+
+  private boolean failsOn(Value value) {
+    return FieldOperation.of(chain.getOperation()).checkValue(value) != null;
+  }
+
+  private static BigDecimal getDelta(Version version) {
+    return toNumber(version.after()).subtract(toNumber(version.before()));
   }
 
   /** A value of another type counts as 0. */
@@ -159,7 +182,7 @@ final class CauseSearch {
   }
 
   private boolean canBeMissed(Write write) {
-    return write.isRelative()
+    return write.kind() == OperationKind.ADD
         && write.transaction().getVerdictTimeNanos() >= chain.getEntry().getSendTimeNanos();
   }
 

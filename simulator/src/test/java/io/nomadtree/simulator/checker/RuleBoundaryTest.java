@@ -14,6 +14,7 @@ import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.max;
 import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
+import static io.nomadtree.simulator.checker.Operations.min;
 import static io.nomadtree.simulator.checker.Operations.move;
 import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.resolve;
@@ -80,11 +81,36 @@ class RuleBoundaryTest {
     }
 
     @Test
+    void sharedLockDoesNotHideAConcurrentMin() {
+      Scenario.Upload sale = sendSale(15);
+      office.commit(min(ACME, "stock", 0));
+      sale.reject(GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+      assertExpects("REFUSED");
+    }
+
+    @Test
     void sharedLockDoesNotHideAnAcknowledgedAddition() {
       office.commit(add(ACME, "stock", -8));
       Scenario.Upload sale = sendSale(5);
       office.commit(add(ACME, "stock", -1));
       sale.reject(GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+      assertExpects("REFUSED");
+    }
+
+    @Test
+    void lockIsNotSharedWithTheOnlyAdditionThatBrokeTheBound() {
+      Scenario.Upload sale = sendSale(5);
+      office.commit(add(ACME, "stock", -8));
+      sale.reject(GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+      assertExpects("REFUSED");
+    }
+
+    @Test
+    void olderAdditionIsNoCauseIfTheBoundHeldAfterIt() {
+      Scenario.Upload older = office.commit(add(ACME, "stock", -1));
+      Scenario.Upload sale = sendSale(5);
+      office.commit(add(ACME, "stock", -8));
+      sale.refuse(BOUND_BROKEN, older.getOperation(0));
       assertExpects("REFUSED");
     }
 
@@ -95,6 +121,15 @@ class RuleBoundaryTest {
       office.commit(add(ACME, "stock", -1));
       sale.refuse(BOUND_BROKEN, older.getOperation(0));
       scenario.assertPasses();
+    }
+
+    @Test
+    void failedOperationIsNoCauseIfOnlyAConcurrentAdditionBrokeTheBound() {
+      Scenario.Upload failed = scenario.refuseAfter(office, rep, add(ACME, "stock", 1));
+      Scenario.Upload sale = sendSale(5);
+      office.commit(add(ACME, "stock", -8));
+      sale.failWith(BOUND_BROKEN, failed);
+      assertExpects("REFUSED");
     }
 
     /** Its verdict follows those of the transactions that the test sends later. */
