@@ -1,0 +1,21 @@
+# The commits behind the published figures
+
+[Performance](../docs/performance.md) states the latest figure of each measurement. They come from these commits.
+
+| Measurement | Commit |
+|---|---|
+| Steady workload against PostgreSQL | `48a34c6` |
+| Storm against PostgreSQL, with that commit's script | `e79d1c2` |
+| A full repricing; scaling out; doubling during a storm | `517689f` |
+| Download size | `517689f` and `e484101`, one run each |
+| The morning sync | `138dc85`; at the rate of a storm of 60 s, `f9c99b9` |
+| Backlogs, outages and sick nodes | Several; see [Congestion collapse](congestion-collapse.md) and the entry of each fault |
+| Orders under heavy back-office activity | `4413cca` |
+| Large inputs | `20d560d` |
+| Full size | Loaded at `c7b583d`. For the storms, the nodes were restarted at `e79d1c2` with `5b343be` |
+
+## The morning sync against the baseline
+
+The [baseline](baseline.md), `8f5833f`, had a p99 of 1,448 ms and 2,813 CPU seconds on a busy
+machine, so the ratios of 0.04 and 0.35 overstate the gain. Cut to 2,000 devices, on an idle machine, its
+p99 was 105 to 113 ms.
