@@ -22,10 +22,11 @@ export async function getRequestPosition(state: DeviceState, outbox: Outbox) {
     return effectiveBase === undefined ? getBase(entry) : keepIfValid(effectiveBase, verdictEpoch);
   };
   // The pin covers each effective base. That of a transaction saved during this request can be the
-  // effective base of any pending one, also of one in this request.
+  // effective base of any one in the view, also of one in this request.
   const bases = [
     ...outbox.pending.map(getBase),
-    ...(await outbox.readFailedPredecessors()).map(getEffectiveBase),
+    ...outbox.uncovered.map(getEffectiveBase),
+    ...(await outbox.readDecidedPredecessors()).map(getEffectiveBase),
   ];
   return {
     epoch,

@@ -64,12 +64,12 @@ export class Outbox {
     );
   }
 
-  /** Returns the entries that have failed since a pending transaction was made on their effects. */
-  async readFailedPredecessors(): Promise<DecidedEntry[]> {
+  /** Returns the entries that were decided since a pending transaction was made on their effects. */
+  async readDecidedPredecessors(): Promise<DecidedEntry[]> {
     const firstSequence = this.#firstPredecessorSequence;
     const count = Number(this.#lastDecidedSequence + 1n - firstSequence);
     const entries = count === 0 ? [] : await this.store.readEntries(firstSequence, count);
-    return entries.filter(isDecided).filter(({ verdict }) => verdict.status !== "committed");
+    return entries.filter(isDecided);
   }
 
   async append(entries: readonly OutboxEntry[], homeKey: bigint): Promise<void> {

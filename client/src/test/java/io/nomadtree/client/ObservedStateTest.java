@@ -106,6 +106,20 @@ class ObservedStateTest extends DeviceTestBase {
   }
 
   @Test
+  void pinCoversTheBaseOfACommittedDeleteThatIsStillInTheView() {
+    runDuringDownload(() -> save(tx -> tx.delete(STOCK)), createEnd(NEW_BASE));
+    TransactionId delete = device.getPendingTransactions().get(0).getId();
+
+    syncWith(createVerdicts(createCommit(delete, 210)));
+    restartDevice();
+    syncWith(createEnd(210));
+    assertThat(server.getLastRequest().getOldestBase()).isEqualTo(BASE);
+
+    syncWith(createEnd(211));
+    assertThat(server.getLastRequest().getOldestBase()).isEqualTo(210);
+  }
+
+  @Test
   void keepsThePredictedOutcomeAfterADownload() {
     runDuringDownload(
         () -> assertThat(saveOrder(20, (tx, line) -> {}).fallbackIndexes()).containsExactly(1),

@@ -36,21 +36,23 @@ final class Epochs {
     int epoch = getServerEpoch(state, outbox);
     long watermark = keepIfValid(state.getWatermark(), state.getEpoch(), epoch);
     // The pin covers each effective base. That of a transaction saved during this request can be
-    // the effective base of any pending one, also of one in this request.
+    // the effective base of any one in the view, also of one in this request.
     long oldestBase = state.getResendSequence() == 0 ? watermark : 0;
     for (OutboxEntry entry : outbox.getPending()) {
       Transaction pending = entry.transaction();
       oldestBase = Math.min(oldestBase, keepIfValid(pending.getBase(), pending.getEpoch(), epoch));
     }
-    for (OutboxEntry entry : outbox.listFailedPredecessors()) {
-      Transaction failed = entry.transaction();
+    List<OutboxEntry> decidedEntries = new ArrayList<>(outbox.getUncovered());
+    decidedEntries.addAll(outbox.listDecidedPredecessors());
+    for (OutboxEntry entry : decidedEntries) {
+      Transaction decided = entry.transaction();
       Verdict verdict = Outbox.getVerdict(entry);
       oldestBase =
           Math.min(
               oldestBase,
               verdict.hasEffectiveBase()
                   ? keepIfValid(verdict.getEffectiveBase(), verdict.getEpoch(), epoch)
-                  : keepIfValid(failed.getBase(), failed.getEpoch(), epoch));
+                  : keepIfValid(decided.getBase(), decided.getEpoch(), epoch));
     }
     long minimumWatermark = watermark;
     for (OutboxEntry entry : outbox.getUncovered()) {

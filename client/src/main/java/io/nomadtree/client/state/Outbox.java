@@ -90,18 +90,17 @@ final class Outbox {
     return unresolved.values();
   }
 
-  /** Returns the entries that have failed since a pending transaction was made on their effects. */
-  List<OutboxEntry> listFailedPredecessors() {
-    List<OutboxEntry> failed = new ArrayList<>();
+  /**
+   * Returns the entries that were decided since a pending transaction was made on their effects.
+   */
+  List<OutboxEntry> listDecidedPredecessors() {
     long firstSequence = getFirstPredecessorSequence();
     int count = (int) (getLastDecidedSequence() + 1 - firstSequence);
-    for (OutboxEntry entry :
-        count == 0 ? List.<OutboxEntry>of() : store.readEntries(firstSequence, count)) {
-      if (entry.verdict() != null && entry.verdict().getStatus() != VerdictStatus.COMMITTED) {
-        failed.add(entry);
-      }
-    }
-    return failed;
+    return count == 0
+        ? List.of()
+        : store.readEntries(firstSequence, count).stream()
+            .filter(entry -> entry.verdict() != null)
+            .toList();
   }
 
   /** Returns the transactions that a pending retry or dismissal resolves. */
