@@ -5,6 +5,7 @@ import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
@@ -26,6 +27,15 @@ public final class Operations {
     return operation.hasInsert()
         ? NodeId.ofInserted(transaction, index, operation.getInsert())
         : null;
+  }
+
+  /** Returns whether {@code transaction} has a delete or merge. */
+  public static boolean hasEnding(Transaction transaction) {
+    return transaction.getOperationsList().stream().anyMatch(Operations::isEnding);
+  }
+
+  public static boolean isEnding(Operation operation) {
+    return operation.hasDelete() || operation.hasMerge();
   }
 
   /** Returns every node ID, including the targets of references. */

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Hashes;
+import io.nomadtree.core.Operations;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -62,6 +63,7 @@ public final class TransactionStore {
     return stored.toBuilder()
         .setTransaction(transaction.toBuilder().clearOperations().build().toByteString())
         .setContentHash(computeHash(transaction))
+        .setHasEnding(Operations.hasEnding(transaction))
         .build();
   }
 

@@ -5,7 +5,9 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,14 +47,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     }
     Failure cause =
         failed.ownOperation == null
-            ? searchFacts(failed, involvedNodes)
-            : searchOwnOperations(failed.guard, List.of(failed.ownOperation), _ -> true);
-    if (cause == null
-        && chain.findLastDivergent(
-                own -> own.isMergeWithChildren() || (chain.isCurrent(own) && own.isForwarded()))
-            != null) {
-      cause = searchBehindMerge(failed.guard, expansions);
-    }
+            ? searchFacts(failed, involvedNodes, expansions)
+            : searchOwnWork(failed.guard, List.of(failed.ownOperation), _ -> true, expansions);
     return cause != null
         ? cause
         : Failure.createInvalid(
@@ -61,7 +57,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             failed.getMessage() + ", and no commit after the base caused that");
   }
 
-  private @Nullable Failure searchFacts(FailedGuard failed, List<NodeId> involvedNodes) {
+  private @Nullable Failure searchFacts(
+      FailedGuard failed, List<NodeId> involvedNodes, List<EndingGuards.Expansion> expansions) {
     boolean needsLiveNode =
         failed.guard == GuardFailure.NODE_ENDED || failed.guard == GuardFailure.NODE_MISSING;
     Set<Fact> changedFacts = needsLiveNode ? Set.of() : new HashSet<>(failed.facts);
@@ -70,6 +67,17 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         involvedNodes,
         node -> history.listEnsuredPath(node).forEach(step -> facts.add(Fact.ofExistence(step))));
 
+    Set<Fact> expectedFacts = new LinkedHashSet<>();
+    if (failed.guard == GuardFailure.NAME_TAKEN) {
+      MissingFact.forEach(
+          failed.facts,
+          fact -> {
+            if (hasExpectedValue(fact)) {
+              expectedFacts.add(fact);
+            }
+          });
+    }
+
     Map<Fact, List<Writer>> ownWriters = new HashMap<>();
     Failure cause =
         searchOtherChains(
@@ -77,8 +85,9 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             facts,
             (fact, version) ->
                 changedFacts.contains(fact)
-                    ? failed.isAdverse.test(version.before().get(), version.after())
-                        || hasOwnExtremum(fact)
+                    ? !expectedFacts.contains(fact)
+                        && (failed.isAdverse.test(version.before().get(), version.after())
+                            || hasOwnExtremum(fact))
                     : Values.isAbsent(version.after()) && !history.isLive(fact.node()),
             (fact, writer) -> ownWriters.computeIfAbsent(fact, _ -> new ArrayList<>()).add(writer),
             facts.stream()
@@ -102,7 +111,42 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         possibleCauses.addAll(operations);
       }
     }
-    return searchOwnOperations(failed.guard, ownOperations, possibleCauses::contains);
+    cause = searchOwnWork(failed.guard, ownOperations, possibleCauses::contains, expansions);
+    return cause != null ? cause : searchAnyWrite(failed.guard, expectedFacts);
+  }
+
+  /**
+   * Returns whether a node's existence, parent or name is what the last own operation on it
+   * requested, or else what it was at the base.
+   */
+  private boolean hasExpectedValue(Fact fact) {
+    for (OwnOperation own : chain.listOperationsInView(fact).reversed()) {
+      Value requested = own.findRequestedPosition(fact);
+      if (requested != null) {
+        return requested.equals(history.getPositionAt(fact, NodeHistory.LATEST));
+      }
+    }
+    return !history.differsFrom(fact, chain.getBase());
+  }
+
+  /** Steps 2 to 4, for the own operations on the facts, which are ordered newest first. */
+  private @Nullable Failure searchOwnWork(
+      GuardFailure guard,
+      Collection<OwnOperation> operations,
+      Predicate<OwnOperation> isPossibleCause,
+      List<EndingGuards.Expansion> expansions) {
+    Failure cause = searchOwnOperations(guard, operations, isPossibleCause);
+    if (cause == null
+        && (operations.stream().anyMatch(own -> chain.isCurrent(own) && own.isForwarded())
+            || chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null)) {
+      return searchBehindMerge(guard, expansions);
+    }
+    return cause;
+  }
+
+  /** Step 1, with every change of {@code facts} counted as adverse. */
+  private @Nullable Failure searchAnyWrite(GuardFailure guard, Collection<Fact> facts) {
+    return searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {}, null);
   }
 
   /**
@@ -146,9 +190,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       MissingFact.forEach(
           writes,
           write -> {
-            if (differing.isEmpty()
-                && history.differsFrom(write.fact, base)
-                && !(guard == GuardFailure.NAME_TAKEN && canMatchView(write.fact))) {
+            if (differing.isEmpty() && history.differsFrom(write.fact, base)) {
               differing.add(write);
             }
           });
@@ -200,12 +242,6 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     return own.isForwarded() || own.isMergeWithChildren() || own.hasUnexpectedOutcome(false);
   }
 
-  /** The view showed the base's value, or an own write that another chain can have made too. */
-  private boolean canMatchView(Fact fact) {
-    return !chain.listOperationsInView(fact).isEmpty()
-        || !history.differsFrom(fact, chain.getBase());
-  }
-
   /** Returns the newest merge that forwarded {@code own}, if a refusal can name it. */
   private @Nullable Header findForwardingMerge(OwnOperation own) {
     return own.listForwardedNodes().stream()
@@ -234,7 +270,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
               .toList(),
           node -> addExpansionFacts(node, expansion.writer(), facts));
     }
-    Failure cause = searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {}, null);
+    Failure cause = searchAnyWrite(guard, facts);
     if (cause != null) {
       return cause;
     }

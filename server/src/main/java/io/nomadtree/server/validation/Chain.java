@@ -1,7 +1,7 @@
 package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.Operation;
+import io.nomadtree.core.Operations;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
@@ -111,7 +111,7 @@ public final class Chain {
 
     private boolean hasEnding() {
       if (hasEnding == null) {
-        hasEnding = transaction.getOperationsList().stream().anyMatch(Chain::isEnding);
+        hasEnding = Operations.hasEnding(transaction);
       }
       return hasEnding;
     }
@@ -233,14 +233,13 @@ public final class Chain {
     if (effectiveBase == UNKNOWN) {
       Link lowest = findLowestFailedLink();
       effectiveBase = Math.min(getBase(), lowest == null ? getBase() : lowest.getEffectiveBase());
-      // Pending work also hides later downloads if it ends nodes, or if a copy of the store has
-      // committed it below the watermark.
+      loadWhile(oldest -> oldest.timestamp > getBase());
       for (Link link : links) {
-        if (link.base >= getBase()) {
+        if (link.base >= effectiveBase) {
           break;
         }
-        if (isPending(link) && (link.timestamp <= getBase() || link.hasEnding())) {
-          effectiveBase = Math.min(effectiveBase, link.base);
+        if (link.failure == null && hidesDownload(link)) {
+          effectiveBase = link.base;
         }
       }
     }
@@ -248,49 +247,30 @@ public final class Chain {
   }
 
   /**
-   * Returns the last own delete or merge that has hidden a later download from the view, or null.
+   * Returns whether the view applied the committed {@code link} to data that its own view lacked,
+   * with another result than the server's. A delete or merge ends whatever a download has put in
+   * its subtree. Pending work that the snapshot already contains overwrites what followed it.
    */
+  private boolean hidesDownload(Link link) {
+    return link.timestamp > getBase() ? link.hasEnding() : isPending(link);
+  }
+
+  /** Returns the last own delete or merge that has hidden a download from the view, or null. */
   @Nullable OwnOperation findLastHidingEnding() {
     requireOperationsAfter(getBase());
     for (Link link : links.reversed()) {
       if (link.timestamp <= getBase()) {
         break;
       }
-      if (hidesDownload(link)) {
+      if (link.failure == null && link.base < getBase() && hidesDownload(link)) {
         int index = link.transaction.getOperationsCount() - 1;
-        while (!isEnding(link.transaction.getOperations(index))) {
+        while (!Operations.isEnding(link.transaction.getOperations(index))) {
           index--;
         }
         return new OwnOperation(link, index);
       }
     }
     return null;
-  }
-
-  /**
-   * Returns the timestamp above which own work can have hidden a write from the view. It is below
-   * the effective base if the device already had the verdict of a delete or merge that did so.
-   */
-  long getOldestHiddenTimestamp() {
-    loadWhile(oldest -> oldest.timestamp > getBase());
-    long timestamp = lastPrunedTimestamp > getBase() ? 0 : getEffectiveBase();
-    for (Link link : links) {
-      if (link.base >= getBase()) {
-        break;
-      }
-      if (link.timestamp > getBase() && hidesDownload(link)) {
-        timestamp = Math.min(timestamp, link.base);
-      }
-    }
-    return timestamp;
-  }
-
-  private boolean hidesDownload(Link link) {
-    return link.failure == null && link.base < getBase() && link.hasEnding();
-  }
-
-  private static boolean isEnding(Operation operation) {
-    return operation.hasDelete() || operation.hasMerge();
   }
 
   /** Returns the oldest of the failed pending predecessors with the lowest effective base. */
@@ -500,6 +480,9 @@ public final class Chain {
     // A store without a secret cannot be told from an impostor, and must survive a new login.
     if (transaction.getStoreSecret() != 0 && !link.isFromSameStore(successor)) {
       return null;
+    }
+    if (stored.getHasEnding()) {
+      link.hasEnding = true;
     }
     link.fallbackIndexes.addAll(verdict.getFallbackIndexesList());
     for (Redirect redirect : verdict.getRedirectsList()) {

@@ -149,6 +149,7 @@ record DiscardGuard(
     if (cause == null && (observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING))) {
       // That merge can have ended the node in the view alone, and shown its children elsewhere.
       cause = chain.findLastDivergent(OwnOperation::isMergeWithChildren);
+      // Successive deletes can have hidden the node since long before the effective base.
       cause = cause == null ? chain.findLastHidingEnding() : cause;
     }
     if (cause != null) {

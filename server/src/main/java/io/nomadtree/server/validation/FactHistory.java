@@ -65,13 +65,18 @@ final class FactHistory {
       Value now = isLive(fact.node()) ? tree.getValue(fact.toCell()) : Values.ABSENT;
       return !Values.areEqual(getFieldAt(fact.toCell(), base), now);
     }
-    Value then = Values.ABSENT;
-    Value now = Values.ABSENT;
-    for (Header state : listStates(Objects.requireNonNullElse(fact.child(), fact.node()))) {
-      now = getValue(fact, state);
-      then = state.writer().timestamp() <= base ? now : then;
+    return !getPositionAt(fact, base).equals(getPositionAt(fact, NodeHistory.LATEST));
+  }
+
+  /** Returns the value of a fact that is not a field. */
+  Value getPositionAt(Fact fact, long timestamp) {
+    for (Header state :
+        listStates(Objects.requireNonNullElse(fact.child(), fact.node())).reversed()) {
+      if (state.writer().timestamp() <= timestamp) {
+        return getValue(fact, state);
+      }
     }
-    return !Values.areEqual(then, now);
+    return Values.ABSENT;
   }
 
   boolean isLive(NodeId node) {

@@ -13,6 +13,7 @@ import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Writer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -118,6 +119,34 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
       case EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> {}
     }
     return facts;
+  }
+
+  /**
+   * Returns the value that it requested for a fact that it named, which is an existence, parent or
+   * name. It is null if only forwarding led it to that fact.
+   */
+  @Nullable Value findRequestedPosition(Fact fact) {
+    if (!fact.node().equals(getRequestedSubject())) {
+      return null;
+    }
+    Operation operation = getOperation();
+    return switch (operation.getKindCase()) {
+      case INSERT ->
+          selectPosition(fact, operation.getInsert().getParent(), operation.getInsert().getName());
+      case ENSURE ->
+          selectPosition(fact, operation.getEnsure().getParent(), operation.getEnsure().getName());
+      case MOVE -> Values.ofLiveReference(NodeId.of(operation.getMove().getParent()));
+      case RENAME -> Values.ofText(operation.getRename().getName());
+      default -> Values.ABSENT;
+    };
+  }
+
+  private static Value selectPosition(Fact fact, ByteString parent, String name) {
+    return switch (fact.kind()) {
+      case PARENT -> Values.ofLiveReference(NodeId.of(parent));
+      case NAME -> Values.ofText(name);
+      default -> Values.ofBoolean(true);
+    };
   }
 
   /** A malformed operation of an invalid transaction was in nobody's view. */

@@ -19,7 +19,7 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
 
   /** Returns the timestamp above which a reference can break the guard. */
   long getOldestUnseenTimestamp() {
-    return chain.isReplayed() ? 0 : chain.getOldestHiddenTimestamp();
+    return chain.isReplayed() ? 0 : chain.getEffectiveBase();
   }
 
   /**
@@ -28,30 +28,17 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
    * @param isDiscarded whether the operation discards the fields of a live source
    */
   void check(List<TreeFacts.Reference> references, Predicate<NodeId> isDiscarded) {
-    List<Fact> unseen = listNewestUnseen(references, isDiscarded, chain.getEffectiveBase());
+    List<Fact> unseen = listNewestUnseen(references, isDiscarded);
     if (!unseen.isEmpty()) {
       throw new FailedGuard(
-          GuardFailure.UNSEEN_CHANGE, describeReference(unseen.getFirst()), unseen);
-    }
-    long since = getOldestUnseenTimestamp();
-    if (chain.isReplayed() || since == chain.getEffectiveBase()) {
-      return;
-    }
-    List<Fact> hidden = listNewestUnseen(references, isDiscarded, since);
-    if (!hidden.isEmpty()) {
-      throw new FailedGuard(
           GuardFailure.UNSEEN_CHANGE,
-          describeReference(hidden.getFirst()),
-          Objects.requireNonNull(chain.findLastHidingEnding()));
+          "node " + unseen.getFirst().node() + " has a live reference to a node that would end",
+          unseen);
     }
-  }
-
-  private static String describeReference(Fact field) {
-    return "node " + field.node() + " has a live reference to a node that would end";
   }
 
   private List<Fact> listNewestUnseen(
-      List<TreeFacts.Reference> references, Predicate<NodeId> isDiscarded, long base) {
+      List<TreeFacts.Reference> references, Predicate<NodeId> isDiscarded) {
     List<TreeFacts.Reference> newestFirst = new ArrayList<>(references);
     newestFirst.sort(Comparator.comparing(TreeFacts.Reference::writer, Writer.ORDER).reversed());
     List<Fact> unseen = new ArrayList<>();
@@ -68,7 +55,7 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
                 source -> remains(source, isDiscarded) ? readReferenceFields(source) : Map.of())
             .getOrDefault(reference.target(), List.of())
             .stream()
-            .filter(field -> isUnseen(field, reference.writer(), base))
+            .filter(field -> isUnseen(field, reference.writer()))
             .forEach(unseen::add);
       } catch (MissingFact missing) {
         int endIndex = Math.min(newestFirst.size(), i + Math.max(i, MIN_SOURCES_PER_ROUND));
@@ -108,8 +95,9 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
   }
 
   /** Returns whether {@code field} still holds what {@code writer} wrote, and is not unchanged. */
-  private boolean isUnseen(Fact field, Writer writer, long base) {
-    return Writer.ORDER.compare(getWriter(field), writer) == 0 && !author.isUnchanged(field, base);
+  private boolean isUnseen(Fact field, Writer writer) {
+    return Writer.ORDER.compare(getWriter(field), writer) == 0
+        && !author.isUnchanged(field, chain.getEffectiveBase());
   }
 
   private Writer getWriter(Fact field) {

@@ -104,6 +104,20 @@ class RetentionScriptTest extends ScriptedTestBase {
     assertInvalid(edit, ErrorCode.HISTORY_PRUNED);
   }
 
+  @Test
+  void prunedDeleteStillLowersTheEffectiveBase() {
+    rep.getMonitor().allowPinLoss();
+    long deleteBase = rep.getDevice().getWatermark();
+    commit(office, tx -> tx.add(bolt, "stock", 1));
+    queueDuringSync(tx -> tx.delete(contact));
+    TransactionId edit = queueDuringSync(tx -> tx.set(acme, "phone", "2"));
+    commit(office, tx -> tx.set(acme, "phone", "3"));
+    runWhileOfficeWorks(80);
+
+    assertInvalid(edit, ErrorCode.HISTORY_PRUNED);
+    assertThat(getVerdict(edit).getEffectiveBase()).isEqualTo(deleteBase);
+  }
+
   @Override
   RetentionPolicy getRetention() {
     return new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1));

@@ -1,0 +1,57 @@
+package io.nomadtree.simulator.deterministic;
+
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.auth.Principal;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The refusal of an order names no operation whose result its view displayed. */
+class OrderCauseScriptTest extends ScriptedTestBase {
+
+  @Test
+  void takenNameNamesTheMergeThatForwardedAnOwnMoveAndNotAnUndoneRename() {
+    TransactionId merge = commit(office, tx -> tx.merge(bolt, acme));
+    renameAndRestore(contact, "contact");
+    queue(tx -> tx.move(contact, bolt));
+
+    assertRefused(
+        queue(tx -> tx.insert(acme, "contact", Map.of())), GuardFailure.NAME_TAKEN, merge);
+  }
+
+  @Test
+  void takenNameDoesNotNameARenameThatTheAuthorMadeToo() {
+    TransactionId merge = commit(office, tx -> tx.merge(bolt, acme));
+    commit(office, tx -> tx.rename(contact, "buyer"));
+    queue(tx -> tx.rename(contact, "buyer"));
+    queue(tx -> tx.move(contact, bolt));
+
+    assertRefused(queue(tx -> tx.insert(acme, "buyer", Map.of())), GuardFailure.NAME_TAKEN, merge);
+  }
+
+  @Test
+  void nameThatWasTakenAtTheBaseIsInvalidBehindUnrelatedForwardedWork() {
+    rep = fleet.addDevice(Principal.createAdministrator("east-rep"), new MemoryStore());
+    rep.getDevice().subscribe("/east");
+    sync(rep);
+    commit(office, tx -> tx.merge(bolt, east));
+    queue(tx -> tx.insert(bolt, "", Map.of()));
+    upload(rep);
+
+    assertInvalid(
+        queue(
+            tx -> {
+              tx.insert(bolt, "", Map.of());
+              tx.insert(NodeId.ROOT, "west", Map.of());
+            }),
+        ErrorCode.GUARD_FALSE_AT_BASE);
+  }
+
+  private void renameAndRestore(NodeId node, String name) {
+    commit(office, tx -> tx.rename(node, "temporary"));
+    commit(office, tx -> tx.rename(node, name));
+  }
+}
