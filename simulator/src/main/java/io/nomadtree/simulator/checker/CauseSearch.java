@@ -77,21 +77,31 @@ final class CauseSearch {
 
   private Cause findCause(BiPredicate<Fact, Version> isAdverse) {
     Chain.OwnOperation ownCause = failure.ownCause();
-    Cause cause = ownCause == null ? findOtherWrite(facts, isAdverse, findFailedOperation()) : null;
+    List<Chain.OwnOperation> ownOperations = chain.listOwnOperations();
+    List<Fact> expectedFacts =
+        failure.kind() == GuardFailure.NAME_TAKEN
+            ? failedFacts.stream().filter(fact -> hasExpectedValue(fact, ownOperations)).toList()
+            : List.of();
+    List<Fact> factsOfStepOne =
+        facts.stream().filter(fact -> !expectedFacts.contains(fact)).toList();
+    Cause cause =
+        ownCause == null ? findOtherWrite(factsOfStepOne, isAdverse, findFailedOperation()) : null;
     if (cause != null) {
       return cause;
     }
-    List<Chain.OwnOperation> ownOperations = chain.listOwnOperations();
     Set<Fact> factsOfStepThree = new HashSet<>(facts);
     factsOfStepThree.removeIf(
         fact -> !failedFacts.contains(fact) && tree.getHistory(fact).getValue().getBoolean());
+    List<Chain.OwnOperation> related =
+        ownCause == null ? filterRelated(ownOperations, facts) : List.of(ownCause);
     cause =
-        ownCause == null
-            ? findOwnCause(
-                filterRelated(ownOperations, facts), filterRelated(ownOperations, factsOfStepThree))
-            : findOwnCause(List.of(ownCause), List.of(ownCause));
+        findOwnCause(
+            related, ownCause == null ? filterRelated(ownOperations, factsOfStepThree) : related);
     if (cause == null) {
-      cause = findExpansionCause(ownOperations);
+      cause = findExpansionCause(ownOperations, related);
+    }
+    if (cause == null) {
+      cause = findOtherWrite(expectedFacts, isAdverse, null);
     }
     return cause == null ? new NoCause() : cause;
   }
@@ -202,12 +212,7 @@ final class CauseSearch {
     List<Candidate> candidates = new ArrayList<>();
     for (Fact fact : searchedFacts) {
       for (FactHistory history : tree.listHistories(fact)) {
-        boolean differs =
-            !ModelValues.areEqual(history.getValueAt(base), history.getValue())
-                && !(failure.kind() == GuardFailure.NAME_TAKEN
-                    && (isNamedInView(fact)
-                        || ModelValues.areEqual(
-                            history.getValueAt(chain.getBase()), history.getValue())));
+        boolean differs = !ModelValues.areEqual(history.getValueAt(base), history.getValue());
         for (Version version : history.getVersionsAbove(base).reversed()) {
           if (isOtherChange(version) && isAdverse.test(fact, version)) {
             candidates.add(new Candidate(version.write(), differs));
@@ -304,14 +309,16 @@ final class CauseSearch {
   }
 
   /**
-   * Step 4. Behind an expansion, or a redirect in this transaction, any difference can be the
-   * cause.
+   * Step 4. Behind an expansion, or a redirect of a {@code related} operation of this transaction,
+   * any difference can be the cause.
    */
-  private @Nullable Cause findExpansionCause(List<Chain.OwnOperation> operations) {
+  private @Nullable Cause findExpansionCause(
+      List<Chain.OwnOperation> operations, List<Chain.OwnOperation> related) {
     boolean hasExpansion = chain.hasOwnExpansion();
     if (!hasExpansion
-        && chain.listEarlierOperations().stream()
-            .noneMatch(own -> own.getOutcome().isForwarded())) {
+        && related.stream()
+            .noneMatch(
+                own -> own.entry().equals(chain.getEntry()) && own.getOutcome().isForwarded())) {
       return null;
     }
     Cause cause = findOtherWrite(chain.getExpansionFacts(), (_, _) -> true, null);
@@ -341,8 +348,17 @@ final class CauseSearch {
     return outcome.isForwarded() || outcome.isMispredicted() || own.createWrite().isExpansion();
   }
 
-  private boolean isNamedInView(Fact fact) {
-    return chain.listOwnOperations().stream().anyMatch(own -> own.namesAny(Set.of(fact)));
+  /** {@code fact} is an existence, parent or name, and {@code operations} are newest first. */
+  private boolean hasExpectedValue(Fact fact, List<Chain.OwnOperation> operations) {
+    FactHistory history = tree.getHistory(fact);
+    Value expected =
+        operations.stream()
+            .map(own -> Outcome.createPlain(own.transaction(), own.index()))
+            .filter(plain -> ModelOperations.listNamedFacts(plain).contains(fact))
+            .findFirst()
+            .map(plain -> ModelOperations.getRequestedValue(plain.operation(), fact.aspect()))
+            .orElseGet(() -> history.getValueAt(chain.getBase()));
+    return ModelValues.areEqual(expected, history.getValue());
   }
 
   private boolean isEarlierCommit(TransactionEntry entry) {

@@ -4,7 +4,6 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -86,26 +85,16 @@ final class Chain {
     failedPredecessors =
         entry.getFailedPredecessors(
             Integer.toUnsignedLong(transaction.getPendingPredecessorCount()));
-    effectiveBase = Collections.min(listPossibleEffectiveBases());
+    effectiveBase = hasLostView ? 0 : computeEffectiveBase();
   }
 
-  /**
-   * Returns the effective base, and the higher values that result from ignoring predecessors whose
-   * operations are pruned. A failed one keeps its verdict, so it always counts.
-   */
-  List<Long> listPossibleEffectiveBases() {
-    long highestBase = hasLostView ? 0 : getBase();
-    for (TransactionEntry predecessor : failedPredecessors) {
-      highestBase = Math.min(highestBase, predecessor.getEffectiveBase());
-    }
-    List<Long> bases = new ArrayList<>(List.of(highestBase));
+  private long computeEffectiveBase() {
     long pendingCount = Integer.toUnsignedLong(transaction.getPendingPredecessorCount());
-    for (long hidingBase : entry.listHidingBases(getBase(), pendingCount)) {
-      if (hidingBase < highestBase && hidingBase != bases.getLast()) {
-        bases.add(hidingBase);
-      }
+    long lowestBase = entry.getLowestHidingBase(getBase(), pendingCount);
+    for (TransactionEntry predecessor : failedPredecessors) {
+      lowestBase = Math.min(lowestBase, predecessor.getEffectiveBase());
     }
-    return bases;
+    return lowestBase;
   }
 
   TransactionEntry getEntry() {
@@ -250,15 +239,11 @@ final class Chain {
 
   /** Returns the newest own delete or merge that spans the download of the base, or null. */
   @Nullable OwnOperation findHidingEnding() {
-    return listHidingEndings().stream().findFirst().orElse(null);
-  }
-
-  /** Returns them all, newest first. */
-  List<OwnOperation> listHidingEndings() {
     return listOwnOperations().stream()
         .filter(own -> !own.hasFailed() && ModelOperations.isEnding(own.getOperation()))
         .filter(own -> own.entry().getBase() < getBase() && own.entry().getTimestamp() > getBase())
-        .toList();
+        .findFirst()
+        .orElse(null);
   }
 
   boolean hasOwnExpansion() {

@@ -57,17 +57,9 @@ final class DiscardGuard {
 
   /** Returns the first clause that fails, or null. */
   @Nullable FailedGuard findFailure() {
-    List<Fact> references = listUnseenReferences(chain.getEffectiveBase());
+    List<Fact> references = listUnseenReferences();
     if (!references.isEmpty()) {
       return FailedGuard.of(GuardFailure.UNSEEN_CHANGE, references);
-    }
-    // Only a remaining reference has read the history so far.
-    for (Chain.OwnOperation hiding :
-        readsHistory ? chain.listHidingEndings() : List.<Chain.OwnOperation>of()) {
-      if (!listUnseenReferences(Math.min(hiding.entry().getBase(), chain.getEffectiveBase()))
-          .isEmpty()) {
-        return FailedGuard.ofOwnCause(Objects.requireNonNull(chain.findHidingEnding()));
-      }
     }
     if (getObservedHash().equals(ModelHashes.hashLosses(losses))) {
       return null;
@@ -110,7 +102,7 @@ final class DiscardGuard {
   }
 
   /** Returns the newest of the remaining references to ended nodes that are not unchanged. */
-  private List<Fact> listUnseenReferences(long base) {
+  private List<Fact> listUnseenReferences() {
     NavigableMap<Write, List<Fact>> factsByWrite = new TreeMap<>(Write.COMMIT_ORDER);
     for (ModelNode node : endedNodes) {
       for (Fact fact : tree.listReferences(node)) {
@@ -118,7 +110,7 @@ final class DiscardGuard {
           continue;
         }
         readsHistory = true;
-        if (!chain.isUnchanged(fact, base)) {
+        if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
           Write write = Objects.requireNonNull(tree.getHistory(fact).findLastWrite());
           factsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(fact);
         }

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -75,6 +76,24 @@ final class ModelOperations {
       case EXPECT, EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> {}
     }
     return facts;
+  }
+
+  /** Returns the existence, parent or name that {@code operation} is to give its node. */
+  static Value getRequestedValue(Operation operation, Fact.Aspect aspect) {
+    List<ByteString> ids = listNamedNodes(operation);
+    return switch (aspect) {
+      case EXISTENCE -> ModelValues.createBoolean(!isEnding(operation));
+      case PARENT ->
+          ModelValues.createReference(operation.hasMove() ? ids.getLast() : ids.getFirst());
+      case NAME ->
+          ModelValues.createText(
+              switch (operation.getKindCase()) {
+                case INSERT -> operation.getInsert().getName();
+                case ENSURE -> operation.getEnsure().getName();
+                default -> operation.getRename().getName();
+              });
+      case FIELD, CHILDREN -> throw new IllegalArgumentException(aspect + " is not a position");
+    };
   }
 
   /** Returns whether {@code operation} is a delete or merge. */

@@ -1,10 +1,8 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.CommittedOperation;
-import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,7 +59,7 @@ final class Replay {
       }
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
-      entry.setBases(chain.getBase(), checkStoredEffectiveBase(chain));
+      entry.setBases(chain.getBase(), chain.getEffectiveBase());
       checkBase(chain);
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);
@@ -124,34 +122,6 @@ final class Replay {
     }
     long base = Math.min(transaction.getBase(), history.getSharedTimestamp(transaction.getEpoch()));
     return Math.max(base, predecessor == null ? 0 : predecessor.getTimestamp());
-  }
-
-  /**
-   * Checks and returns the effective base that the verdict stores. That of {@code HISTORY_PRUNED}
-   * can ignore pruned predecessors, so the base of any predecessor that hid values can be the
-   * lowest.
-   */
-  private long checkStoredEffectiveBase(Chain chain) {
-    TransactionEntry entry = chain.getEntry();
-    Verdict verdict = entry.getVerdict();
-    if (verdict.getError().getCode() != ErrorCode.HISTORY_PRUNED || verdict.hasDependsOn()) {
-      return chain.getEffectiveBase();
-    }
-    long storedBase =
-        verdict.hasEffectiveBase() ? verdict.getEffectiveBase() : chain.getTransaction().getBase();
-    List<Long> possibleBases = chain.listPossibleEffectiveBases();
-    if (possibleBases.contains(storedBase)) {
-      return storedBase;
-    }
-    findings.reportAt(
-        entry.getTimestamp(),
-        Promise.JUSTIFIED_REFUSAL,
-        "%s: its effective base is %s; expected one of %s"
-            .formatted(
-                entry,
-                Identifiers.formatTimestamp(storedBase),
-                possibleBases.stream().map(Identifiers::formatTimestamp).toList()));
-    return chain.getEffectiveBase();
   }
 
   private void checkBase(Chain chain) {

@@ -160,19 +160,20 @@ final class TransactionEntry {
   }
 
   /**
-   * Returns the bases of those of the last {@code count} predecessors that end nodes, or that a
-   * copy of the store had uploaded at or below {@code watermark}.
+   * Returns the lowest of {@code watermark} and the bases of the committed predecessors that hid a
+   * download: those above it that end nodes, and those at or below it that were still pending.
    */
-  List<Long> listHidingBases(long watermark, long count) {
-    List<Long> bases = new ArrayList<>();
+  long getLowestHidingBase(long watermark, long pendingCount) {
+    long lowestBase = watermark;
     for (TransactionEntry entry = skipPredecessorsAt(watermark);
-        entry != null && chainIndex - entry.chainIndex <= count;
+        entry != null
+            && (entry.getTimestamp() > watermark || chainIndex - entry.chainIndex <= pendingCount);
         entry = entry.predecessor) {
-      if (entry.hasEnding || entry.getTimestamp() <= watermark) {
-        bases.add(entry.base);
+      if (entry.isCommitted() && (entry.hasEnding || entry.getTimestamp() <= watermark)) {
+        lowestBase = Math.min(lowestBase, entry.base);
       }
     }
-    return bases;
+    return lowestBase;
   }
 
   /** Returns the newest predecessor before the run of those whose base is {@code watermark}. */

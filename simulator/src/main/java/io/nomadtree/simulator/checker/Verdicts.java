@@ -81,9 +81,8 @@ final class Verdicts {
     if (verdict.hasError() && !verdict.hasDependsOn()) {
       switch (code) {
         case GUARD_FALSE_AT_BASE, BASE_LOST -> {}
-        // Replay checks its effective base, which depends on which predecessors are pruned.
-        case HISTORY_PRUNED -> result.clearGuardFailure().clearEffectiveBase();
-        case NOT_AUTHORIZED, NOT_FOUND, UNSUPPORTED_VERSION -> result.clearGuardFailure();
+        case HISTORY_PRUNED, NOT_AUTHORIZED, NOT_FOUND, UNSUPPORTED_VERSION ->
+            result.clearGuardFailure();
         default -> result.clearGuardFailure().clearOperationIndex();
       }
     }

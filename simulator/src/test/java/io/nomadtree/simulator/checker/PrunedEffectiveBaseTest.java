@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The effective bases that a {@code HISTORY_PRUNED} verdict can store. */
+/** A {@code HISTORY_PRUNED} verdict stores the same effective base as any other. */
 class PrunedEffectiveBaseTest {
   private final Scenario scenario = new Scenario();
   private final Scenario.Device office = scenario.addDevice("office");
@@ -26,25 +26,25 @@ class PrunedEffectiveBaseTest {
     assertEffectiveBaseViolation();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {10, 20})
-  void acceptsBaseOfAnyPendingDelete(long effectiveBase) {
+  @Test
+  void acceptsBaseOfTheOldestPendingDelete() {
     queueDeletesAtTwoBases();
-    sendConflictingEdit().setEffectiveBase(effectiveBase).reject(ErrorCode.HISTORY_PRUNED);
+    sendConflictingEdit().setEffectiveBase(10).reject(ErrorCode.HISTORY_PRUNED);
     scenario.assertPasses();
   }
 
   @Test
-  void acceptsVerdictThatIgnoresAllPendingDeletes() {
+  void rejectsVerdictThatIgnoresAllPendingDeletes() {
     queueDeletesAtTwoBases();
     sendConflictingEdit().reject(ErrorCode.HISTORY_PRUNED);
-    scenario.assertPasses();
+    assertEffectiveBaseViolation();
   }
 
-  @Test
-  void rejectsValueBetweenTheBasesOfPendingDeletes() {
+  @ParameterizedTest
+  @ValueSource(longs = {15, 20})
+  void rejectsValueAboveTheBaseOfTheOldestPendingDelete(long effectiveBase) {
     queueDeletesAtTwoBases();
-    sendConflictingEdit().setEffectiveBase(15).reject(ErrorCode.HISTORY_PRUNED);
+    sendConflictingEdit().setEffectiveBase(effectiveBase).reject(ErrorCode.HISTORY_PRUNED);
     assertEffectiveBaseViolation();
   }
 
@@ -75,6 +75,6 @@ class PrunedEffectiveBaseTest {
   }
 
   private void assertEffectiveBaseViolation() {
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "its effective base is");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "effective_base=");
   }
 }
