@@ -95,6 +95,18 @@ class SaveDuringSyncScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void deleteByIdEndsNoOrderThatSuccessiveOwnDeletesHid() {
+    commit(office, tx -> order = tx.insert(contact, "4711", Map.of()));
+    queueDuringSync(tx -> tx.delete(west));
+    commit(office, tx -> tx.move(acme, east));
+    TransactionId second = queueDuringSync(tx -> tx.delete(east));
+    commit(office, tx -> tx.move(acme, NodeId.ROOT));
+
+    assertRefused(queue(tx -> tx.delete(contact)), GuardFailure.UNSEEN_CHANGE, second);
+    assertThat(findId("/acme/contact/4711")).isEqualTo(order);
+  }
+
+  @Test
   void editDoesNotOverwriteAValueThatAFailedPendingWriteHid() {
     TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "office"));
     TransactionId first = queueDuringSync(tx -> tx.set(acme, "phone", "first"));
