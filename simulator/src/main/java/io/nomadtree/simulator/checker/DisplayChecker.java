@@ -9,6 +9,7 @@ import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.simulator.checker.Display.OperationFilter;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,11 +123,11 @@ final class DisplayChecker {
   private void checkEnding(Chain chain, Display display, DisplayedTree committed) {
     Operation operation = chain.getOperation();
     Map<Fact, Value> losses = committed.listLosses(operation);
-    Set<ByteString> displayedNodes = listNodeIds(display.getView().listLosses(operation));
+
     losses.forEach(
         (fact, value) -> {
           boolean isNodeShown =
-              displayedNodes.contains(fact.nodeId())
+              display.losesFact(display.getView(), fact.nodeId())
                   || isUncarriedLoss(chain, display, fact.nodeId())
                   || isHiddenSinceEffectiveBase(chain, display, fact.nodeId());
           if (!isNodeShown
@@ -212,7 +212,7 @@ final class DisplayChecker {
         && (reconstructWithoutEndings(chain, display).hasValue(fact, value)
             || display
                 .reconstructView(
-                    chain.getEffectiveBase(), false, own -> !own.getMerge().getWithChildren())
+                    chain.getEffectiveBase(), false, OperationFilter.WITHOUT_EXPANSIONS)
                 .hasValue(fact, value))) {
       return true;
     }
@@ -225,7 +225,8 @@ final class DisplayChecker {
                     .anyMatch(
                         includesFailed ->
                             display
-                                .reconstructView(chain.getBase(), includesFailed, _ -> true)
+                                .reconstructView(
+                                    chain.getBase(), includesFailed, OperationFilter.ALL)
                                 .hasValue(fact, value))));
   }
 
@@ -234,14 +235,16 @@ final class DisplayChecker {
     List<Version> versions = tree.getHistory(fact).getVersionsAbove(chain.getBase());
     return versions.stream().anyMatch(Version::isChange)
         && versions.stream().map(Version::write).noneMatch(chain::isOwn)
-        && !DisplayedTree.ofSnapshot(tree, chain.getBase()).hasValue(fact, value)
-        && !display.reconstructView(chain.getBase(), true, _ -> true).hasValue(fact, value);
+        && !display.getSnapshot(chain.getBase()).hasValue(fact, value)
+        && !display
+            .reconstructView(chain.getBase(), true, OperationFilter.ALL)
+            .hasValue(fact, value);
   }
 
   /** Returns whether an own delete or merge can have changed what the view has for {@code fact}. */
   private static boolean isHiddenByOwnEnding(Chain chain, Display display, Fact fact) {
-    Predicate<Operation> isNoEnding = own -> !ModelOperations.isEnding(own);
-    if (chain.listOwnOperations().stream().allMatch(own -> isNoEnding.test(own.getOperation()))) {
+    if (chain.listOwnOperations().stream()
+        .noneMatch(own -> ModelOperations.isEnding(own.getOperation()))) {
       return false;
     }
     return !display.getView().isLive(fact.nodeId())
@@ -250,9 +253,12 @@ final class DisplayChecker {
             .anyMatch(
                 base ->
                     !display
-                        .reconstructView(base, true, _ -> true)
+                        .reconstructView(base, true, OperationFilter.ALL)
                         .hasValue(
-                            fact, display.reconstructView(base, true, isNoEnding).getValue(fact)));
+                            fact,
+                            display
+                                .reconstructView(base, true, OperationFilter.WITHOUT_ENDINGS)
+                                .getValue(fact)));
   }
 
   /** An uncarried node counts as shown where the base and the author's own work put it. */
@@ -266,10 +272,11 @@ final class DisplayChecker {
     return (!operation.getMerge().getWithChildren() || id.equals(operation.getMerge().getNode()))
         && !display.isCarried(Fact.ofExistence(id))
         // No view can show what an own mergeWithChildren does with uncarried nodes.
-        && Stream.<Predicate<Operation>>of(
-                _ -> true, own -> !own.getMerge().getWithChildren() || wasToBeMovedOut)
-            .map(isApplied -> display.reconstructView(chain.getBase(), true, isApplied))
-            .anyMatch(state -> listNodeIds(state.listLosses(operation)).contains(id));
+        && Stream.of(
+                OperationFilter.ALL,
+                wasToBeMovedOut ? OperationFilter.ALL : OperationFilter.WITHOUT_EXPANSIONS)
+            .map(filter -> display.reconstructView(chain.getBase(), true, filter))
+            .anyMatch(state -> display.losesFact(state, id));
   }
 
   /** The view lacks the named node and this one, which the effective base had in its subtree. */
@@ -298,7 +305,7 @@ final class DisplayChecker {
         && !display.getView().isLive(topId)
         && !display.getView().isLive(id)
         && Stream.of(reconstructView(chain, display), reconstructWithoutEndings(chain, display))
-            .anyMatch(state -> listNodeIds(state.listLosses(operation)).contains(id));
+            .anyMatch(state -> display.losesFact(state, id));
   }
 
   /** Returns whether a failed mergeWithChildren named an ancestor, up to the named node. */
@@ -319,14 +326,12 @@ final class DisplayChecker {
   /** Returns the view that the author would have had without the predecessors that failed. */
   private static DisplayedTree reconstructView(Chain chain, Display display) {
     return display.reconstructView(
-        chain.getEffectiveBase(), /* includesFailed= */ false, _ -> true);
+        chain.getEffectiveBase(), /* includesFailed= */ false, OperationFilter.ALL);
   }
 
   private static DisplayedTree reconstructWithoutEndings(Chain chain, Display display) {
     return display.reconstructView(
-        chain.getEffectiveBase(),
-        /* includesFailed= */ false,
-        own -> !ModelOperations.isEnding(own));
+        chain.getEffectiveBase(), /* includesFailed= */ false, OperationFilter.WITHOUT_ENDINGS);
   }
 
   /** Returns whether the device had the whole tree, and each node that was named so far. */
@@ -424,10 +429,6 @@ final class DisplayChecker {
             entry ->
                 ModelValues.areEqual(
                     entry.getValue(), whole.getOrDefault(entry.getKey(), ModelValues.ABSENT)));
-  }
-
-  private static Set<ByteString> listNodeIds(Map<Fact, Value> facts) {
-    return facts.keySet().stream().map(Fact::nodeId).collect(Collectors.toSet());
   }
 
   private void reportUnseen(Chain chain, String verb, Fact fact) {

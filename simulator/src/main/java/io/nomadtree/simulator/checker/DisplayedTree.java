@@ -9,6 +9,8 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +27,10 @@ final class DisplayedTree {
   private static final Value TRUE = ModelValues.createBoolean(true);
 
   /** It keeps a write to a node that is not displayed, because the author knows that write. */
-  private final Map<Fact, Value> values = new LinkedHashMap<>();
+  private final Map<ByteString, Map<Fact, Value>> valuesByNode = new LinkedHashMap<>();
+
+  /** The nodes that have each parent, also those that are not live. */
+  private final Map<ByteString, Set<ByteString>> childrenByParent = new HashMap<>();
 
   static DisplayedTree ofNodes(List<Node> nodes) {
     DisplayedTree tree = new DisplayedTree();
@@ -54,11 +59,11 @@ final class DisplayedTree {
   }
 
   boolean isLive(ByteString id) {
-    return values.containsKey(Fact.ofExistence(id));
+    return getValues(id).containsKey(Fact.ofExistence(id));
   }
 
   Value getValue(Fact fact) {
-    return values.getOrDefault(fact, ModelValues.ABSENT);
+    return getValues(fact.nodeId()).getOrDefault(fact, ModelValues.ABSENT);
   }
 
   boolean hasValue(Fact fact, Value value) {
@@ -66,10 +71,7 @@ final class DisplayedTree {
   }
 
   Set<ByteString> listChildren(ByteString id) {
-    Value parent = ModelValues.createReference(id);
-    return values.keySet().stream()
-        .filter(fact -> fact.aspect() == Aspect.PARENT && hasValue(fact, parent))
-        .map(Fact::nodeId)
+    return childrenByParent.getOrDefault(id, Set.of()).stream()
         .filter(this::isLive)
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
@@ -86,20 +88,22 @@ final class DisplayedTree {
     for (ByteString id : listEndedNodes(operation, /* includesCopies= */ false)) {
       // The counterpart of a combined ensured node has its position.
       boolean keepsPosition = withChildren && Identifiers.isEnsured(id);
-      values.forEach(
-          (fact, value) -> {
-            if (fact.nodeId().equals(id) && (fact.aspect() == Aspect.FIELD || !keepsPosition)) {
-              losses.put(fact, value);
-            }
-          });
+      getValues(id)
+          .forEach(
+              (fact, value) -> {
+                if (fact.aspect() == Aspect.FIELD || !keepsPosition) {
+                  losses.put(fact, value);
+                }
+              });
     }
     return losses;
   }
 
   /** Returns the live references to the nodes that a delete or merge ends, also those in them. */
   Map<Fact, Value> listReferencesInto(Operation operation) {
-    List<ByteString> endedIds = listEndedNodes(operation, /* includesCopies= */ true);
-    Map<Fact, Value> references = new LinkedHashMap<>(values);
+    Set<ByteString> endedIds = new HashSet<>(listEndedNodes(operation, /* includesCopies= */ true));
+    Map<Fact, Value> references = new LinkedHashMap<>();
+    valuesByNode.values().forEach(references::putAll);
     references
         .entrySet()
         .removeIf(
@@ -173,7 +177,10 @@ final class DisplayedTree {
   }
 
   private void removeNodes(List<ByteString> ids) {
-    values.keySet().removeIf(fact -> ids.contains(fact.nodeId()));
+    for (ByteString id : ids) {
+      unlinkFromParent(id);
+      valuesByNode.remove(id);
+    }
   }
 
   private List<ByteString> listEndedNodes(Operation operation, boolean includesCopies) {
@@ -213,12 +220,13 @@ final class DisplayedTree {
       return;
     }
     ByteString duplicate = destinations.keySet().iterator().next();
+    Map<String, ByteString> namesakes = new HashMap<>();
+    listChildren(destination).stream()
+        .filter(other -> !other.equals(duplicate) && !getName(other).isEmpty())
+        .forEach(other -> namesakes.putIfAbsent(getName(other), other));
     for (ByteString child : listChildren(source)) {
       String name = getName(child);
-      listChildren(destination).stream()
-          .filter(other -> !name.isEmpty() && name.equals(getName(other)))
-          .filter(other -> !other.equals(duplicate))
-          .findFirst()
+      Optional.ofNullable(namesakes.get(name))
           .or(
               () ->
                   Optional.of(Identifiers.getEnsuredId(destination, name))
@@ -229,9 +237,7 @@ final class DisplayedTree {
 
   private List<ByteString> listLineage(ByteString id) {
     List<ByteString> lineage = new ArrayList<>();
-    for (ByteString next = id;
-        !next.isEmpty() && !lineage.contains(next);
-        next = getValue(Fact.of(next, Aspect.PARENT)).getReference().getNode()) {
+    for (ByteString next = id; !next.isEmpty() && !lineage.contains(next); next = getParent(next)) {
       lineage.add(next);
     }
     return lineage;
@@ -242,8 +248,8 @@ final class DisplayedTree {
   }
 
   List<Field> listFields(ByteString id) {
-    return values.keySet().stream()
-        .filter(fact -> fact.aspect() == Aspect.FIELD && fact.nodeId().equals(id))
+    return getValues(id).keySet().stream()
+        .filter(fact -> fact.aspect() == Aspect.FIELD)
         .map(fact -> Field.newBuilder().setName(fact.field()).setValue(getValue(fact)).build())
         .toList();
   }
@@ -256,10 +262,29 @@ final class DisplayedTree {
   }
 
   private void putParent(ByteString id, ByteString parent) {
+    unlinkFromParent(id);
     putValue(Fact.of(id, Aspect.PARENT), ModelValues.createReference(parent));
+    childrenByParent.computeIfAbsent(parent, _ -> new LinkedHashSet<>()).add(id);
+  }
+
+  private void unlinkFromParent(ByteString id) {
+    Set<ByteString> siblings = childrenByParent.get(getParent(id));
+    if (siblings != null) {
+      siblings.remove(id);
+    }
+  }
+
+  private ByteString getParent(ByteString id) {
+    return getValue(Fact.of(id, Aspect.PARENT)).getReference().getNode();
+  }
+
+  private Map<Fact, Value> getValues(ByteString id) {
+    return valuesByNode.getOrDefault(id, Map.of());
   }
 
   private void putValue(Fact fact, Value value) {
+    Map<Fact, Value> values =
+        valuesByNode.computeIfAbsent(fact.nodeId(), _ -> new LinkedHashMap<>());
     if (ModelValues.isAbsent(value)) {
       values.remove(fact);
     } else {
