@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,33 +124,38 @@ final class CauseSearch {
     Fact counter = failure.facts().iterator().next();
     List<Version> versions =
         tree.getHistory(counter).getVersionsAbove(chain.getEffectiveBase()).reversed();
-    if (versions.stream()
-        .noneMatch(version -> isOtherChange(version) && canBeMissed(version.write()))) {
+    // Any other kind of write locks the counter exclusively, after all earlier additions.
+    Set<Version> missable =
+        versions.stream()
+            .takeWhile(version -> version.write().kind() == OperationKind.ADD)
+            .filter(version -> isOtherChange(version) && isUnacknowledged(version.write()))
+            .collect(Collectors.toSet());
+    if (missable.isEmpty()) {
       return List.of();
     }
     List<Cause> causes = new ArrayList<>();
     Cause failed = findFailedOperation();
     if (failed != null
         && failsOn(tree.getHistory(counter).getValueAt(chain.getEffectiveBase()))
-        && canEqualBaseWithoutMissedWrites(counter, versions)) {
+        && canEqualBaseWithoutMissedWrites(counter, missable)) {
       causes.add(failed);
     }
     // The value that is furthest beyond the bound, of those that the server can have read.
     BigDecimal extremeValue = toNumber(tree.getHistory(counter).getValue());
-    for (Version version : versions) {
-      if (isOtherChange(version) && canBeMissed(version.write()) && !isAdverse(counter, version)) {
+    for (Version version : missable) {
+      if (!movesTowardBrokenSide(counter, version)) {
         extremeValue = extremeValue.subtract(getDelta(version));
       }
     }
-    boolean isSum = !hasOwnExtremum(counter);
     for (Version version : versions) {
-      isSum &= version.write().kind() == OperationKind.ADD;
       if (isOtherChange(version) && isAdverse(counter, version)) {
         causes.add(createRefusal(List.of(version.write())));
-        extremeValue = extremeValue.subtract(getDelta(version));
+        if (movesTowardBrokenSide(counter, version)) {
+          extremeValue = extremeValue.subtract(getDelta(version));
+        }
         // The lock is shared only if the guard also fails without this addition.
-        if (!canBeMissed(version.write())
-            || (isSum && !failsOn(ModelValues.createDecimal(extremeValue.toPlainString())))) {
+        if (!missable.contains(version)
+            || !failsOn(ModelValues.createDecimal(extremeValue.toPlainString()))) {
           return causes;
         }
       }
@@ -160,19 +166,17 @@ final class CauseSearch {
 
   /**
    * Returns false if the counter differs from its value at the base, whichever additions the server
-   * has missed. {@code versions} are newest first.
+   * has missed.
    */
-  private boolean canEqualBaseWithoutMissedWrites(Fact counter, List<Version> versions) {
+  private boolean canEqualBaseWithoutMissedWrites(Fact counter, Set<Version> missable) {
     FactHistory history = tree.getHistory(counter);
     Set<BigDecimal> missedSums = new TreeSet<>(Set.of(BigDecimal.ZERO));
-    for (Version version : versions) {
-      if (isOtherChange(version) && canBeMissed(version.write())) {
-        if (missedSums.size() > MAX_SUM_COUNT) {
-          return true;
-        }
-        BigDecimal delta = getDelta(version);
-        missedSums.addAll(missedSums.stream().map(delta::add).toList());
+    for (Version version : missable) {
+      if (missedSums.size() > MAX_SUM_COUNT) {
+        return true;
       }
+      BigDecimal delta = getDelta(version);
+      missedSums.addAll(missedSums.stream().map(delta::add).toList());
     }
     Value baseValue = history.getValueAt(chain.getEffectiveBase());
     return missedSums.contains(toNumber(history.getValue()).subtract(toNumber(baseValue)));
@@ -191,9 +195,8 @@ final class CauseSearch {
     return value.hasDecimal() ? new BigDecimal(value.getDecimal()) : BigDecimal.ZERO;
   }
 
-  private boolean canBeMissed(Write write) {
-    return write.kind() == OperationKind.ADD
-        && write.transaction().getVerdictTimeNanos() >= chain.getEntry().getSendTimeNanos();
+  private boolean isUnacknowledged(Write write) {
+    return write.transaction().getVerdictTimeNanos() >= chain.getEntry().getSendTimeNanos();
   }
 
   private @Nullable Cause findFailedOperation() {
@@ -249,13 +252,16 @@ final class CauseSearch {
         && failure.kind() != GuardFailure.PREDICATE_FALSE) {
       return true;
     }
+    return movesTowardBrokenSide(fact, version) || hasOwnExtremum(fact);
+  }
+
+  private boolean movesTowardBrokenSide(Fact fact, Version version) {
     int side =
         FieldOperation.of(chain.getOperation()).getBrokenSide(tree.getHistory(fact).getValue());
     boolean isAdd = chain.getOperation().hasAdd();
     Value before = isAdd ? ModelValues.replaceAbsentWithZero(version.before()) : version.before();
     Value after = isAdd ? ModelValues.replaceAbsentWithZero(version.after()) : version.after();
     return side == 0
-        || hasOwnExtremum(fact)
         || !ModelValues.areComparable(before, after)
         || side * ModelValues.compare(after, before) > 0;
   }

@@ -63,7 +63,8 @@ final class DeviceLoader {
         long timeNanos = event.getTimeNanos() + event.getUncertaintyNanos();
         event.getVerdicts().getVerdictsList().forEach(verdict -> addVerdict(verdict, timeNanos));
         if (history.isCurrentEpoch(requestEpoch)) {
-          history.addResolutions(event.getVerdicts().getResolutionsList());
+          history.addResolutions(
+              event.getVerdicts().getResolutionsList(), recentGrants.getLast().getAuthor());
         }
       }
       case SYNC_START -> {

@@ -143,14 +143,17 @@ final class DisplayChecker {
                 reportUnseen(chain, "ends the target of", fact);
               }
             });
-    // Only the first SDKs, which observed nothing, copied fields for a merge.
-    if (operation.hasMerge() && operation.getMerge().getObservedHash().isEmpty()) {
-      checkCopies(chain, display, committed);
+    if (operation.hasMerge()) {
+      checkCopies(chain, display, committed, losses.keySet());
     }
   }
 
   /** Checks that a merge's transaction has not copied a value that a failed predecessor wrote. */
-  private void checkCopies(Chain chain, Display display, DisplayedTree committed) {
+  private void checkCopies(
+      Chain chain, Display display, DisplayedTree committed, Set<Fact> losses) {
+    // The first SDKs, which observed nothing, copied each field. Otherwise a write is the author's
+    // own, and counts as a copy only if it replaces a value that the merge discards.
+    boolean copiesAllFields = chain.getOperation().getMerge().getObservedHash().isEmpty();
     Map<Fact, Value> displayed = display.getView().listLosses(chain.getOperation());
     for (Chain.OwnOperation own : chain.listEarlierOperations()) {
       SetField set = own.getOperation().getSet();
@@ -163,7 +166,7 @@ final class DisplayChecker {
                 && ModelValues.areEqual(value, set.getValue())
                 && Identifiers.isEnsured(fact.nodeId())
                 && tree.getNode(set.getNode()).getName().equals(getDisplayedName(display, fact))
-                && committed.isLive(fact.nodeId())
+                && (copiesAllFields ? committed.isLive(fact.nodeId()) : losses.contains(fact))
                 && !committed.hasValue(fact, value)
                 && chain.findFailedWriter(Set.of(fact), _ -> true) != null) {
               report(chain, Promise.NO_UNSEEN_LOSS, "it copies a failed write to the " + fact);
@@ -230,11 +233,11 @@ final class DisplayChecker {
                                 .hasValue(fact, value))));
   }
 
-  /** Own work cannot have hidden a {@code value} that only other chains wrote above the base. */
+  /** Own work cannot have hidden a {@code value} that another chain changed above the base. */
   private boolean isChangedByOthersAboveBase(Chain chain, Display display, Fact fact, Value value) {
-    List<Version> versions = tree.getHistory(fact).getVersionsAbove(chain.getBase());
-    return versions.stream().anyMatch(Version::isChange)
-        && versions.stream().map(Version::write).noneMatch(chain::isOwn)
+    return tree.getHistory(fact).getVersionsAbove(chain.getBase()).reversed().stream()
+            .takeWhile(version -> !chain.isOwn(version.write()) || version.write().isRelative())
+            .anyMatch(version -> !chain.isOwn(version.write()) && version.isChange())
         && !display.getSnapshot(chain.getBase()).hasValue(fact, value)
         && !display
             .reconstructView(chain.getBase(), true, OperationFilter.ALL)
@@ -268,8 +271,7 @@ final class DisplayChecker {
       return tree.getNode(id).getCreation().transaction().equals(chain.getEntry());
     }
     boolean wasToBeMovedOut = isBelowFailedExpansion(chain, id);
-    // A namesake that the device did not carry was never shown as a duplicate.
-    return (!operation.getMerge().getWithChildren() || id.equals(operation.getMerge().getNode()))
+    return !isNamesake(operation, id)
         && !display.isCarried(Fact.ofExistence(id))
         // No view can show what an own mergeWithChildren does with uncarried nodes.
         && Stream.of(
@@ -299,6 +301,7 @@ final class DisplayChecker {
                 .anyMatch(
                     own -> own.getOperation().hasEnsure() && own.getOutcome().nodeId().equals(id));
     return !chain.isReplayed()
+        && !isNamesake(operation, id)
         && isKnown
         && chain.findFailedWriter(parents, Operation::hasMove) == null
         && !isBelowFailedExpansion(chain, id)
@@ -306,6 +309,11 @@ final class DisplayChecker {
         && !display.getView().isLive(id)
         && Stream.of(reconstructView(chain, display), reconstructWithoutEndings(chain, display))
             .anyMatch(state -> display.losesFact(state, id));
+  }
+
+  /** A namesake that the view lacked was never shown as a duplicate. */
+  private static boolean isNamesake(Operation operation, ByteString id) {
+    return operation.getMerge().getWithChildren() && !id.equals(operation.getMerge().getNode());
   }
 
   /** Returns whether a failed mergeWithChildren named an ancestor, up to the named node. */

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * indexed for the replay. {@link DeviceLoader} fills it.
  */
 final class HistoryIndex {
+  /** A resolution, and the subject of the token that received it. */
+  record ReceivedResolution(Resolution resolution, String subject) {}
+
   /** A request with which a device allowed the server to advance its pin. */
   record PinRequest(DeviceEntry device, long timeNanos, long oldestBase) {}
 
@@ -28,7 +31,7 @@ final class HistoryIndex {
   private final Map<String, Map<Grants, Long>> firstUseTimesByAuthor = new HashMap<>();
   private final Map<Long, List<PinRequest>> pinRequestsByHomeKey = new HashMap<>();
   private final List<Observation> observations = new ArrayList<>();
-  private final List<Resolution> resolutions = new ArrayList<>();
+  private final List<ReceivedResolution> resolutions = new ArrayList<>();
 
   private final Map<TransactionId, ViewEvent> views = new HashMap<>();
 
@@ -211,11 +214,11 @@ final class HistoryIndex {
     return observations;
   }
 
-  void addResolutions(List<Resolution> received) {
-    resolutions.addAll(received);
+  void addResolutions(List<Resolution> received, String subject) {
+    received.forEach(resolution -> resolutions.add(new ReceivedResolution(resolution, subject)));
   }
 
-  List<Resolution> getResolutions() {
+  List<ReceivedResolution> getResolutions() {
     return resolutions;
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +164,8 @@ final class Replay {
         transaction.getId().toBuilder().setNonce(transaction.getPredecessorNonce()).build());
   }
 
-  private void checkResolution(Resolution resolution) {
+  private void checkResolution(HistoryIndex.ReceivedResolution received) {
+    Resolution resolution = received.resolution();
     findings.addCount(Counter.RESOLUTIONS, 1);
     CommittedOperation resolvedBy = resolution.getResolvedBy();
     Write write = tree.findResolve(resolution.getTransaction());
@@ -174,7 +176,6 @@ final class Replay {
     }
     if (write == null
         || !Verdicts.namesWrite(resolvedBy, write)
-        // Another subject than the first attempt's gets no author.
         || (!resolvedBy.getAuthor().isEmpty()
             && !write.transaction().getSubjects().contains(resolvedBy.getAuthor()))
         || resolution.getDismissed() != isDismissal(write)) {
@@ -186,6 +187,26 @@ final class Replay {
                   Verdicts.formatOperation(resolvedBy),
                   resolution.getDismissed() ? "dismissed" : "retried",
                   Identifiers.formatTransactionId(resolution.getTransaction())));
+    } else if (entry != null) {
+      checkResolutionAuthor(received, entry.getFirstAttempt());
+    }
+  }
+
+  /** Only the subject of the first attempt learns who resolved it. */
+  private void checkResolutionAuthor(
+      HistoryIndex.ReceivedResolution received, TransactionEntry first) {
+    CommittedOperation resolvedBy = received.resolution().getResolvedBy();
+    Set<String> subjects = first.getSubjects();
+    if (resolvedBy.getAuthor().isEmpty() && subjects.equals(Set.of(received.subject()))) {
+      findings.reportAt(
+          resolvedBy.getCommitTimestamp(),
+          Promise.EXACTLY_ONCE,
+          "the resolution of %s has no author for its own subject".formatted(first));
+    } else if (!resolvedBy.getAuthor().isEmpty() && !subjects.contains(received.subject())) {
+      findings.reportAt(
+          resolvedBy.getCommitTimestamp(),
+          Promise.ACCESS_CONTROL,
+          "the resolution of %s has an author for subject %s".formatted(first, received.subject()));
     }
   }
 

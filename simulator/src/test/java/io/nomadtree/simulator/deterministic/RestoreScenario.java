@@ -19,14 +19,19 @@ import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.FaultInjector;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.DeviceRecorder;
+import io.nomadtree.simulator.checker.HistoryEvent;
 import io.nomadtree.simulator.checker.ReplicaDigest;
+import io.nomadtree.simulator.checker.UploadEvent;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -185,11 +190,25 @@ final class RestoreScenario {
   private Backup attemptBackup() {
     Timeline timeline = backupOperator.readTimeline();
     BackupOperator.Backup content = backupOperator.createBackup(this::startCommits, () -> work(3));
+    assertThat(content.horizon())
+        .as("horizon of the backup")
+        .isLessThanOrEqualTo(Math.min(content.timestamp(), getHighestPossibleHorizon()));
     return new Backup(
         content,
         backupOperator.readTree(WHOLE_TREE.toBuilder().setTimestamp(content.timestamp()).build()),
         backupOperator.listVerdicts(content.timestamp()),
         timeline);
+  }
+
+  /** Returns the lowest of the devices' pins, each at the highest base that its device has sent. */
+  private long getHighestPossibleHorizon() {
+    Map<Long, Long> pinsByHomeKey =
+        fleet.getEvents().stream()
+            .filter(HistoryEvent::hasUpload)
+            .map(HistoryEvent::getUpload)
+            .collect(
+                Collectors.toMap(UploadEvent::getHomeKey, UploadEvent::getOldestBase, Math::max));
+    return Collections.min(pinsByHomeKey.values());
   }
 
   /** Commits are then in progress at the timestamp, and no read of the tree has waited for them. */
