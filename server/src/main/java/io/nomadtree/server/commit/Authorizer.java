@@ -106,22 +106,33 @@ final class Authorizer implements AccessCheck {
     }
   }
 
+  private boolean allows(NodeId node, String childName, Grants.Right right) {
+    // A merge can have forwarded the authorized insert of this transaction out of the grants.
+    return isGrantedAtBase(node, childName, right)
+        || lockedCurrent.allows(node, childName, right)
+        || isInsertedByCurrentTransaction(node)
+        || isAllowedAsOwnPendingNode(node, right);
+  }
+
   @Override
-  public boolean allows(NodeId node, String childName, Grants.Right right) {
+  public boolean allowsAtBase(NodeId node, String childName, Grants.Right right) {
+    return isGrantedAtBase(node, childName, right) || isAllowedAsOwnPendingNode(node, right);
+  }
+
+  private boolean isGrantedAtBase(NodeId node, String childName, Grants.Right right) {
     if (upload.grants().allows(right)) {
       return true;
     }
     clearStaleMemos();
-
     if ((currentAtBase != null && currentAtBase.allows(node, childName, right))
         || isAllowedByWithdrawnGrant(node, childName, right)) {
       usedRecordedGrants |= !approximateCurrent.allows(node, childName, right);
       return true;
     }
-    // A merge can have forwarded the authorized insert of this transaction out of the grants.
-    if (lockedCurrent.allows(node, childName, right) || isInsertedByCurrentTransaction(node)) {
-      return true;
-    }
+    return false;
+  }
+
+  private boolean isAllowedAsOwnPendingNode(NodeId node, Grants.Right right) {
     if (pinned.grants() == null || !isOwnPendingNode(node)) {
       return false;
     }

@@ -12,7 +12,8 @@ public interface AccessCheck {
    */
   void check(NodeId node, String childName, Grants.Right right);
 
-  boolean allows(NodeId node, String childName, Grants.Right right);
+  /** Returns whether the tree at the base grants it. A grant on the current tree does not count. */
+  boolean allowsAtBase(NodeId node, String childName, Grants.Right right);
 
   /** Returns whether the checks so far let the operation overwrite only its own chain's writes. */
   boolean isLimitedToOwnWrites();

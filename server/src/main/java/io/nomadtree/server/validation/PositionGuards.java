@@ -157,12 +157,13 @@ record PositionGuards(
     effects.replaceHeader(node, header.withPosition(writer, header.parent(), rename.getName()));
   }
 
-  /** The new path needs a grant too, under the current parent or the one at the base. */
+  /** The new path needs a grant too, under the current parent or in the tree at the base. */
   private void authorizeNewName(NodeId node, Header header, String name) {
     NodeHistory history = tree.getHistory(node);
     Header atBase =
         Objects.requireNonNullElse(history.getAt(chain.getBase()), history.headers().getFirst());
-    if (!access.allows(atBase.parent(), name, Grants.Right.WRITE)) {
+    if (atBase.parent().equals(header.parent())
+        || !access.allowsAtBase(atBase.parent(), name, Grants.Right.WRITE)) {
       resolver.findEnd(header.parent(), Grants.Right.WRITE, name);
     }
   }

@@ -44,7 +44,7 @@ class GuardsTest {
         public void check(NodeId node, String childName, Grants.Right right) {}
 
         @Override
-        public boolean allows(NodeId node, String childName, Grants.Right right) {
+        public boolean allowsAtBase(NodeId node, String childName, Grants.Right right) {
           return true;
         }
 

@@ -61,6 +61,35 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void deniesRenameWhoseNewPathIsGrantedNeitherAtBaseNorNow() {
+    rep =
+        addDevice(
+            new Principal(
+                "contact-rep",
+                false,
+                List.of(),
+                List.of("/west/acme/contact", "/west/cole"),
+                List.of()));
+    TransactionId rename = queue(tx -> tx.rename(contact, "other"));
+    commit(
+        office,
+        tx -> {
+          tx.move(contact, east);
+          tx.rename(acme, "cole");
+        });
+
+    assertInvalid(rename, ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void commitsRenameOfNodeThatWasMovedOutOfGrants() {
+    TransactionId rename = queue(tx -> tx.rename(contact, "other"));
+    commit(office, tx -> tx.move(contact, east));
+
+    assertCommitted(rename);
+  }
+
+  @Test
   void commitsOrderAndEditsOfItsPendingNodes() {
     TransactionId order =
         queue(
