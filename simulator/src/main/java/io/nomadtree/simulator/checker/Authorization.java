@@ -78,10 +78,7 @@ final class Authorization {
                 getParentAtBase(getSubject(evaluation)),
                 requirement.childName(),
                 requirement.permission());
-        isMet =
-            isMet
-                .or(checkWithoutPin(underFormerParent))
-                .or(checkAtBase(evaluation, underFormerParent));
+        isMet = isMet.or(checkAtBase(evaluation, underFormerParent));
       }
       result = result.and(isMet);
     }

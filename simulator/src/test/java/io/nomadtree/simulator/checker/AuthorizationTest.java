@@ -9,6 +9,7 @@ import static io.nomadtree.simulator.checker.Operations.expectEquals;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.repoint;
 import static io.nomadtree.simulator.checker.Operations.resolve;
 import static io.nomadtree.simulator.checker.Operations.set;
@@ -83,6 +84,20 @@ class AuthorizationTest {
 
     rep.send(insert(ACME_ORDERS, "")).reject(ErrorCode.NOT_AUTHORIZED);
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
+  }
+
+  @Test
+  void reportsRenameThatOnlyCurrentPathOfFormerParentAllows() {
+    Scenario.Device contactRep =
+        scenario.addDevice(
+            Credentials.newBuilder()
+                .setAuthor("contact-rep")
+                .addWritePaths("/west/acme/contact")
+                .addWritePaths("/west/cole")
+                .build());
+    office.commit(move(ACME_CONTACT, EAST), rename(ACME, "cole"));
+    contactRep.commit(rename(ACME_CONTACT, "other"));
+    scenario.assertViolates(Promise.ACCESS_CONTROL, "NOT_AUTHORIZED");
   }
 
   @Test
