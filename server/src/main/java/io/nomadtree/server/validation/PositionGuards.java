@@ -8,6 +8,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Move;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
@@ -157,15 +158,24 @@ record PositionGuards(
     effects.replaceHeader(node, header.withPosition(writer, header.parent(), rename.getName()));
   }
 
-  /** The new path needs a grant too, under the current parent or in the tree at the base. */
+  /**
+   * The new path needs a grant too. The parent at the base counts unless the author moved the node.
+   */
   private void authorizeNewName(NodeId node, Header header, String name) {
     NodeHistory history = tree.getHistory(node);
     Header atBase =
         Objects.requireNonNullElse(history.getAt(chain.getBase()), history.headers().getFirst());
     if (atBase.parent().equals(header.parent())
+        || history.headers().stream().map(Header::writer).anyMatch(this::isOwnMoveAboveBase)
         || !access.allowsAtBase(atBase.parent(), name, Grants.Right.WRITE)) {
       resolver.findEnd(header.parent(), Grants.Right.WRITE, name);
     }
+  }
+
+  private boolean isOwnMoveAboveBase(Writer writer) {
+    return writer.kind() == OperationKind.MOVE
+        && writer.timestamp() > chain.getBase()
+        && chain.findLink(writer) != null;
   }
 
   /** Throws if {@code candidate} is {@code node} or lies below it. */

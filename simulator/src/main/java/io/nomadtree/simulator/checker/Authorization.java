@@ -72,7 +72,9 @@ final class Authorization {
     Certainty result = Certainty.CERTAINLY;
     for (Requirement requirement : evaluation.getRequirements()) {
       Certainty isMet = checkWithoutPin(requirement).or(checkAtBase(evaluation, requirement));
-      if (chain.getOperation().hasRename() && requirement.childName() != null) {
+      if (chain.getOperation().hasRename()
+          && requirement.childName() != null
+          && !isMovedByChain(getSubject(evaluation))) {
         Requirement underFormerParent =
             new Requirement(
                 getParentAtBase(getSubject(evaluation)),
@@ -205,6 +207,15 @@ final class Authorization {
 
   private static ModelNode getSubject(Evaluation evaluation) {
     return evaluation.getRequirements().getFirst().node();
+  }
+
+  private boolean isMovedByChain(ModelNode node) {
+    return tree
+        .getHistory(Fact.of(node.getId(), Fact.Aspect.PARENT))
+        .getVersionsAbove(chain.getBase())
+        .stream()
+        .map(Version::write)
+        .anyMatch(write -> write.kind() == OperationKind.MOVE && chain.isOwn(write));
   }
 
   /** Returns the parent at the base, or else at the node's creation. */

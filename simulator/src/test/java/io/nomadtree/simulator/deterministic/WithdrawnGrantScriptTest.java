@@ -82,6 +82,28 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void deniesRenameToUngrantedNameAfterOwnMove() {
+    rep =
+        addDevice(
+            new Principal(
+                "contact-rep",
+                false,
+                List.of(),
+                List.of("/west/acme", "/east/contact"),
+                List.of()));
+    TransactionId together =
+        queue(
+            tx -> {
+              tx.move(contact, east);
+              tx.rename(contact, "cole");
+            });
+    assertInvalid(together, ErrorCode.NOT_AUTHORIZED);
+
+    queue(tx -> tx.move(contact, east));
+    assertInvalid(queue(tx -> tx.rename(contact, "cole")), ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
   void commitsRenameOfNodeThatWasMovedOutOfGrants() {
     TransactionId rename = queue(tx -> tx.rename(contact, "other"));
     commit(office, tx -> tx.move(contact, east));
