@@ -5,8 +5,6 @@ import static io.nomadtree.bench.workload.Checks.checkEqual;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
-import com.google.protobuf.MessageLite;
-import io.nomadtree.client.connection.NoDelayInterceptor;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -29,19 +27,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import okhttp3.HttpUrl;
-import okhttp3.MediaType;
-import okhttp3.OkHttpClient;
-import okhttp3.Request;
-import okhttp3.RequestBody;
-import okhttp3.Response;
+import javax.net.SocketFactory;
 
 /**
  * One keep-alive HTTP connection to one node. It resends a request after UNAVAILABLE or OVERLOADED,
  * as a device does, and throws on any other error. One thread uses it at a time.
  */
 final class ApiConnection {
-  private static final MediaType PROTOBUF = MediaType.get("application/x-protobuf");
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
@@ -52,16 +44,11 @@ final class ApiConnection {
     T decode(byte[] body) throws IOException;
   }
 
-  private final OkHttpClient client =
-      new OkHttpClient.Builder()
-          .readTimeout(TIMEOUT)
-          .addNetworkInterceptor(new NoDelayInterceptor())
-          .build();
-  private final HttpUrl baseUrl;
+  private final HttpConnection http;
   private long retryCount;
 
   private ApiConnection(String baseUrl) {
-    this.baseUrl = HttpUrl.get(baseUrl);
+    http = new HttpConnection(baseUrl, SocketFactory.getDefault(), TIMEOUT);
   }
 
   /** Returns {@code count} connections, assigned to the nodes round-robin. */
@@ -77,12 +64,16 @@ final class ApiConnection {
   }
 
   RegisterResponse register(String token, RegisterRequest request) throws IOException {
-    return post("/v1/register", token, request, RegisterResponse::parseFrom);
+    return post("/v1/register", token, request.toByteArray(), RegisterResponse::parseFrom);
   }
 
   SyncReply sync(String token, SyncRequest request) throws IOException {
+    return sync(token, request.toByteArray(), request.getTransactionsCount());
+  }
+
+  SyncReply sync(String token, byte[] request, int transactionCount) throws IOException {
     SyncReply reply = post("/v1/sync", token, request, ApiConnection::decodeFrames);
-    checkEqual("verdict count", request.getTransactionsCount(), reply.verdicts.size());
+    checkEqual("verdict count", transactionCount, reply.verdicts.size());
     return reply;
   }
 
@@ -117,25 +108,19 @@ final class ApiConnection {
   }
 
   private ReadResponse read(String token, ReadRequest.Builder request) throws IOException {
-    return post("/v1/read", token, request.build(), ReadResponse::parseFrom);
+    return post("/v1/read", token, request.build().toByteArray(), ReadResponse::parseFrom);
   }
 
-  private <T> T post(String path, String token, MessageLite message, Decoder<T> decoder)
+  private <T> T post(String path, String token, byte[] request, Decoder<T> decoder)
       throws IOException {
-    Request request =
-        new Request.Builder()
-            .url(baseUrl.newBuilder().encodedPath(path).build())
-            .header("Authorization", "Bearer " + token)
-            .post(RequestBody.create(message.toByteArray(), PROTOBUF))
-            .build();
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
-      try (Response response = client.newCall(request).execute()) {
-        byte[] body = response.body().bytes();
-        if (!response.isSuccessful()) {
-          throw toException(ErrorDetail.parseFrom(body));
+      try {
+        HttpConnection.Reply reply = http.post(path, token, request);
+        if (!reply.isSuccessful()) {
+          throw toException(ErrorDetail.parseFrom(reply.body()));
         }
-        return decoder.decode(body);
+        return decoder.decode(reply.body());
       } catch (NomadtreeException e) {
         boolean isTransient =
             e.getCode() == ErrorCode.UNAVAILABLE || e.getCode() == ErrorCode.OVERLOADED;

@@ -2,25 +2,15 @@ package io.nomadtree.bench.nomadtree;
 
 import static io.nomadtree.bench.nomadtree.Operations.appendTransaction;
 import static io.nomadtree.bench.nomadtree.Operations.createAdd;
-import static io.nomadtree.bench.nomadtree.Operations.createDecimal;
-import static io.nomadtree.bench.nomadtree.Operations.createField;
-import static io.nomadtree.bench.nomadtree.Operations.createInsert;
 import static io.nomadtree.bench.nomadtree.Operations.createRequest;
-import static io.nomadtree.bench.nomadtree.Operations.toOperation;
-import static io.nomadtree.bench.nomadtree.TreeLayout.AMOUNT_FIELD;
-import static io.nomadtree.bench.nomadtree.TreeLayout.PRICE_FIELD;
-import static io.nomadtree.bench.nomadtree.TreeLayout.VALUE_FIELD;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.bench.nomadtree.TreeLayout.KeyKind;
 import io.nomadtree.bench.workload.Workload;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Expect;
-import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.SetField;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.LocalCluster;
@@ -33,11 +23,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The devices and the back office of one tree: their credentials and requests. Thread-safe. */
 final class Fleet {
   private static final Duration TOKEN_LIFETIME = Duration.ofDays(1);
+  private static final int REQUEST_CAPACITY = 28 << 10;
+  private static final int TRANSACTION_CAPACITY = 1 << 10;
 
   private final TreeLayout layout;
   private final Registrations registrations;
@@ -97,31 +90,47 @@ final class Fleet {
     return administratorToken;
   }
 
-  /** Returns the upload of a device whose replica is at {@code base}, with no subscriptions. */
-  SyncRequest.Builder createUpload(Workload.Upload upload, long base) {
-    SyncRequest.Builder request =
-        createRequest(registrations.devices().get(upload.deviceId()).homeKey())
-            .setOldestBase(base)
-            .setMinimumWatermark(base);
-    Snapshot snapshot = new Snapshot(base, getInitialSnapshot().epoch());
+  /**
+   * Returns the {@link SyncRequest} of a device whose replica is at {@code base}.
+   *
+   * @param otherFields holds the fields that follow the transactions
+   */
+  byte[] encodeUpload(Workload.Upload upload, long base, SyncRequest.Builder otherFields) {
+    long homeKey = registrations.devices().get(upload.deviceId()).homeKey();
+    WireWriter request =
+        new WireWriter(REQUEST_CAPACITY).addContent(createRequest(homeKey).build());
     for (int i = 0; i < Workload.TRANSACTIONS_PER_UPLOAD; i++) {
-      addOrder(appendTransaction(request, createNonce(upload, i), snapshot), upload, i);
+      TransactionId.Builder id =
+          TransactionId.newBuilder().setHomeKey(homeKey).setNonce(createNonce(upload, i));
+      Transaction.Builder header =
+          Transaction.newBuilder().setId(id).setBase(base).setPendingPredecessorCount(i);
+      if (i > 0 || upload.firstSequenceNumber() > 1) {
+        header.setPredecessorNonce(createNonce(upload, i - 1));
+      }
+      WireWriter transaction = new WireWriter(TRANSACTION_CAPACITY).addContent(header.build());
+      encodeOrder(
+          upload,
+          i,
+          base,
+          operation -> transaction.addField(Transaction.OPERATIONS_FIELD_NUMBER, operation));
+      transaction.addVarint(Transaction.EPOCH_FIELD_NUMBER, getInitialSnapshot().epoch());
+      request.addField(SyncRequest.TRANSACTIONS_FIELD_NUMBER, transaction.buildByteString());
     }
-    if (upload.firstSequenceNumber() > 1) {
-      request.getTransactionsBuilder(0).setPredecessorNonce(createNonce(upload, -1));
-    }
-    return request;
+    return request
+        .addContent(otherFields.setOldestBase(base).setMinimumWatermark(base).build())
+        .build();
   }
 
   /**
-   * Adds the download of the device's accounts since {@code base}. The workload takes {@code base}
-   * from another device's sync, so the device's own cursor is signed again with that watermark.
+   * Returns the fields that download the device's accounts since {@code base}. The workload takes
+   * {@code base} from another device's sync, so the device's own cursor is signed again with that
+   * watermark.
    */
-  void addDownload(SyncRequest.Builder request, int deviceId, long base) {
+  SyncRequest.Builder createDownload(int deviceId, long base) {
     CursorState cursor =
         signer.verify(
             Purpose.CURSOR, registrations.devices().get(deviceId).cursor(), CursorState.parser());
-    request
+    return SyncRequest.newBuilder()
         .addAllSubscriptions(layout.listSubscriptions(deviceId))
         .setCursor(signer.sign(Purpose.CURSOR, cursor.toBuilder().setWatermark(base).build()));
   }
@@ -146,48 +155,30 @@ final class Fleet {
         KeyKind.ORDER_NONCE, sequenceNumber * Workload.DEVICE_COUNT + upload.deviceId());
   }
 
-  /** Adds the order, an {@code expect} and an insert for each line, the balance and the leaf. */
-  private void addOrder(Transaction.Builder transaction, Workload.Upload upload, int index) {
+  /** Encodes the order, an {@code expect} and an insert for each line, the balance and the leaf. */
+  private void encodeOrder(
+      Workload.Upload upload, int index, long base, Consumer<byte[]> consumer) {
     int accountId = upload.accountIds()[index];
     NodeId account = layout.getAccount(accountId);
-    ByteString order =
-        new NodeId(account.placementKey(), transaction.getId().getNonce(), 0).toBytes();
-    transaction.addOperations(
-        toOperation(
-            createInsert(
-                account.toBytes(),
-                "",
-                createField(VALUE_FIELD, Values.ofText(upload.orderValues()[index])))));
+    NodeId order = new NodeId(account.placementKey(), createNonce(upload, index), 0);
+    consumer.accept(OperationEncoder.encodeOrderInsert(account, upload.orderValues()[index]));
     for (int line = index * Workload.LINES_PER_ORDER;
         line < (index + 1) * Workload.LINES_PER_ORDER;
         line++) {
       long priceId = upload.priceIds()[line];
       NodeId price = layout.getPrice(priceId);
-      Expect.Builder expect =
-          Expect.newBuilder()
-              .setNode(price.toBytes())
-              .setField(AMOUNT_FIELD)
-              .setEquals(createDecimal(prices.getPrice(priceId, transaction.getBase())));
-      transaction.addOperations(Operation.newBuilder().setExpect(expect));
-      transaction.addOperations(
-          toOperation(
-              createInsert(
-                  order,
-                  "",
-                  createField(AMOUNT_FIELD, createDecimal(upload.lineAmounts()[line])),
-                  createField(
-                      PRICE_FIELD, Values.ofPinnedReference(price, transaction.getBase())))));
+      consumer.accept(OperationEncoder.encodeExpect(price, prices.getPrice(priceId, base)));
+      consumer.accept(
+          OperationEncoder.encodeLineInsert(order, upload.lineAmounts()[line], price, base));
     }
-    transaction.addOperations(
-        createAdd(
+    consumer.accept(
+        OperationEncoder.encodeAdd(
             layout.getAccountNode(accountId, TreeLayout.BALANCE_ORDINAL),
             upload.balanceDeltas()[index]));
-    SetField.Builder edit =
-        SetField.newBuilder()
-            .setNode(layout.getLeaf(upload, index).toBytes())
-            .setField(VALUE_FIELD)
-            .setValue(Values.ofText(upload.leafValues()[index]))
-            .setObservedHash(leaves.getObservedHash(upload, index, transaction.getBase()));
-    transaction.addOperations(Operation.newBuilder().setSet(edit));
+    consumer.accept(
+        OperationEncoder.encodeSet(
+            layout.getLeaf(upload, index),
+            upload.leafValues()[index],
+            leaves.getObservedHash(upload, index, base)));
   }
 }

@@ -32,6 +32,8 @@ public final class LoadGenerator {
   private final Scenario scenario;
   private final int shardCount;
   private final int jitWarmupSeconds;
+  private final int intervalSeconds;
+  private final boolean restartsNodes;
   private final String profileFile;
   private final String profileEvent;
 
@@ -39,6 +41,8 @@ public final class LoadGenerator {
     scenario = Scenario.take(properties);
     shardCount = properties.takeInteger("shards", LocalClusterOptions.DEFAULT_SHARD_COUNT, 1);
     jitWarmupSeconds = properties.takeInteger("jit_warmup", 15, 0);
+    intervalSeconds = properties.takeInteger("interval", 0, 0);
+    restartsNodes = properties.takeBoolean("restart");
     profileFile = properties.takeText("profile", "");
     profileEvent = properties.takeText("profile_event", "cpu");
     properties.checkAllTaken();
@@ -102,18 +106,29 @@ public final class LoadGenerator {
       createRun(cluster, warmupTree, warmup).measure(() -> {});
     }
     run.warmUp();
+    if (restartsNodes) {
+      for (int nodeId : cluster.getNodeIds()) {
+        cluster.killNode(nodeId);
+      }
+    }
     Progress.report("measuring");
     String result;
-    if (profileFile.isEmpty()) {
-      result = run.measure(() -> {});
-    } else {
-      Profiler profiler = new Profiler(cluster, clusterDirectory, profileEvent);
-      result = run.measure(() -> profiler.stop(Path.of(profileFile)));
+    try (IntervalReporter _ = run.startReporter(intervalSeconds)) {
+      cluster.startMissingNodes();
+      result = measurePhase(cluster, run);
     }
     Progress.report("checking the answers of: " + result);
     run.checkAnswers();
     Progress.report("the checks passed");
     return result;
+  }
+
+  private String measurePhase(LocalCluster cluster, ScenarioRun run) throws Exception {
+    if (profileFile.isEmpty()) {
+      return run.measure(() -> {});
+    }
+    Profiler profiler = new Profiler(cluster, clusterDirectory, profileEvent);
+    return run.measure(() -> profiler.stop(Path.of(profileFile)));
   }
 
   private ScenarioRun createRun(LocalCluster cluster, TreeLayout layout, Scenario runScenario)

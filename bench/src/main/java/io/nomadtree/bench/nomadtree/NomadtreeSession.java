@@ -1,6 +1,7 @@
 package io.nomadtree.bench.nomadtree;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -17,20 +18,28 @@ import java.io.IOException;
 /** A sync as one HTTP request. An invalid transaction or a watermark below a verdict fails it. */
 record NomadtreeSession(ApiConnection connection, Fleet fleet, SyncLog log, boolean skipsPull)
     implements Session {
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   @Override
   public Result sync(int syncIndex, Workload.Upload upload, long base) throws IOException {
-    SyncRequest.Builder request = fleet.createUpload(upload, base);
-    if (!skipsPull) {
-      fleet.addDownload(request, upload.deviceId(), base);
-    }
+    long startNanos = System.nanoTime();
+    byte[] request =
+        fleet.encodeUpload(
+            upload,
+            base,
+            skipsPull ? SyncRequest.newBuilder() : fleet.createDownload(upload.deviceId(), base));
     String token = fleet.getToken(upload.deviceId());
     ApiConnection.SyncReply reply;
     // A device runs one sync at a time. That matters only if the fleet is small.
     synchronized (fleet.getLock(upload.deviceId())) {
-      reply = fleet.getLeaves().recordUpload(upload, () -> connection.sync(token, request.build()));
+      reply =
+          fleet
+              .getLeaves()
+              .recordUpload(
+                  upload, () -> connection.sync(token, request, Workload.TRANSACTIONS_PER_UPLOAD));
     }
-    log.add(syncIndex, reply);
+    log.add(syncIndex, reply, System.nanoTime() - startNanos);
     long watermark = reply.end().getWatermark();
     int refusedMask = 0;
     for (int i = 0; i < reply.verdicts().size(); i++) {
@@ -55,7 +64,12 @@ record NomadtreeSession(ApiConnection connection, Fleet fleet, SyncLog log, bool
 
   /** Counts nodes and field updates. Like the PostgreSQL client's rows, nodes are not decoded. */
   private static long countVersions(ByteString chunk) throws IOException {
-    CodedInputStream input = CodedInputStream.newInstance(Zstd.decompress(chunk.toByteArray()));
+    byte[] frame = chunk.toByteArray();
+    CodedInputStream input =
+        CodedInputStream.newInstance(
+            DECOMPRESSORS
+                .get()
+                .decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame))));
     long count = 0;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       if (WireFormat.getTagFieldNumber(tag) == Changes.UPDATES_FIELD_NUMBER) {

@@ -38,12 +38,18 @@ record RunChecker(List<ApiConnection> connections, Fleet fleet, LoadDriver drive
         (connection, index) -> {
           int syncIndex = (int) ((long) index * driver.getSyncCount() / RESENT_UPLOAD_COUNT);
           Workload.Upload upload = driver.createUpload(syncIndex);
-          SyncRequest request =
-              fleet.createUpload(upload, driver.getBase(syncIndex)).setSkipDownload(true).build();
+          byte[] request =
+              fleet.encodeUpload(
+                  upload,
+                  driver.getBase(syncIndex),
+                  SyncRequest.newBuilder().setSkipDownload(true));
           checkEqual(
               "verdicts of the resent sync " + syncIndex,
               log.getVerdicts(syncIndex),
-              connection.sync(fleet.getToken(upload.deviceId()), request).verdicts());
+              connection
+                  .sync(
+                      fleet.getToken(upload.deviceId()), request, Workload.TRANSACTIONS_PER_UPLOAD)
+                  .verdicts());
         });
   }
 

@@ -60,6 +60,11 @@ final class ScenarioRun {
         end.join().retryCount - start.retryCount);
   }
 
+  /** Reports each interval from now on, unless {@code intervalSeconds} is 0. */
+  IntervalReporter startReporter(int intervalSeconds) throws IOException {
+    return new IntervalReporter(cluster, log.getLatencyNanos(), intervalSeconds);
+  }
+
   void checkAnswers() throws IOException, ExecutionException, InterruptedException {
     RunChecker checker = new RunChecker(connections, fleet, driver, log);
     checker.checkResends();

@@ -7,7 +7,9 @@ import io.nomadtree.protocol.VerdictBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What a run keeps for its checks: all verdicts and a sample of the downloads. Thread-safe. */
@@ -19,7 +21,10 @@ final class SyncLog {
   private final Map<Integer, List<ByteString>> sampledChunksBySync = new ConcurrentHashMap<>();
   private final LongAdder replyByteCount = new LongAdder();
 
-  void add(int syncIndex, ApiConnection.SyncReply reply) {
+  private final Queue<Long> latencyNanos = new ConcurrentLinkedQueue<>();
+
+  void add(int syncIndex, ApiConnection.SyncReply reply, long elapsedNanos) {
+    latencyNanos.add(elapsedNanos);
     verdictsBySync.put(
         syncIndex,
         VerdictBatch.newBuilder().addAllVerdicts(reply.verdicts()).build().toByteString());
@@ -37,6 +42,11 @@ final class SyncLog {
   /** Returns the chunks of the sampled downloads, by sync index. */
   Map<Integer, List<ByteString>> getSampledDownloads() {
     return sampledChunksBySync;
+  }
+
+  /** Returns the queue that receives the latency of each sync. */
+  Queue<Long> getLatencyNanos() {
+    return latencyNanos;
   }
 
   long getReplyByteCount() {
