@@ -1,7 +1,6 @@
 package io.nomadtree.simulator.device;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.nomadtree.client.Device;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Clock;
@@ -64,7 +63,7 @@ public final class DeviceFactory {
     DeviceRecorder recorder = history.openDevice(name, toCredentials(principal));
     ClientOptions options =
         createOptions(name, principal, new RecordingConnection(connection, recorder));
-    return new SimulatedDevice(name, Device.open(store, options), store, connection, recorder);
+    return new SimulatedDevice(name, store, options, recorder);
   }
 
   public Auditor openAuditor(String name) {

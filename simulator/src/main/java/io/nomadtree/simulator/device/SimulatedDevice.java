@@ -1,7 +1,7 @@
 package io.nomadtree.simulator.device;
 
 import io.nomadtree.client.Device;
-import io.nomadtree.client.connection.Connection;
+import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.sync.SyncResult;
@@ -16,22 +16,17 @@ public final class SimulatedDevice implements AutoCloseable {
   private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(5);
 
   private final String name;
-  private final Device device;
+  private final ClientOptions options;
   private final DeviceStore store;
-  private final Connection connection;
   private final DeviceRecorder recorder;
+  private Device device;
 
-  SimulatedDevice(
-      String name,
-      Device device,
-      DeviceStore store,
-      Connection connection,
-      DeviceRecorder recorder) {
+  SimulatedDevice(String name, DeviceStore store, ClientOptions options, DeviceRecorder recorder) {
     this.name = name;
-    this.device = device;
+    this.options = options;
     this.store = store;
-    this.connection = connection;
     this.recorder = recorder;
+    device = Device.open(store, options);
   }
 
   /** Returns the SDK's device, for everything but syncs. */
@@ -78,7 +73,13 @@ public final class SimulatedDevice implements AutoCloseable {
 
   /** Closes the device's socket, so that its next sync has to connect. */
   public void disconnect() {
-    connection.close();
+    options.connection().close();
+  }
+
+  /** Restarts the app, which frees its local view. The store must outlast its {@code close}. */
+  public void restart() {
+    device.close();
+    device = Device.open(store, options);
   }
 
   @Override

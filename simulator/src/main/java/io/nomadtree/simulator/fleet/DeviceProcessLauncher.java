@@ -21,7 +21,7 @@ final class DeviceProcessLauncher {
   private static final int ACCEPT_TIMEOUT_MILLIS = 200;
   private static final int JOIN_TIMEOUT_MILLIS = 30_000;
   private static final int BASE_HEAP_MEBIBYTES = 3072;
-  private static final double HEAP_MEBIBYTES_PER_DEVICE = 0.8;
+  private static final double HEAP_MEBIBYTES_PER_DEVICE = 0.5;
 
   private final FleetSettings fleet;
   private final Workspace workspace;
@@ -64,6 +64,10 @@ final class DeviceProcessLauncher {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 // A collector's pause would count as the server's wait.
                 "-XX:+UseZGC",
+                "-XX:+UseCompactObjectHeaders",
+                // Less inlining halves the time that the JIT compiler needs.
+                "-XX:FreqInlineSize=120",
+                "-XX:InlineSmallCode=1000",
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",

@@ -62,6 +62,14 @@ final class Rep implements AutoCloseable {
    * continues from the backup, whose transactions already have verdicts.
    */
   void workOffline(boolean precedesStorm) {
+    fillOutbox(precedesStorm);
+    // The local views are half of the process's heap.
+    if (tablet.store instanceof CompactStore) {
+      tablet.device.restart();
+    }
+  }
+
+  private void fillOutbox(boolean precedesStorm) {
     if (!precedesStorm || !profile.isRestored()) {
       work = workSeries.queueTransactions(tablet.device.getSdk(), 1);
       return;

@@ -70,6 +70,8 @@ final class RepGroup implements AutoCloseable {
         rep -> rep.workOffline(precedesStorm));
     if (precedesStorm) {
       profiles.stream().filter(RepGroup::isNew).forEach(this::addRep);
+      // Otherwise the collector would promote the outboxes during the storm.
+      System.gc();
     }
   }
 

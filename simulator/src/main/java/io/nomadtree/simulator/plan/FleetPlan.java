@@ -2,7 +2,6 @@ package io.nomadtree.simulator.plan;
 
 import io.nomadtree.simulator.workload.BackOfficeSettings;
 import io.nomadtree.simulator.workload.FleetSettings;
-import io.nomadtree.simulator.workload.TreeSettings.KeyAccount;
 import io.nomadtree.simulator.workload.Workload;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -77,7 +76,8 @@ public final class FleetPlan {
         offlineHours,
         getLastSyncStep(offlineHours),
         fleet.links().get(links.sampleIndex(random)),
-        (long) (sampleArrivalSeconds(keyAccounts, random) * MICROS_PER_SECOND),
+        (long)
+            (sampleArrivalSeconds(getBurstSeconds(kind, keyAccounts), random) * MICROS_PER_SECOND),
         kind == DeviceProfile.Kind.COMPACT && random.nextDouble() < fleet.restoredShare(),
         kind == DeviceProfile.Kind.COMPACT && random.nextDouble() < fleet.concurrentResendShare());
   }
@@ -103,13 +103,21 @@ public final class FleetPlan {
         / office.historyHours();
   }
 
-  private double sampleArrivalSeconds(List<Integer> keyAccounts, RandomGenerator random) {
+  /** Returns the length of the burst in mid-storm in which a device arrives, or 0 for none. */
+  private double getBurstSeconds(DeviceProfile.Kind kind, List<Integer> keyAccounts) {
+    return kind == DeviceProfile.Kind.FIRST_SYNC
+        ? fleet.firstSyncArrivalSeconds()
+        : keyAccounts.stream()
+            .mapToDouble(index -> workload.tree().keyAccounts().get(index).arrivalSeconds())
+            .filter(seconds -> seconds > 0)
+            .findFirst()
+            .orElse(0);
+  }
+
+  private double sampleArrivalSeconds(double burstSeconds, RandomGenerator random) {
     int stormSeconds = workload.storm().seconds();
-    for (int index : keyAccounts) {
-      KeyAccount keyAccount = workload.tree().keyAccounts().get(index);
-      if (keyAccount.arrivalSeconds() > 0) {
-        return stormSeconds / 2.0 + (random.nextDouble() - 0.5) * keyAccount.arrivalSeconds();
-      }
+    if (burstSeconds > 0) {
+      return stormSeconds / 2.0 + (random.nextDouble() - 0.5) * burstSeconds;
     }
     double interval = arrivalIntervals.sampleIndex(random) + random.nextDouble();
     return interval * stormSeconds / workload.storm().arrivalCurve().size();

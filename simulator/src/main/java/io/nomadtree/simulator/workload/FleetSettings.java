@@ -13,6 +13,7 @@ import java.util.List;
  * @param deviceCount the devices that work offline
  * @param sqliteDeviceCount how many of them use the SQLite store, and not the compact one
  * @param firstSyncDeviceCount further devices, whose first sync arrives in the storm
+ * @param firstSyncArrivalSeconds they arrive within this time in mid-storm; 0 follows the curve
  * @param restoredShare of the compact stores: restored from a backup whose outbox was uploaded
  * @param concurrentResendShare of the compact stores: a copy syncs at the same time in the storm
  * @param territoriesPerDevice consecutive territories, so that neighboring devices overlap
@@ -21,6 +22,7 @@ public record FleetSettings(
     int deviceCount,
     int sqliteDeviceCount,
     int firstSyncDeviceCount,
+    int firstSyncArrivalSeconds,
     double restoredShare,
     double concurrentResendShare,
     int processCount,
@@ -36,6 +38,7 @@ public record FleetSettings(
     checkAtLeast("sqliteDeviceCount", sqliteDeviceCount, 0);
     checkAtMost("sqliteDeviceCount", sqliteDeviceCount, "deviceCount", deviceCount);
     checkAtLeast("firstSyncDeviceCount", firstSyncDeviceCount, 0);
+    checkAtLeast("firstSyncArrivalSeconds", firstSyncArrivalSeconds, 0);
     checkShare("restoredShare", restoredShare);
     checkShare("concurrentResendShare", concurrentResendShare);
     checkAtLeast(

@@ -35,6 +35,11 @@ public record Workload(
           "storm.seconds",
           storm.seconds());
     }
+    checkAtMost(
+        "fleet.firstSyncArrivalSeconds",
+        fleet.firstSyncArrivalSeconds(),
+        "storm.seconds",
+        storm.seconds());
     for (FleetSettings.OfflineDuration duration : fleet.offline()) {
       checkAtMost(
           "hours in fleet.offline",

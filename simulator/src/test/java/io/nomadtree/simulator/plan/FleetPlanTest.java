@@ -25,6 +25,18 @@ class FleetPlanTest {
   private final List<DeviceProfile> profiles = listProfiles();
 
   @Test
+  void schedulesFirstSyncsInMidStorm() {
+    Workload workload =
+        Workloads.parse(
+            "{'fleet': {'firstSyncDeviceCount': 7, 'firstSyncArrivalSeconds': 1}, 'storm': {'seconds': 30}}");
+    assertThat(new FleetPlan(workload).getProfiles(0))
+        .filteredOn(profile -> profile.kind() == DeviceProfile.Kind.FIRST_SYNC)
+        .hasSize(7)
+        .allSatisfy(
+            profile -> assertThat(profile.arrivalMicros()).isBetween(14_500_000L, 15_500_000L));
+  }
+
+  @Test
   void derivesTheSameFleetEveryTime() {
     assertThat(listProfiles()).isEqualTo(profiles);
   }
