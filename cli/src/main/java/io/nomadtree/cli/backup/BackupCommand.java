@@ -40,10 +40,10 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    connection.resolve();
+    int nodeCount = connection.resolve().urls().size();
     try (BackupClient client =
             new BackupClient(EndpointConnection.createClientOptions(connection));
-        TaskGroup tasks = transfer.createTaskGroup()) {
+        TaskGroup tasks = transfer.createTaskGroup(nodeCount)) {
       createOutputDirectory();
       Manifest manifest = new BackupWriter(client, outputDirectory, tasks).writeBackup();
       if (!isCopyOnly) {

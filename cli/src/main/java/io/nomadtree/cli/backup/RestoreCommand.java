@@ -34,10 +34,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!isVerifyOnly) {
-      connection.resolve();
-    }
-    try (TaskGroup tasks = transfer.createTaskGroup()) {
+    int nodeCount = isVerifyOnly ? 0 : connection.resolve().urls().size();
+    try (TaskGroup tasks = transfer.createTaskGroup(nodeCount)) {
       // A cluster accepts only one backup, so a damaged one is refused before the restore begins.
       Manifest manifest = Manifest.read(inputDirectory);
       manifest.files().forEach(file -> tasks.addTask(() -> file.verifyContent(inputDirectory)));

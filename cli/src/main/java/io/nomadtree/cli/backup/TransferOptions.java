@@ -1,5 +1,6 @@
 package io.nomadtree.cli.backup;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -9,6 +10,9 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class TransferOptions {
   private static final int MAX_PARALLELISM = 256;
+  private static final int MIN_DEFAULT_PARALLELISM = 8;
+  private static final int FILES_PER_NODE = 4;
+  private static final long HEAP_BYTES_PER_FILE = 32 << 20;
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
@@ -16,10 +20,17 @@ final class TransferOptions {
   @Option(
       names = "--parallelism",
       paramLabel = "N",
-      description = "The number of files transferred at a time (default: ${DEFAULT-VALUE}).")
-  private int parallelism = 8;
+      description =
+          "The number of files transferred at a time (default: 4 for each node, at least 8).")
+  private @Nullable Integer parallelism;
 
-  TaskGroup createTaskGroup() {
+  /** {@code nodeCount} is the number of the cluster's nodes that the command knows. */
+  TaskGroup createTaskGroup(int nodeCount) {
+    if (parallelism == null) {
+      long heapLimit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FILE;
+      long count = Math.min((long) FILES_PER_NODE * nodeCount, heapLimit);
+      return new TaskGroup(Math.clamp(count, MIN_DEFAULT_PARALLELISM, MAX_PARALLELISM));
+    }
     if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
       throw new ParameterException(
           spec.commandLine(),
