@@ -14,7 +14,8 @@ fail_with_usage() {
   exit 2
 }
 
-# Takes the workload, the bytes of an account, the output directory, and part indexes.
+# Takes the week, the workload, the bytes of an account, the output directory, and part indexes.
 generate_parts() {
-  "${java_command[@]}" -XX:+UseParallelGC io.nomadtree.bench.scale.ArchiveGenerator "$@"
+  jq ".seed += $1" "$2" >"$4/week.json"
+  "${java_command[@]}" -XX:+UseParallelGC io.nomadtree.bench.scale.ArchiveGenerator "$4/week.json" "${@:3}"
 }

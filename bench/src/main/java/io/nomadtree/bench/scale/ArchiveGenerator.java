@@ -66,7 +66,7 @@ public final class ArchiveGenerator {
 
   /** Returns the part's directory. */
   Path writePart(Path outputDirectory, int partIndex) {
-    Path directory = outputDirectory.resolve("part-" + partIndex);
+    Path directory = outputDirectory.resolve("part-" + workload.seed() + "-" + partIndex);
     try {
       Files.createDirectories(directory);
       writeTable(directory, partIndex, "visits.csv", "date,note", ArchiveGenerator::writeVisits);
