@@ -382,6 +382,18 @@ public final class Chain {
     return findLast(divergentOperations, own -> isInView(own) && condition.test(own));
   }
 
+  /**
+   * Returns the last own {@code mergeWithChildren} that a guard must allow for. A replayed
+   * operation relies on no predecessor, whose operations can have been pruned.
+   */
+  @Nullable OwnOperation findLastExpansion() {
+    if (!isReplayed()) {
+      return findLastDivergent(OwnOperation::isMergeWithChildren);
+    }
+    updateIndex();
+    return findLast(divergentOperations, own -> isCurrent(own) && own.isMergeWithChildren());
+  }
+
   /** Returns whether {@code own} is an earlier operation of the current transaction. */
   boolean isCurrent(OwnOperation own) {
     return own.link().position == getCurrent().position;

@@ -50,7 +50,7 @@ record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeReso
 
     boolean isProven =
         observedHash.isEmpty()
-            && chain.findLastDivergent(OwnOperation::isMergeWithChildren) == null
+            && chain.findLastExpansion() == null
             && edges.stream().allMatch(edge -> author.isUnchanged(edge, chain.getEffectiveBase()))
             && facts.stream().allMatch(fact -> chain.findLastFailed(fact, _ -> true) == null);
     if (!isProven) {

@@ -148,9 +148,9 @@ record DiscardGuard(
     }
     if (cause == null && (observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING))) {
       // That merge can have ended the node in the view alone, and shown its children elsewhere.
-      cause = chain.findLastDivergent(OwnOperation::isMergeWithChildren);
+      cause = chain.findLastExpansion();
       // Successive deletes can have hidden the node since long before the effective base.
-      cause = cause == null ? chain.findLastHidingEnding() : cause;
+      cause = cause == null && !chain.isReplayed() ? chain.findLastHidingEnding() : cause;
     }
     if (cause != null) {
       throw new FailedGuard(GUARD, problem, cause);
@@ -167,10 +167,11 @@ record DiscardGuard(
 
   /** Returns the last own operation above the base that gave a node its parent, or null. */
   private @Nullable OwnOperation findOwnPlacement(Fact parent) {
-    long base = chain.getBase();
+    // By clause (a), only its own transaction has placed what a replayed operation discards.
+    long base = chain.isReplayed() ? chain.getCurrent().timestamp - 1 : chain.getBase();
     FactHistory.Version version =
         history.findVersion(parent, base, written -> chain.findLink(written.writer()) != null);
-    boolean wasCreated = tree.getHeader(parent.node()).creator().timestamp() > base;
+    boolean wasCreated = tree.getHeader(parent.node()).creator().timestamp() > chain.getBase();
     return OwnOperation.getLater(
         version == null ? null : chain.findOperation(version.writer()),
         wasCreated ? author.findOwnEnsure(parent, base) : null);

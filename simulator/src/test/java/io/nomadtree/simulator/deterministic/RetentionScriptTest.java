@@ -118,6 +118,20 @@ class RetentionScriptTest extends ScriptedTestBase {
     assertThat(getVerdict(edit).getEffectiveBase()).isEqualTo(deleteBase);
   }
 
+  @Test
+  void resendWithALostViewNeedsNoPrunedPredecessor() {
+    commit(rep, tx -> tx.set(acme, "phone", "2"));
+    sync(rep);
+    runWhileOfficeWorks(80);
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.set(acme, "phone", "3"));
+    TransactionId draft = queue(tx -> tx.delete(tx.insert(acme, "draft", Map.of())));
+    rep.removeUnsentObservations();
+    restoreBackup(backup);
+
+    assertCommitted(draft);
+  }
+
   @Override
   RetentionPolicy getRetention() {
     return new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1));
