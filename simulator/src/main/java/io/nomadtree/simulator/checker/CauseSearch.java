@@ -320,7 +320,8 @@ final class CauseSearch {
    */
   private @Nullable Cause findExpansionCause(
       List<Chain.OwnOperation> operations, List<Chain.OwnOperation> related) {
-    boolean hasExpansion = chain.hasOwnExpansion();
+    boolean hasExpansion =
+        operations.stream().anyMatch(own -> own.getOperation().getMerge().getWithChildren());
     if (!hasExpansion
         && related.stream()
             .noneMatch(

@@ -229,12 +229,16 @@ final class Chain {
     return operations;
   }
 
-  /** Returns the newest own {@code mergeWithChildren} that the author's view held, or null. */
+  /**
+   * Returns the newest own {@code mergeWithChildren} that the author's view held, or null. For a
+   * replayed operation, only its transaction counts.
+   */
   @Nullable OwnOperation findOwnExpansion() {
-    return listOwnOperations().stream()
-        .filter(own -> own.getOperation().getMerge().getWithChildren())
-        .findFirst()
-        .orElse(null);
+    return (isReplayed() ? listEarlierOperations() : listOwnOperations())
+        .stream()
+            .filter(own -> own.getOperation().getMerge().getWithChildren())
+            .findFirst()
+            .orElse(null);
   }
 
   /** Returns the newest own delete or merge that spans the download of the base, or null. */
@@ -244,10 +248,6 @@ final class Chain {
         .filter(own -> own.entry().getBase() < getBase() && own.entry().getTimestamp() > getBase())
         .findFirst()
         .orElse(null);
-  }
-
-  boolean hasOwnExpansion() {
-    return findOwnExpansion() != null;
   }
 
   /** Returns the operation of {@code write}, which is an own one. */

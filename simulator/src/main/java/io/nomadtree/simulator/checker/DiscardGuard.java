@@ -85,7 +85,7 @@ final class DiscardGuard {
         && (getObservedHash().isEmpty()
             || getObservedHash().equals(ModelHashes.hashLosses(Map.of())))) {
       cause = chain.findOwnExpansion();
-      cause = cause == null ? chain.findHidingEnding() : cause;
+      cause = cause == null && !chain.isReplayed() ? chain.findHidingEnding() : cause;
     }
     return cause == null ? null : FailedGuard.ofOwnCause(cause);
   }

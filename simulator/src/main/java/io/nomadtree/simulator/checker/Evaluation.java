@@ -255,7 +255,7 @@ final class Evaluation {
     if (!expect.getObservedHash().isEmpty()
         || !chain.isUnchanged(edges, chain.getEffectiveBase())
         || chain.findFailedWriter(facts, _ -> true) != null
-        || chain.hasOwnExpansion()) {
+        || chain.findOwnExpansion() != null) {
       addFailure(FailedGuard.of(GuardFailure.CHILDREN_CHANGED, facts));
     }
     return operation;
