@@ -25,8 +25,7 @@ export async function getRequestPosition(state: DeviceState, outbox: Outbox) {
   // effective base of any one in the view, also of one in this request.
   const bases = [
     ...outbox.pending.map(getBase),
-    ...outbox.uncovered.map(getEffectiveBase),
-    ...(await outbox.readDecidedPredecessors()).map(getEffectiveBase),
+    ...(await outbox.readDecidedInViews()).map(getEffectiveBase),
   ];
   return {
     epoch,

@@ -1,4 +1,4 @@
-import { toTimestampDifference, type TransactionId } from "../model/ids.js";
+import { parseKey, toTimestampDifference, type TransactionId } from "../model/ids.js";
 import { getFirstAttempt, getResolvedIds, type Refusal } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
@@ -64,12 +64,28 @@ export class Outbox {
     );
   }
 
-  /** Returns the entries that were decided since a pending transaction was made on their effects. */
-  async readDecidedPredecessors(): Promise<DecidedEntry[]> {
-    const firstSequence = this.#firstPredecessorSequence;
-    const count = Number(this.#lastDecidedSequence + 1n - firstSequence);
-    const entries = count === 0 ? [] : await this.store.readEntries(firstSequence, count);
-    return entries.filter(isDecided);
+  /** Returns the decided entries that are in the view, or were in that of a pending transaction. */
+  async readDecidedInViews(): Promise<DecidedEntry[]> {
+    let entries = this.uncovered;
+    const [first] = this.pending;
+    if (!first) return entries;
+    const firstPendingSequence = this.#firstPredecessorSequence;
+    const base = parseKey(first.transaction.base);
+    let endSequence = first.sequence - BigInt(entries.length);
+    for (let pageSize = 1; endSequence > 1n; pageSize *= 2) {
+      const count = Math.min(pageSize, Number(endSequence - 1n));
+      const page = (await this.store.readEntries(endSequence - BigInt(count), count))
+        .filter(isDecided)
+        .filter(
+          ({ sequence, verdictMessage }) =>
+            sequence < endSequence &&
+            (sequence >= firstPendingSequence || verdictMessage.timestamp > base),
+        );
+      entries = [...page, ...entries];
+      if (page.length < count) break;
+      endSequence -= BigInt(count);
+    }
+    return entries;
   }
 
   async append(entries: readonly OutboxEntry[], homeKey: bigint): Promise<void> {

@@ -120,6 +120,18 @@ class ObservedStateTest extends DeviceTestBase {
   }
 
   @Test
+  void pinCoversTheBaseOfACoveredDeleteThatAPendingTransactionHadInItsView() {
+    runDuringDownload(() -> save(tx -> tx.delete(STOCK)), createEnd(NEW_BASE));
+    TransactionId delete = device.getPendingTransactions().get(0).getId();
+    syncWith(createVerdicts(createCommit(delete, 210)));
+    runDuringDownload(() -> addToTotal(1), createEnd(210));
+    TransactionId addition = device.getPendingTransactions().get(0).getId();
+
+    syncWith(createVerdicts(createCommit(addition, 211)), createEnd(211));
+    assertThat(server.getLastRequest().getOldestBase()).isEqualTo(BASE);
+  }
+
+  @Test
   void keepsThePredictedOutcomeAfterADownload() {
     runDuringDownload(
         () -> assertThat(saveOrder(20, (tx, line) -> {}).fallbackIndexes()).containsExactly(1),

@@ -42,9 +42,7 @@ final class Epochs {
       Transaction pending = entry.transaction();
       oldestBase = Math.min(oldestBase, keepIfValid(pending.getBase(), pending.getEpoch(), epoch));
     }
-    List<OutboxEntry> decidedEntries = new ArrayList<>(outbox.getUncovered());
-    decidedEntries.addAll(outbox.listDecidedPredecessors());
-    for (OutboxEntry entry : decidedEntries) {
+    for (OutboxEntry entry : outbox.listDecidedInViews()) {
       Transaction decided = entry.transaction();
       Verdict verdict = Outbox.getVerdict(entry);
       oldestBase =

@@ -90,17 +90,31 @@ final class Outbox {
     return unresolved.values();
   }
 
-  /**
-   * Returns the entries that were decided since a pending transaction was made on their effects.
-   */
-  List<OutboxEntry> listDecidedPredecessors() {
-    long firstSequence = getFirstPredecessorSequence();
-    int count = (int) (getLastDecidedSequence() + 1 - firstSequence);
-    return count == 0
-        ? List.of()
-        : store.readEntries(firstSequence, count).stream()
-            .filter(entry -> entry.verdict() != null)
-            .toList();
+  /** Returns the decided entries that are in the view, or were in that of a pending transaction. */
+  List<OutboxEntry> listDecidedInViews() {
+    List<OutboxEntry> entries = new ArrayList<>(uncovered.values());
+    if (pending.isEmpty()) {
+      return entries;
+    }
+    Transaction first = pending.firstEntry().getValue().transaction();
+    long firstPendingSequence = getFirstPredecessorSequence();
+    long endSequence = pending.firstKey() - uncovered.size();
+    for (int pageSize = 1; endSequence > 1; pageSize *= 2) {
+      int count = (int) Math.min(pageSize, endSequence - 1);
+      int expectedCount = entries.size() + count;
+      for (OutboxEntry entry : store.readEntries(endSequence - count, count)) {
+        if (entry.sequence() < endSequence
+            && (entry.sequence() >= firstPendingSequence
+                || getVerdict(entry).getTimestamp() > first.getBase())) {
+          entries.add(entry);
+        }
+      }
+      if (entries.size() < expectedCount) {
+        break;
+      }
+      endSequence -= count;
+    }
+    return entries;
   }
 
   /** Returns the transactions that a pending retry or dismissal resolves. */
