@@ -253,15 +253,19 @@ final class DisplayChecker {
     return !display.getView().isLive(fact.nodeId())
         || !display.isCarried(fact)
         || Stream.of(chain.getBase(), chain.getEffectiveBase())
-            .anyMatch(
-                base ->
-                    !display
-                        .reconstructView(base, true, OperationFilter.ALL)
-                        .hasValue(
-                            fact,
-                            display
-                                .reconstructView(base, true, OperationFilter.WITHOUT_ENDINGS)
-                                .getValue(fact)));
+            .anyMatch(base -> isChangedByEndings(display, fact, base, /* includesFailed= */ true))
+        || (chain.findFailedWriter(Set.of(fact), _ -> true) != null
+            && isChangedByEndings(
+                display, fact, chain.getEffectiveBase(), /* includesFailed= */ false));
+  }
+
+  private static boolean isChangedByEndings(
+      Display display, Fact fact, long base, boolean includesFailed) {
+    DisplayedTree withoutEndings =
+        display.reconstructView(base, includesFailed, OperationFilter.WITHOUT_ENDINGS);
+    return !display
+        .reconstructView(base, includesFailed, OperationFilter.ALL)
+        .hasValue(fact, withoutEndings.getValue(fact));
   }
 
   /** An uncarried node counts as shown where the base and the author's own work put it. */
