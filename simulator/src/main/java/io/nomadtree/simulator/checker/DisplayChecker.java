@@ -276,13 +276,19 @@ final class DisplayChecker {
     }
     boolean wasToBeMovedOut = isBelowFailedExpansion(chain, id);
     return !isNamesake(operation, id)
-        && !display.isCarried(Fact.ofExistence(id))
+        && (!display.isCarried(Fact.ofExistence(id)) || isCreatedOutsideView(chain, display, id))
         // No view can show what an own mergeWithChildren does with uncarried nodes.
         && Stream.of(
                 OperationFilter.ALL,
                 wasToBeMovedOut ? OperationFilter.ALL : OperationFilter.WITHOUT_EXPANSIONS)
             .map(filter -> display.reconstructView(chain.getBase(), true, filter))
             .anyMatch(state -> display.losesFact(state, id));
+  }
+
+  /** Returns whether this transaction created the node below one that the view lacks. */
+  private boolean isCreatedOutsideView(Chain chain, Display display, ByteString id) {
+    return tree.getNode(id).getCreation().transaction().equals(chain.getEntry())
+        && !display.getView().isAttached(id);
   }
 
   /** The view lacks the named node and this one, which the effective base had in its subtree. */

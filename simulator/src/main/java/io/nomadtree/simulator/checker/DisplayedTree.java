@@ -62,6 +62,11 @@ final class DisplayedTree {
     return getValues(id).containsKey(Fact.ofExistence(id));
   }
 
+  /** Returns whether the node and all its ancestors are live. */
+  boolean isAttached(ByteString id) {
+    return listLineage(id).stream().allMatch(this::isLive);
+  }
+
   Value getValue(Fact fact) {
     return getValues(fact.nodeId()).getOrDefault(fact, ModelValues.ABSENT);
   }

@@ -35,6 +35,26 @@ class ForgedExcuseTest {
   }
 
   @Test
+  void acceptsUnobservedDeleteOfNodeThatItsTransactionEnsuredOutsideTheView() {
+    rep.evictEast();
+    rep.observeNothing();
+    rep.commit(
+        ensure(BOLT, "orders"),
+        add(getEnsuredId(BOLT, "orders"), "count", 1),
+        delete(Scenario.EAST));
+    scenario.assertPasses();
+  }
+
+  @Test
+  void reportsDeleteOfOrderThatWasForwardedFromOutsideTheView() {
+    rep.evictEast();
+    rep.observeNothing();
+    office.commit(merge(BOLT, ACME));
+    rep.send(insert(BOLT, "order"), delete(ACME)).addRedirect(0, BOLT, ACME).commit();
+    scenario.assertLoses("discards the existence");
+  }
+
+  @Test
   void reportsObservedMergeThatCopiesFailedAddition() {
     office.commit(add(ACME_ORDERS, "count", 3));
     rep.advanceBase();
