@@ -17,6 +17,7 @@ import static io.nomadtree.simulator.checker.Scenario.BOLT;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.VerdictBatch;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,35 @@ class ForgedExcuseTest {
     office.commit(merge(BOLT, ACME));
     rep.send(insert(BOLT, "order"), delete(ACME)).addRedirect(0, BOLT, ACME).commit();
     scenario.assertLoses("discards the existence");
+  }
+
+  @Test
+  void reportsDeleteOfOrderWhoseUncarriedParentAFailedMoveWasToTakeOut() {
+    rep.evictEast();
+    rep.observeNothing();
+    scenario.refuseAfter(office, rep, Operations.move(BOLT, Scenario.WEST));
+    ByteString order = scenario.getNextInsertedId(0);
+    rep.commit(insert(BOLT, "order"), delete(Scenario.EAST));
+    scenario.assertLoses("existence of node " + Identifiers.formatNodeId(order));
+  }
+
+  @Test
+  void reportsDeleteOfOrderWhoseUncarriedParentHasMovedIn() {
+    rep.evictEast();
+    rep.observeNothing();
+    office.commit(Operations.move(BOLT, ACME));
+    ByteString order = scenario.getNextInsertedId(0);
+    rep.commit(insert(BOLT, "order"), delete(ACME));
+    scenario.assertLoses("existence of node " + Identifiers.formatNodeId(order));
+  }
+
+  @Test
+  void reportsDeleteOfUnseenCountOnNodeThatItsTransactionEnsuredOutsideTheView() {
+    rep.evictEast();
+    rep.observeNothing();
+    office.commit(ensure(BOLT, "orders"), add(getEnsuredId(BOLT, "orders"), "count", 3));
+    rep.commit(ensure(BOLT, "orders"), delete(Scenario.EAST));
+    scenario.assertLoses("discards the field \"count\"");
   }
 
   @Test
