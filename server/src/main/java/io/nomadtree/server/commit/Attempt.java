@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -100,17 +101,19 @@ final class Attempt {
     facts = new Facts(plan);
   }
 
-  /** {@code earlierLocks} are those of an attempt that clashed. */
-  CompletableFuture<Proposal> run(@Nullable LockSet earlierLocks) {
-    Futures.runAsync(
-        () -> {
-          if (earlierLocks != null) {
-            plan.locks.widen(earlierLocks);
-          }
-          prepare(plan, plan.locks, earlierLocks != null);
-        },
-        Runnable::run,
-        result);
+  /**
+   * Encodes the first round, and returns the step that sends it.
+   *
+   * @param earlierLocks those of an attempt that clashed
+   */
+  Supplier<CompletableFuture<?>> createFirstRound(@Nullable LockSet earlierLocks) {
+    if (earlierLocks != null) {
+      plan.locks.widen(earlierLocks);
+    }
+    return createRound(plan, plan.locks, earlierLocks != null);
+  }
+
+  CompletableFuture<Proposal> getResult() {
     return result;
   }
 
@@ -123,12 +126,13 @@ final class Attempt {
     return roundsByShard.keySet();
   }
 
-  private void prepare(Needs needs, LockSet newLocks, boolean isOrdered) {
+  private Supplier<CompletableFuture<?>> createRound(
+      Needs needs, LockSet newLocks, boolean isOrdered) {
     Map<Integer, ByteString> locks = newLocks.encodeByShard(shardMap);
     Map<Integer, FactQuery.Builder> queries = needs.getQueriesByShard(shardMap);
     Set<Integer> shardIds = new TreeSet<>(locks.keySet());
     shardIds.addAll(queries.keySet());
-    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    Map<Integer, PrepareRequest> requests = new TreeMap<>();
     for (int shardId : shardIds) {
       PrepareRequest request =
           PrepareRequest.newBuilder()
@@ -140,11 +144,21 @@ final class Attempt {
                   isOrdered ? ORDERED_LOCK_TIMEOUT_MILLIS : SHORT_LOCK_TIMEOUT_MILLIS)
               .setQuery(queries.getOrDefault(shardId, FactQuery.newBuilder()))
               .build();
-      answers.add(
-          isOrdered && !answers.isEmpty()
-              ? answers.getLast().thenCompose(_ -> send(shardId, request))
-              : send(shardId, request));
+      requests.put(shardId, request);
     }
+    return () -> sendRound(requests, needs, isOrdered);
+  }
+
+  /** Completes once all shards have answered. */
+  private CompletableFuture<?> sendRound(
+      Map<Integer, PrepareRequest> requests, Needs needs, boolean isOrdered) {
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    requests.forEach(
+        (shardId, request) ->
+            answers.add(
+                isOrdered && !answers.isEmpty()
+                    ? answers.getLast().thenCompose(_ -> send(shardId, request))
+                    : send(shardId, request)));
     CompletableFuture<List<Map<NodeId, AncestorCache.Entry>>> ancestors =
         loadAncestors(needs.ancestors);
     CompletableFuture<List<Answer>> allAnswers = Futures.collect(answers);
@@ -165,6 +179,7 @@ final class Attempt {
               result);
         },
         result::completeExceptionally);
+    return allAnswers;
   }
 
   private CompletableFuture<Answer> send(int shardId, PrepareRequest request) {
@@ -277,7 +292,7 @@ final class Attempt {
     LockSet upgrades = facts.heldLocks.getUpgrades(needs.locks);
     if (needs.hasFactQueries() || !upgrades.isEmpty()) {
       facts.upgrade(upgrades, needs);
-      prepare(needs, upgrades, false);
+      var _ = createRound(needs, upgrades, false).get();
       return;
     }
     DeviceRecord device =

@@ -53,6 +53,7 @@ public final class Coordinator {
   private final ShardRouter router;
   private final AncestorCache ancestors;
   private final DecisionFinisher finisher;
+  private final AttemptBatcher batcher;
   private final Set<AttemptKey> runningAttempts = ConcurrentHashMap.newKeySet();
   private final Map<Long, Deque<Runnable>> queuesByHomeKey = new HashMap<>();
   private final Map<Sender, Integer> uploadCountsBySender = new ConcurrentHashMap<>();
@@ -64,6 +65,7 @@ public final class Coordinator {
     this.participant = participant;
     this.router = router;
     this.ancestors = ancestors;
+    batcher = new AttemptBatcher(leadership, leadership.getEnvironment()::getMonotonicMillis);
     finisher = new DecisionFinisher(leadership, router);
     // A stored verdict is not acknowledged before its participants have applied it.
     Messages.forEach(
@@ -78,6 +80,12 @@ public final class Coordinator {
 
   /** Returns the verdicts of a prefix of the request's transactions. */
   public CompletableFuture<UploadResponse> upload(UploadRequest request) {
+    if (batcher.isFull()) {
+      String message =
+          "shard %d has %d uploads queued"
+              .formatted(leadership.getShardId(), AttemptBatcher.MAX_QUEUED_COUNT);
+      return CompletableFuture.failedFuture(new NomadtreeException(ErrorCode.OVERLOADED, message));
+    }
     CompletableFuture<UploadResponse> result = new CompletableFuture<>();
     Sender sender = new Sender(request.getHomeKey(), request.getSubject());
     if (uploadCountsBySender.getOrDefault(sender, 0) >= MAX_QUEUED_UPLOADS_PER_SENDER) {
@@ -189,9 +197,11 @@ public final class Coordinator {
             .setSequence(nextSequence.getAndIncrement())
             .build();
     Attempt attempt = new Attempt(key, upload, leadership, participant, router);
+    Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(earlierLocks);
     runningAttempts.add(key);
+    leadership.execute(() -> batcher.add(key, earlierLocks != null, firstRound));
     Futures.onComplete(
-        attempt.run(earlierLocks),
+        attempt.getResult(),
         leadership.getExecutor(),
         proposal -> {
           if (proposal.entry().getSerializedSize() <= MAX_ENTRY_BYTES) {
@@ -266,6 +276,7 @@ public final class Coordinator {
           CompletableFuture<Void> applied = finisher.finish(decision);
           runningAttempts.remove(decision.getAttempt());
           participant.releaseLocal(decision.getAttempt());
+          batcher.remove(decision.getAttempt());
           Futures.onComplete(
               applied.thenApply(_ -> createResponse(upload, proposal)),
               Runnable::run,
@@ -294,6 +305,7 @@ public final class Coordinator {
   private void abort(AttemptKey key, Attempt attempt) {
     runningAttempts.remove(key);
     participant.releaseLocal(key);
+    batcher.remove(key);
     for (int shardId : attempt.getLockedShardIds()) {
       if (shardId != key.getShardId()) {
         var _ =

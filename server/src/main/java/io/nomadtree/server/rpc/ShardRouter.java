@@ -55,15 +55,13 @@ public final class ShardRouter {
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Route {
-    final CallWindow uploadWindow;
     List<Integer> memberNodeIds;
     int leaderNodeId;
     long term;
     long silentSinceMillis = NEVER;
 
-    Route(List<Integer> memberNodeIds, CallWindow uploadWindow) {
+    Route(List<Integer> memberNodeIds) {
       this.memberNodeIds = memberNodeIds;
-      this.uploadWindow = uploadWindow;
       leaderNodeId = memberNodeIds.getFirst();
     }
   }
@@ -148,9 +146,7 @@ public final class ShardRouter {
 
   /** Sets the nodes that are asked who leads a group, which need not be a shard. */
   public synchronized void setMembers(int groupId, List<Integer> nodeIds) {
-    routes.computeIfAbsent(groupId, _ -> new Route(nodeIds, new CallWindow(groupId, scheduler)))
-            .memberNodeIds =
-        nodeIds;
+    routes.computeIfAbsent(groupId, _ -> new Route(nodeIds)).memberNodeIds = nodeIds;
   }
 
   public int getShardId(NodeId node) {
@@ -220,10 +216,7 @@ public final class ShardRouter {
     if (!routes.containsKey(shardId)) {
       return CompletableFuture.failedFuture(new StaleShardMapException(shardId));
     }
-    RpcMessage.Builder message = RpcMessage.newBuilder().setShardId(shardId).setRequest(request);
-    return request.hasUpload()
-        ? getRoute(shardId).uploadWindow.submit(() -> startCall(message))
-        : startCall(message);
+    return startCall(RpcMessage.newBuilder().setShardId(shardId).setRequest(request));
   }
 
   private CompletableFuture<ShardResponse> startCall(RpcMessage.Builder message) {

@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
  * Everything that a leader keeps in memory hangs off one instance and is discarded with it.
  * Confined to the shard's scheduler, except for the getters.
  */
-public final class Leadership {
+public final class Leadership implements Scheduler {
   private final int shardId;
   private final long term;
   private final ShardState state;
@@ -116,16 +116,18 @@ public final class Leadership {
   }
 
   /** Runs {@code task} on the scheduler unless the term has ended by then. Thread-safe. */
+  @Override
   public void execute(Runnable task) {
     scheduler.execute(() -> runIfOpen(task));
   }
 
   /** Returns {@link #execute} as an executor. */
   public Executor getExecutor() {
-    return this::execute;
+    return this;
   }
 
-  public Scheduler.Timer schedule(Runnable task, long delayMillis) {
+  @Override
+  public Timer schedule(Runnable task, long delayMillis) {
     return scheduler.schedule(() -> runIfOpen(task), delayMillis);
   }
 

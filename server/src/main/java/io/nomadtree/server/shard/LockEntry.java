@@ -5,16 +5,24 @@ import org.jspecify.annotations.Nullable;
 /** One lock that an attempt requests or holds on this shard. Confined to the shard's scheduler. */
 final class LockEntry {
   final LockKey key;
+  final int hash;
   Lock lock;
 
   /** Null until it is granted. */
   @Nullable LockHolder holder;
 
-  /** The entry of another holder of the same key. */
+  /** The entries of the other holders of the same key. {@link LockIndex} maintains the links. */
   @Nullable LockEntry nextSharer;
+
+  @Nullable LockEntry previousSharer;
+
+  /** Only for the first sharer. */
+  @Nullable LockEntry nextInBucket;
 
   LockEntry(LockKey key, Lock lock) {
     this.key = key;
     this.lock = lock;
+    int keyHash = key.hashCode();
+    hash = keyHash ^ (keyHash >>> 16);
   }
 }

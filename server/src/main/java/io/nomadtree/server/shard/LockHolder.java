@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** An attempt that holds locks on this shard. Confined to the shard's scheduler. */
@@ -24,8 +23,7 @@ final class LockHolder {
    */
   final Map<Long, CompletableFuture<Void>> waitingReads = new LinkedHashMap<>();
 
-  /** Replaced, never modified, so that readers on other threads can keep it. */
-  Set<Long> writtenPartitions = Set.of();
+  PartitionSet writtenPartitions = PartitionSet.EMPTY;
 
   /** The last round whose locks are known to be durable. */
   int confirmedRound;

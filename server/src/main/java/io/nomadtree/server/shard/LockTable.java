@@ -11,7 +11,6 @@ import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -54,9 +53,7 @@ final class LockTable {
   private final Leadership leadership;
   private final Map<AttemptKey, LockHolder> holders = new LinkedHashMap<>();
 
-  /** The granted entries of a key form a linked list. */
-  private final Map<LockKey, LockEntry> firstSharersByKey = new HashMap<>();
-
+  private final LockIndex index = new LockIndex();
   private final List<Waiter> waiters = new ArrayList<>();
 
   LockTable(Leadership leadership) {
@@ -94,21 +91,17 @@ final class LockTable {
         holders.computeIfAbsent(
             attempt, _ -> new LockHolder(attempt, token.getAsLong(), getNowMillis()));
     boolean isFirstGrant = holder.locks.isEmpty();
-    Set<Long> writtenPartitions = new HashSet<>(holder.writtenPartitions);
     for (LockEntry entry : locks) {
-      LockEntry own = isFirstGrant ? null : findEntry(entry.key, holder);
+      LockEntry own = isFirstGrant ? null : findEntry(entry, holder);
       if (own != null) {
         own.lock = own.lock.widen(entry.lock, entry.key.isPartition());
       } else {
         entry.holder = holder;
-        entry.nextSharer = firstSharersByKey.put(entry.key, entry);
+        index.add(entry);
         holder.locks.add(entry);
       }
-      if (entry.key.isPartition() && entry.lock.mode() != LockMode.READ) {
-        writtenPartitions.add(entry.key.node().placementKey());
-      }
     }
-    holder.writtenPartitions = writtenPartitions;
+    holder.writtenPartitions = PartitionSet.listWritten(holder.locks);
     return holder;
   }
 
@@ -117,31 +110,15 @@ final class LockTable {
       return;
     }
     for (LockEntry entry : holder.locks) {
-      unlink(entry);
+      index.remove(entry);
     }
 
     holder.waitingReads.values().forEach(read -> read.complete(null));
     serveWaiters();
   }
 
-  private void unlink(LockEntry entry) {
-    LockEntry first = Objects.requireNonNull(firstSharersByKey.remove(entry.key));
-    if (first == entry) {
-      first = entry.nextSharer;
-    } else {
-      LockEntry previous = first;
-      while (previous.nextSharer != entry) {
-        previous = Objects.requireNonNull(previous.nextSharer);
-      }
-      previous.nextSharer = entry.nextSharer;
-    }
-    if (first != null) {
-      firstSharersByKey.put(first.key, first);
-    }
-  }
-
-  private @Nullable LockEntry findEntry(LockKey key, LockHolder holder) {
-    LockEntry entry = firstSharersByKey.get(key);
+  private @Nullable LockEntry findEntry(LockEntry request, LockHolder holder) {
+    LockEntry entry = index.findFirstSharer(request);
     while (entry != null && entry.holder != holder) {
       entry = entry.nextSharer;
     }
@@ -209,7 +186,7 @@ final class LockTable {
       List<LockHolder> blockers) {
     List<LockEntry> blocked = new ArrayList<>(0);
     for (LockEntry request : requests) {
-      LockEntry first = firstSharersByKey.get(request.key);
+      LockEntry first = index.findFirstSharer(request);
       if (first != null && !canShare(request, first, self, values)) {
         blocked.add(request);
         for (LockEntry sharer = first; sharer != null; sharer = sharer.nextSharer) {
@@ -227,7 +204,7 @@ final class LockTable {
 
   private boolean canShare(
       LockEntry request, LockEntry firstSharer, @Nullable LockHolder self, ValueSource values) {
-    LockEntry own = self == null ? null : findEntry(request.key, self);
+    LockEntry own = self == null ? null : findEntry(request, self);
     Lock lock =
         own == null ? request.lock : own.lock.widen(request.lock, request.key.isPartition());
     if (own != null && lock.equals(own.lock)) {

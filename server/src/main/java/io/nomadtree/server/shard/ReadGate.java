@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -38,7 +37,7 @@ public final class ReadGate {
   /** A paged read holds its history for this long after each page. */
   private static final long READ_LEASE_MILLIS = 60_000;
 
-  private record Blocker(long token, Set<Long> partitions) {}
+  private record Blocker(long token, PartitionSet partitions) {}
 
   /** The permission to read at one timestamp. Immutable and thread-safe. */
   public static final class Admission {
@@ -56,9 +55,8 @@ public final class ReadGate {
     /** Returns the lowest timestamp that can still commit in the partition, or LATEST. */
     public long getLowestPendingTimestamp(long placementKey) {
       long lowest = NodeHistory.LATEST;
-      Long boxedKey = placementKey;
       for (Blocker blocker : blockers) {
-        if (blocker.partitions.contains(boxedKey)) {
+        if (blocker.partitions.contains(placementKey)) {
           lowest = Math.min(lowest, blocker.token);
         }
       }
@@ -85,8 +83,8 @@ public final class ReadGate {
    * caller has confirmed to be in the past. Other partitions may or may not be allowed.
    */
   public CompletableFuture<Admission> admit(long timestamp, Collection<Long> partitions) {
-    return admit(
-        timestamp, holder -> partitions.stream().anyMatch(holder.writtenPartitions::contains));
+    long[] keys = partitions.stream().mapToLong(Long::longValue).toArray();
+    return admit(timestamp, holder -> holder.writtenPartitions.containsAny(keys));
   }
 
   /** As {@link #admit}, but waits for every attempt that could commit at or below the timestamp. */
