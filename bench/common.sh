@@ -67,9 +67,10 @@ resolve_connections() {
   echo "${1//connections=previous/connections=$count}"
 }
 
-# Runs a load generator on the cores $1. The other arguments go to the JVM.
+# Runs a load generator on the cores $1. The other arguments go to the JVM. With a smaller old
+# generation, a full collection would count as the servers' latency.
 run_java() {
-  taskset -c "$1" "$java_home/bin/java" -Xms3g -Xmx8g -XX:+UseParallelGC \
+  taskset -c "$1" "$java_home/bin/java" -XX:+UseParallelGC -Xmn1g -XX:InitialRAMPercentage=25 -XX:MaxRAMPercentage=60 \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -cp "$BENCH_CLASS_PATH" "${@:2}"
 }

@@ -19,9 +19,11 @@ import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.cluster.AdminClient;
 import io.nomadtree.server.cluster.LocalCluster;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,15 +49,18 @@ final class ApiConnection {
   private final HttpConnection http;
   private long retryCount;
 
-  private ApiConnection(String baseUrl) {
-    http = new HttpConnection(baseUrl, SocketFactory.getDefault(), TIMEOUT);
+  private ApiConnection(String baseUrl, SocketFactory sockets) {
+    http = new HttpConnection(baseUrl, sockets, TIMEOUT);
   }
 
   /** Returns {@code count} connections, assigned to the nodes round-robin. */
-  static List<ApiConnection> createAll(LocalCluster cluster, int count) {
+  static List<ApiConnection> createAll(LocalCluster cluster, int count) throws IOException {
     List<String> urls = cluster.getUrls();
+    Path caFile = cluster.getEndpoint().caFile();
+    SocketFactory sockets =
+        caFile == null ? SocketFactory.getDefault() : AdminClient.createSocketFactory(caFile);
     return IntStream.range(0, count)
-        .mapToObj(i -> new ApiConnection(urls.get(i % urls.size())))
+        .mapToObj(i -> new ApiConnection(urls.get(i % urls.size()), sockets))
         .toList();
   }
 

@@ -21,9 +21,21 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 
-/** The checks after a run. Each throws if the cluster's answers are wrong. */
-record RunChecker(List<ApiConnection> connections, Fleet fleet, LoadDriver driver, SyncLog log) {
+/**
+ * The checks after a run. Each throws if the cluster's answers are wrong.
+ *
+ * @param firstRetainedIndex the history of earlier syncs can have been pruned
+ */
+record RunChecker(
+    List<ApiConnection> connections,
+    Fleet fleet,
+    LoadDriver driver,
+    SyncLog log,
+    int firstRetainedIndex) {
   private static final int MAX_CHECKED_DOWNLOAD_COUNT = 60;
+
+  /** A check holds two copies of the key account, which has millions of nodes after a long run. */
+  private static final int CONCURRENT_DOWNLOAD_CHECK_COUNT = 6;
 
   private record AccountTotals(long orderCount, long lineCount, long balance) {}
 
@@ -36,7 +48,12 @@ record RunChecker(List<ApiConnection> connections, Fleet fleet, LoadDriver drive
         connections,
         RESENT_UPLOAD_COUNT,
         (connection, index) -> {
-          int syncIndex = (int) ((long) index * driver.getSyncCount() / RESENT_UPLOAD_COUNT);
+          int syncIndex =
+              firstRetainedIndex
+                  + (int)
+                      ((long) index
+                          * (driver.getSyncCount() - firstRetainedIndex)
+                          / RESENT_UPLOAD_COUNT);
           Workload.Upload upload = driver.createUpload(syncIndex);
           byte[] request =
               fleet.encodeUpload(
@@ -123,10 +140,11 @@ record RunChecker(List<ApiConnection> connections, Fleet fleet, LoadDriver drive
   /** Checks that sampled downloads turn the snapshot at their base into that at their watermark. */
   void checkDownloads() throws ExecutionException, InterruptedException {
     List<Map.Entry<Integer, List<ByteString>>> samples =
-        new ArrayList<>(new TreeMap<>(log.getSampledDownloads()).entrySet());
+        new ArrayList<>(
+            new TreeMap<>(log.getSampledDownloads()).tailMap(firstRetainedIndex).entrySet());
     int checkedCount = Math.min(samples.size(), MAX_CHECKED_DOWNLOAD_COUNT);
     Workers.runAll(
-        connections,
+        connections.subList(0, Math.min(connections.size(), CONCURRENT_DOWNLOAD_CHECK_COUNT)),
         checkedCount,
         (connection, index) -> {
           Map.Entry<Integer, List<ByteString>> sample =

@@ -21,7 +21,7 @@ final class ScenarioRun {
   private final SyncLog log = new SyncLog();
   private final LoadDriver driver;
 
-  ScenarioRun(LocalCluster cluster, Fleet fleet, Scenario scenario) {
+  ScenarioRun(LocalCluster cluster, Fleet fleet, Scenario scenario) throws IOException {
     this.cluster = cluster;
     this.fleet = fleet;
     this.scenario = scenario;
@@ -66,7 +66,14 @@ final class ScenarioRun {
   }
 
   void checkAnswers() throws IOException, ExecutionException, InterruptedException {
-    RunChecker checker = new RunChecker(connections, fleet, driver, log);
+    checkAnswers(driver.getSyncCount());
+  }
+
+  /** Samples resends and downloads only from the last {@code retainedSyncCount} syncs. */
+  void checkAnswers(int retainedSyncCount)
+      throws IOException, ExecutionException, InterruptedException {
+    int firstRetainedIndex = Math.max(0, driver.getSyncCount() - retainedSyncCount);
+    RunChecker checker = new RunChecker(connections, fleet, driver, log, firstRetainedIndex);
     checker.checkResends();
     checker.checkRefusals();
     checker.checkAccounts();

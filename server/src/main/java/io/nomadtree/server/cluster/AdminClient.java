@@ -239,7 +239,8 @@ public final class AdminClient {
     }
   }
 
-  private static SSLSocketFactory createSocketFactory(Path caFile) throws IOException {
+  /** Returns sockets that trust only the PEM certificates in {@code caFile}. */
+  public static SSLSocketFactory createSocketFactory(Path caFile) throws IOException {
     try (InputStream input = Files.newInputStream(caFile)) {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
