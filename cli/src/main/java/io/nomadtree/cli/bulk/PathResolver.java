@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PathResolver {
   private static final int MAX_CACHE_ENTRY_COUNT = 50_000;
   private static final int FIRST_PAGE_NODE_COUNT = 64;
+  private static final int MAX_PREFETCHED_NODE_COUNT = 512;
 
   private final ServerClient server;
   private final long timestamp;
@@ -45,6 +46,9 @@ final class PathResolver {
     NodeId node = NodeId.ROOT;
     try {
       for (int i = 0; i < names.size() && node != null; i++) {
+        if (names.size() - i > 1 && childrenByParent.getIfPresent(node) == null) {
+          prefetchSubtree(node, names.size() - i);
+        }
         Optional<Map<String, NodeId>> children = childrenByParent.get(node);
         node =
             children.isPresent()
@@ -61,9 +65,26 @@ final class PathResolver {
     return node;
   }
 
+  /** Caches the listings of {@code depth} levels with one request, if they are small. */
+  private void prefetchSubtree(NodeId top, int depth) {
+    ReadResponse page =
+        server.readPage(createRead(top, depth).setMaxNodeCount(MAX_PREFETCHED_NODE_COUNT).build());
+    if (!page.getNextPageToken().isEmpty()) {
+      return;
+    }
+    // The deepest level has no children in the page, so its nodes get no listing.
+    page.getNodesList().stream()
+        .skip(1)
+        .collect(Collectors.groupingBy(node -> NodeId.of(node.getParent())))
+        .forEach((parent, children) -> childrenByParent.put(parent, indexByName(children)));
+  }
+
+  private ReadRequest.Builder createRead(NodeId top, int depth) {
+    return ReadRequest.newBuilder().setNode(top.toBytes()).setTimestamp(timestamp).setDepth(depth);
+  }
+
   private Optional<Map<String, NodeId>> listChildren(NodeId parent) {
-    ReadRequest.Builder request =
-        ReadRequest.newBuilder().setNode(parent.toBytes()).setTimestamp(timestamp).setDepth(1);
+    ReadRequest.Builder request = createRead(parent, 1);
     ReadResponse page =
         server.readPage(request.clone().setMaxNodeCount(FIRST_PAGE_NODE_COUNT).build());
     List<Node> nodes = page.getNodesList();
@@ -75,9 +96,12 @@ final class PathResolver {
       }
       nodes = server.readSubtree(request.build());
     }
+    return indexByName(nodes.stream().skip(1).toList());
+  }
+
+  private static Optional<Map<String, NodeId>> indexByName(List<Node> children) {
     return Optional.of(
-        nodes.stream()
-            .skip(1)
+        children.stream()
             .filter(child -> !child.getName().isEmpty())
             .collect(Collectors.toMap(Node::getName, child -> NodeId.of(child.getId()))));
   }
