@@ -9,6 +9,7 @@ import io.nomadtree.simulator.report.InjectedFault;
 import io.nomadtree.simulator.report.Interval;
 import io.nomadtree.simulator.report.StormResult;
 import io.nomadtree.simulator.wholesale.BackOffice;
+import io.nomadtree.simulator.workload.BackOfficeSettings.Activity;
 import io.nomadtree.simulator.workload.Fault;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
@@ -87,8 +88,12 @@ final class Storm {
 
   private void runOffice(BackOffice office, List<BackOffice.Round> rounds)
       throws InterruptedException {
+    Activity midStorm = workload.backOffice().midStorm();
     for (int index = 0; index < rounds.size(); index++) {
       sleepUntil((double) workload.storm().seconds() * index / rounds.size());
+      if (index == rounds.size() / 2 && !midStorm.equals(Activity.NONE)) {
+        office.runRound(office.planRounds("midStorm", midStorm, 1).getFirst());
+      }
       office.runRound(rounds.get(index));
     }
   }

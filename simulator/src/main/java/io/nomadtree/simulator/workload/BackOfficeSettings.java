@@ -12,6 +12,7 @@ import static io.nomadtree.simulator.workload.Checks.checkShare;
  * @param history spread evenly over the steps
  * @param overnight after the last device has gone offline, so that no device has seen it
  * @param storm spread evenly over the storm
+ * @param midStorm all at once, in the middle of the storm
  */
 public record BackOfficeSettings(
     int historyHours,
@@ -20,7 +21,8 @@ public record BackOfficeSettings(
     boolean useMerge,
     Activity history,
     Activity overnight,
-    Activity storm) {
+    Activity storm,
+    Activity midStorm) {
 
   public BackOfficeSettings {
     checkAtLeast("historyHours", historyHours, 1);
@@ -40,6 +42,8 @@ public record BackOfficeSettings(
       double mergedShare,
       double archivedShare,
       double creditHoldShare) {
+    public static final Activity NONE = new Activity(0, 0, 0, 0, 0, 0, 0);
+
     public Activity {
       checkAtLeast("onlineOrderCount", onlineOrderCount, 0);
       checkShare("repricedShare", repricedShare);
