@@ -8,7 +8,6 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
-import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +61,47 @@ public final class FieldRules {
    * or null if it holds or is another operation.
    */
   public static @Nullable GuardFailure checkGuard(Operation operation, Value current) {
-    return switch (operation.getKindCase()) {
-      case ADD -> checkAdd(operation.getAdd(), current);
-      case MAX -> checkType(current, operation.getMax().getValue());
-      case MIN -> checkType(current, operation.getMin().getValue());
-      case EXPECT -> isTrue(operation.getExpect(), current) ? null : GuardFailure.PREDICATE_FALSE;
-      default -> null;
-    };
+    FieldOperation field = getFieldOperation(operation);
+    if (field == null) {
+      return null;
+    }
+    if (operation.hasAdd()) {
+      Add add = operation.getAdd();
+      return checkGuard(
+          field.kind, field.operand, null, toBound(add.getMin()), toBound(add.getMax()), current);
+    }
+    Expect expect = operation.getExpect();
+    return checkGuard(
+        field.kind,
+        field.operand,
+        expect.hasEquals() ? expect.getEquals() : null,
+        expect.hasMin() ? expect.getMin() : null,
+        expect.hasMax() ? expect.getMax() : null,
+        current);
+  }
+
+  private static @Nullable Value toBound(String decimal) {
+    return decimal.isEmpty() ? null : Value.newBuilder().setDecimal(decimal).build();
+  }
+
+  static @Nullable GuardFailure checkGuard(
+      OperationKind kind,
+      Value operand,
+      @Nullable Value expected,
+      @Nullable Value min,
+      @Nullable Value max,
+      Value current) {
+    if (kind == OperationKind.EXPECT) {
+      boolean isTrue =
+          expected != null ? Values.areEqual(current, expected) : isWithin(current, min, max);
+      return isTrue ? null : GuardFailure.PREDICATE_FALSE;
+    }
+    if (isRelative(kind) && !Values.isAbsent(current) && !Values.areComparable(current, operand)) {
+      return GuardFailure.WRONG_TYPE;
+    }
+    return (min == null && max == null) || isWithin(apply(kind, current, operand), min, max)
+        ? null
+        : GuardFailure.BOUND_BROKEN;
   }
 
   /** Returns whether an {@code otherwise} list replaces an operation that failed this way. */
@@ -102,32 +135,8 @@ public final class FieldRules {
     return kind == OperationKind.ADD || kind == OperationKind.MAX || kind == OperationKind.MIN;
   }
 
-  private static @Nullable GuardFailure checkAdd(Add add, Value current) {
-    if (!Values.isAbsent(current) && !current.hasDecimal()) {
-      return GuardFailure.WRONG_TYPE;
-    }
-    if (add.getMin().isEmpty() && add.getMax().isEmpty()) {
-      return null;
-    }
-    BigDecimal result = Values.toNumber(current).add(new BigDecimal(add.getDelta()));
-    boolean isBroken =
-        (!add.getMin().isEmpty() && result.compareTo(new BigDecimal(add.getMin())) < 0)
-            || (!add.getMax().isEmpty() && result.compareTo(new BigDecimal(add.getMax())) > 0);
-    return isBroken ? GuardFailure.BOUND_BROKEN : null;
-  }
-
-  private static @Nullable GuardFailure checkType(Value current, Value operand) {
-    return Values.isAbsent(current) || Values.areComparable(current, operand)
-        ? null
-        : GuardFailure.WRONG_TYPE;
-  }
-
-  private static boolean isTrue(Expect expect, Value current) {
-    if (expect.hasEquals()) {
-      return Values.areEqual(current, expect.getEquals());
-    }
-    return (!expect.hasMin() || isOrdered(expect.getMin(), current))
-        && (!expect.hasMax() || isOrdered(current, expect.getMax()));
+  private static boolean isWithin(Value value, @Nullable Value min, @Nullable Value max) {
+    return (min == null || isOrdered(min, value)) && (max == null || isOrdered(value, max));
   }
 
   private static boolean isOrdered(Value lower, Value upper) {

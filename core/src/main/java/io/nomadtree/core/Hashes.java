@@ -5,6 +5,9 @@ import java.security.NoSuchAlgorithmException;
 
 /** Hash functions. */
 public final class Hashes {
+  /** Never updated. Cloning it avoids the provider lookup and reflection of each new instance. */
+  private static final MessageDigest SHA_256_PROTOTYPE = loadSha256();
+
   private Hashes() {}
 
   /** Returns a number of {@code bitCount} bits, from 1 to 31, by Fibonacci hashing. */
@@ -13,6 +16,14 @@ public final class Hashes {
   }
 
   public static MessageDigest createSha256() {
+    try {
+      return (MessageDigest) SHA_256_PROTOTYPE.clone();
+    } catch (CloneNotSupportedException e) {
+      return loadSha256();
+    }
+  }
+
+  private static MessageDigest loadSha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

@@ -2,7 +2,6 @@ package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.TransactionId;
 import java.nio.ByteBuffer;
@@ -58,10 +57,17 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
 
   /** Throws {@code MALFORMED} unless {@code bytes} is the 20-byte form. */
   public static void checkEncoding(ByteString bytes) {
-    if (bytes.size() != BYTE_COUNT) {
-      throw new NomadtreeException(
-          ErrorCode.MALFORMED, "node ID has " + bytes.size() + " bytes; expected " + BYTE_COUNT);
+    FormatDefect defect = checkSize(bytes.size());
+    if (defect != null) {
+      throw defect.toException();
     }
+  }
+
+  /** Returns null if an encoded ID can have {@code byteCount} bytes. */
+  static @Nullable FormatDefect checkSize(int byteCount) {
+    return byteCount == BYTE_COUNT
+        ? null
+        : FormatDefect.ofMalformed("node ID has " + byteCount + " bytes; expected " + BYTE_COUNT);
   }
 
   public static NodeId read(ByteBuffer buffer) {

@@ -89,12 +89,15 @@ public final class Observations {
 
   /** Returns whether {@code set} observed {@code value}. It is false if it observed nothing. */
   public static boolean hasObserved(SetField set, Value value) {
-    return switch (set.getObservationCase()) {
-      case OBSERVED -> Values.areEqual(set.getObserved(), value);
-      case OBSERVED_HASH ->
-          value.hasText() && set.getObservedHash().equals(ObservedHash.ofValue(value));
-      case OBSERVATION_NOT_SET -> false;
-    };
+    return hasObserved(set.hasObserved() ? set.getObserved() : null, set.getObservedHash(), value);
+  }
+
+  static boolean hasObserved(@Nullable Value observed, ByteString observedHash, Value value) {
+    return observed != null
+        ? Values.areEqual(observed, value)
+        : !observedHash.isEmpty()
+            && value.hasText()
+            && observedHash.equals(ObservedHash.ofValue(value));
   }
 
   private static void observeField(SetField.Builder set, View view) {

@@ -3,6 +3,7 @@ package io.nomadtree.core;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Value;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,7 +48,7 @@ public final class ObservedHash {
   }
 
   ObservedHash addText(String text) {
-    return addBytes(ByteString.copyFromUtf8(text));
+    return addBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Adds the count, and then the fields in the order of their names' UTF-8 bytes. */
@@ -55,14 +56,14 @@ public final class ObservedHash {
     Map<ByteString, Value> sorted = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     fields.forEach((name, value) -> sorted.put(ByteString.copyFromUtf8(name), value));
     addCount(sorted.size());
-    sorted.forEach((name, value) -> addBytes(name).addValue(value));
+    sorted.forEach((name, value) -> addBytes(name.toByteArray()).addValue(value));
     return this;
   }
 
   private ObservedHash addValue(Value value) {
     digest.update((byte) value.getKindCase().getNumber());
     return switch (value.getKindCase()) {
-      case TEXT -> addBytes(value.getTextBytes());
+      case TEXT -> addText(value.getText());
       case BOOLEAN -> addFlag(value.getBoolean());
       case DECIMAL -> addText(Values.toNumber(value).stripTrailingZeros().toPlainString());
       case REFERENCE ->
@@ -72,9 +73,9 @@ public final class ObservedHash {
     };
   }
 
-  private ObservedHash addBytes(ByteString bytes) {
-    addCount(bytes.size());
-    digest.update(bytes.asReadOnlyByteBuffer());
+  private ObservedHash addBytes(byte[] bytes) {
+    addCount(bytes.length);
+    digest.update(bytes);
     return this;
   }
 

@@ -34,7 +34,7 @@ public final class Operations {
     return transaction.getOperationsList().stream().anyMatch(Operations::isEnding);
   }
 
-  public static boolean isEnding(Operation operation) {
+  static boolean isEnding(Operation operation) {
     return operation.hasDelete() || operation.hasMerge();
   }
 

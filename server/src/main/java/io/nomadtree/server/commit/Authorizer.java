@@ -1,9 +1,9 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.commit.PathGrants.Position;
@@ -160,15 +160,10 @@ final class Authorizer implements AccessCheck {
 
   /** Returns the node that the current operation overwrites, moves or ends, or null. */
   private @Nullable NodeId findEditedNode() {
-    Operation operation = chain.getCurrent().transaction.getOperations(chain.getOperationIndex());
-    return switch (operation.getKindCase()) {
-      case SET -> NodeId.of(operation.getSet().getNode());
-      case REPOINT -> NodeId.of(operation.getRepoint().getNode());
-      case MOVE -> NodeId.of(operation.getMove().getNode());
-      case RENAME -> NodeId.of(operation.getRename().getNode());
-      case DELETE -> NodeId.of(operation.getDelete().getNode());
-      case MERGE -> NodeId.of(operation.getMerge().getNode());
-      case INSERT, ENSURE, ADD, MAX, MIN, EXPECT, EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> null;
+    DecodedOperation operation = chain.getCurrentOperation();
+    return switch (operation.kind()) {
+      case SET, REPOINT, MOVE, RENAME, DELETE, MERGE -> operation.listNamedNodes().getFirst();
+      default -> null;
     };
   }
 
@@ -266,14 +261,13 @@ final class Authorizer implements AccessCheck {
   /** Returns the parent that the insert or move which wrote {@code header} named. */
   private static NodeId getRequestedParent(Chain.Link link, Header header) {
     int index = header.writer().operationIndex();
-    if (!link.isForwarded(index) || link.transaction.getOperationsCount() == 0) {
+    if (!link.isForwarded(index) || link.operations.isEmpty()) {
       return header.parent();
     }
-    Operation operation = link.transaction.getOperations(index);
-    return NodeId.of(
-        operation.hasInsert()
-            ? operation.getInsert().getParent()
-            : operation.getMove().getParent());
+    DecodedOperation operation = link.operations.get(index);
+    return operation instanceof DecodedOperation.Insertion insertion
+        ? insertion.parent()
+        : operation.listNamedNodes().getLast();
   }
 
   /** A predecessor without a store secret counts as seen, but passes on no grant. */

@@ -103,10 +103,10 @@ final class DecisionEncoder {
     StoredChunk.Builder chunk = StoredChunk.newBuilder();
     List<Transaction> transactions = new ArrayList<>(outcomes.size());
     for (Evaluator.Outcome outcome : outcomes) {
-      transactions.add(outcome.queued().transaction());
+      transactions.add(outcome.queued().getEnvelope());
       chunk.addTransactions(
           StoredTransaction.newBuilder()
-              .setTransaction(outcome.queued().serialized())
+              .setTransaction(outcome.queued().transaction().serialized())
               .setVerdict(outcome.verdict())
               .setAuthor(context.request().getSubject())
               .setFirstAuthor(

@@ -1,6 +1,7 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.server.proto.BlockWrite;
@@ -94,12 +95,12 @@ final class EffectWriter {
     this.transaction = transaction.toStored();
   }
 
-  void addInsertedNode(NodeId id, Header header, byte[] encodedFields) {
+  void addInsertedNode(NodeId id, Header header, InsertedFields fields) {
     Partition partition = getPartition(id, header.writer());
     if (partition.blockNodes == null) {
       partition.blockNodes = new NodePacker();
     }
-    partition.blockNodes.add(id, header.parent(), header.name(), encodedFields);
+    partition.blockNodes.add(id, header.parent(), header.name(), fields);
     if (!TreeKeys.areInSameBlock(id, header.parent())) {
       if (!partition.outerParents.contains(header.parent())) {
         partition.outerParents.add(header.parent());

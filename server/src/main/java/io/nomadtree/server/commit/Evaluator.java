@@ -1,6 +1,7 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
@@ -17,7 +18,6 @@ import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.Chain;
-import io.nomadtree.server.validation.DecodedOperation;
 import io.nomadtree.server.validation.FailedGuard;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.Guards;
@@ -66,7 +66,7 @@ final class Evaluator {
     needs = new Needs(facts.heldLocks, 0);
     Set<Long> nonces = HashSet.newHashSet(chunk.size());
     for (QueuedTransaction queued : chunk) {
-      nonces.add(queued.transaction().getId().getNonce());
+      nonces.add(queued.getEnvelope().getId().getNonce());
     }
 
     // A device chooses its nonces, so one can be that of another store's stored nodes. Those nodes
@@ -94,7 +94,7 @@ final class Evaluator {
   }
 
   Outcome evaluate(QueuedTransaction queued, long timestamp) {
-    Transaction transaction = queued.transaction();
+    Transaction transaction = queued.getEnvelope();
     TransactionId id = transaction.getId();
     Writer writer =
         new Writer(
@@ -105,7 +105,8 @@ final class Evaluator {
             OperationKind.OPERATION_KIND_UNSPECIFIED,
             findAuthor(transaction));
     Chain.Link link =
-        chain.begin(transaction, timestamp, upload.request().getSubject(), writer.author());
+        chain.begin(
+            queued.transaction(), timestamp, upload.request().getSubject(), writer.author());
     guards.beginTransaction();
     tree.begin(writer);
     currentResolutions = new LinkedHashMap<>();
@@ -163,7 +164,7 @@ final class Evaluator {
   }
 
   private @Nullable Failure evaluateOperations(QueuedTransaction queued, Writer transactionWriter) {
-    Transaction transaction = queued.transaction();
+    Transaction transaction = queued.getEnvelope();
     if (takenNonces.contains(transactionWriter.nonce())) {
       return Failure.createInvalid(
           ErrorCode.MALFORMED,

@@ -87,9 +87,8 @@ final class Needs {
   }
 
   /** Asks for all that an ensure needs, whether or not its child has ever existed. */
-  void addEnsure(Cell slot) {
+  void addEnsure(Cell slot, NodeId child) {
     if (!ensuredChildren.containsKey(slot)) {
-      NodeId child = NodeId.ofEnsured(slot.node(), slot.name());
       ensuredChildren.put(slot, child);
       addLock(LockKey.ofSlot(slot), Lock.ENSURE);
       addHistory(child);

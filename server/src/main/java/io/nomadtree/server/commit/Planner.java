@@ -1,6 +1,7 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Operation;
@@ -13,7 +14,6 @@ import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.LockSet;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
-import io.nomadtree.server.validation.DecodedOperation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,11 +33,12 @@ final class Planner {
   static Needs plan(List<QueuedTransaction> chunk) {
     Planner planner = new Planner(QueuedTransaction.countOperations(chunk));
     for (QueuedTransaction queued : chunk) {
-      Transaction transaction = queued.transaction();
+      Transaction transaction = queued.getEnvelope();
       planner.nonces.add(transaction.getId().getNonce());
       for (DecodedOperation operation : queued.operations()) {
         switch (operation) {
           case DecodedOperation.Insertion insertion -> planner.planInsertion(insertion);
+          case DecodedOperation.Ensuring ensure -> planner.planEnsure(ensure);
           case DecodedOperation.FieldAccess access -> planner.planField(access, queued.base());
           case DecodedOperation.Other other ->
               planner.planOperation(other.operation(), queued.base());
@@ -59,19 +60,19 @@ final class Planner {
       needs.lockPartition(insertion.node(), Lock.WRITE);
       needs.addLock(group, Lock.EXCLUSIVE);
     }
-    if (insertion.hasLiveReference()) {
-      insertion.fields().forEach(field -> planValue(field.getValue()));
+    if (insertion.fields().hasLiveReference()) {
+      insertion.fields().listLiveReferences().values().forEach(node -> planNode(node, Lock.READ));
+    }
+  }
+
+  private void planEnsure(DecodedOperation.Ensuring ensure) {
+    if (planNode(ensure.parent(), Lock.READ)) {
+      needs.addEnsure(new Cell(ensure.parent(), ensure.name()), ensure.node());
     }
   }
 
   private void planOperation(Operation operation, long base) {
     switch (operation.getKindCase()) {
-      case ENSURE -> {
-        NodeId parent = planNode(operation.getEnsure().getParent(), Lock.READ);
-        if (!isNew(parent)) {
-          needs.addEnsure(new Cell(parent, operation.getEnsure().getName()));
-        }
-      }
       case MOVE -> {
         planNode(operation.getMove().getNode(), Lock.EXCLUSIVE);
         planNode(operation.getMove().getParent(), Lock.WRITE);
@@ -98,11 +99,11 @@ final class Planner {
   }
 
   private void planField(DecodedOperation.FieldAccess access, long base) {
-    Cell cell = access.cell();
-    boolean isStored = planNode(cell.node(), access.getPartitionLock());
+    Cell cell = new Cell(access.node(), access.field());
+    boolean isStored = planNode(cell.node(), Lock.forPartition(access));
     planValue(access.operand());
     if (isStored) {
-      needs.addLock(LockKey.ofField(cell), access.lock());
+      needs.addLock(LockKey.ofField(cell), Lock.forField(access));
       needs.addField(
           new FieldQuery(
               cell, NodeHistory.LATEST, 1, access.isOverwrite() ? base : NodeHistory.LATEST));

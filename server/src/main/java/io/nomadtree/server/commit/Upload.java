@@ -1,7 +1,9 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
@@ -13,12 +15,11 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +40,12 @@ record Upload(
     List<Verdict> storedVerdicts = new ArrayList<>();
     List<QueuedTransaction> chunk = new ArrayList<>();
     Set<Long> nonces = HashSet.newHashSet(request.getTransactionsCount());
-    Map<String, String> fieldNames = new HashMap<>();
+    TransactionReader reader = new TransactionReader();
     Set<Long> failedNonces = new HashSet<>(request.getFailedNoncesList());
     for (ByteString serialized : request.getTransactionsList()) {
-      QueuedTransaction queued = QueuedTransaction.parse(serialized, context, fieldNames);
-      Transaction transaction = queued.transaction();
-      Verdict stored = findVerdict(context, transaction);
+      QueuedTransaction queued = QueuedTransaction.read(serialized, context, reader);
+      Transaction transaction = queued.getEnvelope();
+      Verdict stored = findVerdict(context, queued.transaction());
       long predecessor = transaction.getPredecessorNonce();
       if (chunk.isEmpty() && stored != null) {
         storedVerdicts.add(stored);
@@ -57,7 +58,7 @@ record Upload(
         return new Upload(context, storedVerdicts, chunk, true);
       }
       boolean continuesChain =
-          chunk.isEmpty() || predecessor == chunk.getLast().transaction().getId().getNonce();
+          chunk.isEmpty() || predecessor == chunk.getLast().getEnvelope().getId().getNonce();
       if (stored != null || !continuesChain || !nonces.add(transaction.getId().getNonce())) {
         break;
       }
@@ -71,8 +72,9 @@ record Upload(
     return new Upload(context, storedVerdicts, chunk, false);
   }
 
-  private static @Nullable Verdict findVerdict(UploadContext context, Transaction transaction) {
-    TransactionId id = transaction.getId();
+  private static @Nullable Verdict findVerdict(
+      UploadContext context, DecodedTransaction transaction) {
+    TransactionId id = transaction.envelope().getId();
     if (id.getHomeKey() != context.request().getHomeKey() || id.getNonce() == 0) {
       return createUnstoredVerdict(
           context,
@@ -84,7 +86,8 @@ record Upload(
     if (stored == null) {
       return null;
     }
-    if (!TransactionStore.hasContent(stored, transaction)) {
+    if (!TransactionStore.hasContent(
+        stored, Messages.parse(Transaction.parser(), transaction.serialized()))) {
       return createUnstoredVerdict(
           context,
           id,

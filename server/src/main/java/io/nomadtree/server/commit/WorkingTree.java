@@ -1,7 +1,9 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
@@ -24,7 +26,6 @@ import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
-import io.nomadtree.server.validation.DecodedOperation;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.TreeEffects;
 import io.nomadtree.server.validation.TreeFacts;
@@ -57,7 +58,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     @Nullable NodeHistory history;
 
     /** Null unless the node exists only in the overlay. */
-    @Nullable List<Field> initialFields;
+    @Nullable InsertedFields initialFields;
 
     WorkingNode(NodeId id, boolean hasChunkNonce, @Nullable NodeHistory history) {
       this.id = id;
@@ -306,8 +307,11 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   /** Returns at least the fields of {@code node} that the overlay has written. */
   List<String> listOverlayFieldNames(NodeId node) {
     List<String> names = new ArrayList<>(overlay.listFieldNames(node));
-    Objects.requireNonNullElse(getNode(node).initialFields, List.<Field>of())
-        .forEach(field -> names.add(field.getName()));
+    InsertedFields initialFields =
+        Objects.requireNonNullElse(getNode(node).initialFields, InsertedFields.NONE);
+    for (InsertedFields.Cursor field = initialFields.openCursor(); field.nextField(); ) {
+      names.add(field.decodeName());
+    }
     return names;
   }
 
@@ -349,9 +353,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
-    lockPartition(cell.node(), access.getPartitionLock());
+    lockPartition(cell.node(), Lock.forPartition(access));
     if (!isNew(cell.node())) {
-      needs.addLock(LockKey.ofField(cell), access.lock());
+      needs.addLock(LockKey.ofField(cell), Lock.forField(access));
     }
   }
 
@@ -383,11 +387,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   }
 
   private @Nullable FieldVersion findStoredVersion(Cell cell, long timestamp, int age) {
-    List<Field> initialFields = getNode(cell.node()).initialFields;
+    InsertedFields initialFields = getNode(cell.node()).initialFields;
     if (initialFields != null) {
-      return age == 0
-          ? createInitialVersion(cell, Values.findField(initialFields, cell.name()))
-          : null;
+      return age == 0 ? createInitialVersion(cell, initialFields.findValue(cell.name())) : null;
     }
     FieldFact page = facts.getField(cell, timestamp);
     if (page != null && age < page.versions().size()) {
@@ -407,16 +409,16 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   }
 
   @Override
-  public void insert(NodeId node, Header header, List<Field> initialFields, byte[] encodedFields) {
+  public void insert(NodeId node, Header header, InsertedFields initialFields) {
     attach(node, NodeHistory.EMPTY, header);
     getNode(node).initialFields = initialFields;
     if (node.group() == nonce) {
-      effects.addInsertedNode(node, header, encodedFields);
+      effects.addInsertedNode(node, header, initialFields);
       return;
     }
     // A block derives the writer of each node from its ID, which a retry has kept.
     effects.addHeader(node, null, header);
-    for (Field field : initialFields) {
+    for (Field field : initialFields.decode()) {
       effects.addField(
           new Cell(node, field.getName()),
           header.writer(),
@@ -433,7 +435,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     }
     attach(node, history, header);
     if (history.isEmpty()) {
-      getNode(node).initialFields = List.of();
+      getNode(node).initialFields = InsertedFields.NONE;
     }
     effects.addHeader(node, null, header);
   }
@@ -466,7 +468,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private void appendHeader(NodeId node, NodeHistory history, Header header) {
     WorkingNode working = getNode(node);
     NodeHistory previousHistory = working.history;
-    List<Field> previousFields = working.initialFields;
+    InsertedFields previousFields = working.initialFields;
     undoLog.add(
         () -> {
           working.history = previousHistory;

@@ -1,8 +1,6 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Add;
-import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -27,25 +25,16 @@ public record Escrow(
     @Nullable BigDecimal upperBound,
     @Nullable BigDecimal failsBelow) {
 
-  static Escrow of(Add add) {
-    BigDecimal delta = new BigDecimal(add.getDelta());
-    BigDecimal lowerBound = parse(add.getMin());
+  /** The values are decimals. {@code operand} is the delta, which is absent for an expect. */
+  static Escrow of(Value operand, @Nullable Value min, @Nullable Value max) {
+    BigDecimal delta = Values.toNumber(operand);
+    BigDecimal lowerBound = min == null ? null : Values.toNumber(min);
     return new Escrow(
         delta.min(BigDecimal.ZERO),
         delta.max(BigDecimal.ZERO),
         lowerBound,
-        parse(add.getMax()),
+        max == null ? null : Values.toNumber(max),
         lowerBound == null ? null : lowerBound.subtract(delta));
-  }
-
-  static Escrow of(Expect expect) {
-    BigDecimal lowerBound = parse(expect.getMin().getDecimal());
-    return new Escrow(
-        BigDecimal.ZERO,
-        BigDecimal.ZERO,
-        lowerBound,
-        parse(expect.getMax().getDecimal()),
-        lowerBound);
   }
 
   static Escrow read(PackedReader input) {

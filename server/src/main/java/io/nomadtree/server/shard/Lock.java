@@ -1,7 +1,8 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.protocol.Expect;
-import io.nomadtree.protocol.Operation;
+import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -18,25 +19,28 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
 
   public static final Lock ENSURE = new Lock(LockMode.ENSURE, null);
 
-  /** Returns the lock that an operation on a field needs on that field. */
-  public static Lock forFieldOperation(Operation operation) {
-    return switch (operation.getKindCase()) {
-      case ADD -> new Lock(LockMode.ESCROW, Escrow.of(operation.getAdd()));
-      case MAX ->
-          new Lock(
-              operation.getMax().getValue().hasText() ? LockMode.MAX_TEXT : LockMode.MAX_NUMBER,
-              null);
-      case MIN ->
-          new Lock(
-              operation.getMin().getValue().hasText() ? LockMode.MIN_TEXT : LockMode.MIN_NUMBER,
-              null);
+  /** Returns the lock that {@code access} needs on its field. */
+  public static Lock forField(DecodedOperation.FieldAccess access) {
+    boolean isText = access.operand().hasText();
+    return switch (access.kind()) {
+      case ADD -> createEscrow(access);
+      case MAX -> new Lock(isText ? LockMode.MAX_TEXT : LockMode.MAX_NUMBER, null);
+      case MIN -> new Lock(isText ? LockMode.MIN_TEXT : LockMode.MIN_NUMBER, null);
       case EXPECT -> {
-        Expect expect = operation.getExpect();
-        boolean isNumericRange = expect.getMin().hasDecimal() || expect.getMax().hasDecimal();
-        yield isNumericRange ? new Lock(LockMode.ESCROW, Escrow.of(expect)) : READ;
+        Value bound = access.min() != null ? access.min() : access.max();
+        yield bound != null && bound.hasDecimal() ? createEscrow(access) : READ;
       }
       default -> EXCLUSIVE;
     };
+  }
+
+  /** Returns the lock that {@code access} needs on its node's partition. */
+  public static Lock forPartition(DecodedOperation.FieldAccess access) {
+    return access.kind() == OperationKind.EXPECT ? READ : WRITE;
+  }
+
+  private static Lock createEscrow(DecodedOperation.FieldAccess access) {
+    return new Lock(LockMode.ESCROW, Escrow.of(access.operand(), access.min(), access.max()));
   }
 
   static Lock read(PackedReader input) {

@@ -21,7 +21,7 @@ public final class TransactionIndexer {
   /**
    * Adds the transactions of one decision, which have one author.
    *
-   * @param transactions those of {@code chunk}, parsed
+   * @param transactions those of {@code chunk}, parsed; their operations are not read
    */
   public static void addDecided(
       ShardWrites.Builder writes, StoredChunk chunk, List<Transaction> transactions) {

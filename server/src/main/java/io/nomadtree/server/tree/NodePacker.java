@@ -2,11 +2,10 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
-import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.server.storage.Messages;
 import java.nio.charset.StandardCharsets;
@@ -52,13 +51,12 @@ public final class NodePacker {
           NodeId.of(node.getId()),
           NodeId.of(node.getParent()),
           node.getName(),
-          Node.newBuilder().addAllFields(node.getFieldsList()).build().toByteArray());
+          InsertedFields.encode(node.getFieldsList()));
     }
     return packer.output.build();
   }
 
-  /** {@code encodedFields} is a serialized {@link Node} that has only fields. */
-  public void add(NodeId id, NodeId parent, String name, byte[] encodedFields) {
+  public void add(NodeId id, NodeId parent, String name, InsertedFields fields) {
     output.addNumber(TreeKeys.getBlockOffset(id));
     if (TreeKeys.areInSameBlock(id, parent)) {
       output.addNumber(TreeKeys.getBlockOffset(parent));
@@ -71,14 +69,16 @@ public final class NodePacker {
     }
     byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
     output.addNumber(nameBytes.length).addContent(nameBytes, 0, nameBytes.length);
-    for (WireReader fields = new WireReader(encodedFields, 0, encodedFields.length);
-        fields.nextField(); ) {
-      addField(encodedFields, fields.openMessage());
+    for (InsertedFields.Cursor field = fields.openCursor(); field.nextField(); ) {
+      addFieldName(field.getArray(), field.getNameStart(), field.getNameLength());
+      output
+          .addNumber(field.getValueLength())
+          .addContent(field.getArray(), field.getValueStart(), field.getValueLength());
     }
     output.addNumber(END_OF_FIELDS);
     unpackedBytes +=
         WireWriter.computeSize(
-            PackedNodeReader.computeHeadSize(nameBytes.length) + encodedFields.length);
+            PackedNodeReader.computeHeadSize(nameBytes.length) + fields.getSerializedSize());
   }
 
   /** Returns the size of the nodes in a download. */
@@ -88,24 +88,6 @@ public final class NodePacker {
 
   public ByteString build() {
     return output.buildByteString();
-  }
-
-  private void addField(byte[] source, WireReader field) {
-    int nameStart = 0;
-    int nameLength = 0;
-    int valueStart = 0;
-    int valueLength = 0;
-    while (field.nextField()) {
-      if (field.getNumber() == Field.NAME_FIELD_NUMBER) {
-        nameStart = field.getStart();
-        nameLength = field.getLength();
-      } else if (field.getNumber() == Field.VALUE_FIELD_NUMBER) {
-        valueStart = field.getStart();
-        valueLength = field.getLength();
-      }
-    }
-    addFieldName(source, nameStart, nameLength);
-    output.addNumber(valueLength).addContent(source, valueStart, valueLength);
   }
 
   private void addFieldName(byte[] source, int start, int length) {

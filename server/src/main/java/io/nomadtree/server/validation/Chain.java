@@ -1,7 +1,9 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Operations;
+import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
@@ -10,17 +12,17 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.Epochs;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,11 @@ public final class Chain {
 
   /** One transaction of the chain. */
   public static final class Link {
-    public final Transaction transaction;
+    /** The transaction without its operations. */
+    public final Transaction envelope;
+
+    /** Empty if they are pruned. */
+    public final List<DecodedOperation> operations;
 
     /** In the current epoch. */
     public final long base;
@@ -59,19 +65,21 @@ public final class Chain {
     /** Set if it was refused or invalid. */
     @Nullable Verdict failure;
 
+    private final DecodedTransaction transaction;
     private final String uploader;
     private final String author;
-    private int indexedOperationCount;
     private @Nullable Boolean hasEnding;
 
     private Link(
-        Transaction transaction,
+        DecodedTransaction transaction,
         long base,
         int position,
         long timestamp,
         String uploader,
         String author) {
       this.transaction = transaction;
+      envelope = transaction.envelope();
+      operations = transaction.operations();
       this.base = base;
       this.position = position;
       this.timestamp = timestamp;
@@ -81,18 +89,18 @@ public final class Chain {
 
     /** Returns whether the token subject or the store secret shows that one store made both. */
     public boolean isFromSameStore(Link other) {
-      long secret = transaction.getStoreSecret();
+      long secret = envelope.getStoreSecret();
       return uploader.equals(other.uploader)
-          || (secret != 0 && secret == other.transaction.getStoreSecret());
+          || (secret != 0 && secret == other.envelope.getStoreSecret());
     }
 
     public boolean isForwarded(int index) {
-      return redirects.containsKey(index);
+      return !redirects.isEmpty() && redirects.containsKey(index);
     }
 
     /** Adds the fallbacks and redirects to the verdict of its commit. */
     public void addOutcomes(Verdict.Builder verdict) {
-      verdict.addAllFallbackIndexes(fallbackIndexes);
+      fallbackIndexes.forEach(verdict::addFallbackIndexes);
       redirects.forEach(
           (index, targets) ->
               targets.forEach(
@@ -105,13 +113,18 @@ public final class Chain {
     }
 
     Writer getWriter(int index, OperationKind kind) {
-      TransactionId id = transaction.getId();
+      TransactionId id = envelope.getId();
       return new Writer(id.getHomeKey(), id.getNonce(), timestamp, index, kind, author);
+    }
+
+    /** A malformed operation of an invalid transaction was in nobody's view. */
+    boolean isWellFormed(int index) {
+      return failure == null || !transaction.defects().containsKey(index);
     }
 
     private boolean hasEnding() {
       if (hasEnding == null) {
-        hasEnding = Operations.hasEnding(transaction);
+        hasEnding = transaction.hasEnding();
       }
       return hasEnding;
     }
@@ -133,21 +146,23 @@ public final class Chain {
   private final Epochs epochs;
   private final Deque<Link> links = new ArrayDeque<>();
   private final Deque<Link> failedLinks = new ArrayDeque<>(0);
-  private final Deque<Link> unindexedLinks = new ArrayDeque<>();
+  private final List<Link> chunkLinks = new ArrayList<>();
+
+  /** Newest first. */
+  private final List<Link> storedLinks = new ArrayList<>(0);
+
   private final Map<Long, Link> linksByNonce = new HashMap<>();
-  private final Map<Fact, Deque<OwnOperation>> operationsByFact = new HashMap<>();
+  private final OperationIndex allOperations = new OperationIndex(this, _ -> true);
 
-  /** The operations that failed or are unpredicted, in order. */
-  private final Deque<OwnOperation> divergentOperations = new ArrayDeque<>(0);
+  /** The operations that failed or can be mispredicted. A guard that passes scans no others. */
+  private final OperationIndex misleadingOperations = new OperationIndex(this, Chain::isMisleading);
 
-  /** Those of them that failed or can be mispredicted. A guard that passes scans no others. */
-  private final Deque<OwnOperation> misleadingOperations = new ArrayDeque<>(0);
-
-  private final Map<Fact, Deque<OwnOperation>> misleadingOperationsByFact = new HashMap<>();
+  /** The operations that failed or are unpredicted. */
+  private final OperationIndex divergentOperations =
+      new OperationIndex(this, own -> isMisleading(own) || own.isMergeWithChildren());
 
   private long lastPrunedTimestamp;
   private boolean isComplete;
-  private int chunkLength;
 
   private int operationIndex;
   private boolean hasLostView;
@@ -159,13 +174,19 @@ public final class Chain {
   }
 
   /** Makes {@code transaction} the current one. Its writes are attributed to {@code author}. */
-  public Link begin(Transaction transaction, long timestamp, String uploader, String author) {
+  public Link begin(
+      DecodedTransaction transaction, long timestamp, String uploader, String author) {
     Link link =
         new Link(
-            transaction, epochs.getBase(transaction), chunkLength++, timestamp, uploader, author);
+            transaction,
+            epochs.getBase(transaction.envelope()),
+            chunkLinks.size(),
+            timestamp,
+            uploader,
+            author);
     links.addLast(link);
-    unindexedLinks.addLast(link);
-    linksByNonce.put(transaction.getId().getNonce(), link);
+    chunkLinks.add(link);
+    linksByNonce.put(link.envelope.getId().getNonce(), link);
     operationIndex = 0;
     hasLostView = computeHasLostView();
     effectiveBase = hasLostView ? 0 : UNKNOWN;
@@ -176,9 +197,9 @@ public final class Chain {
   public void fail(Verdict verdict) {
     Link link = getCurrent();
     // Its author saw it without the server's redirects and fallbacks, so it is indexed again.
-    while (link.indexedOperationCount > 0) {
-      index(link, --link.indexedOperationCount, (operations, _) -> operations.removeLast());
-    }
+    allOperations.removeCurrentTransaction();
+    misleadingOperations.removeCurrentTransaction();
+    divergentOperations.removeCurrentTransaction();
     link.fallbackIndexes.clear();
     link.redirects.clear();
     link.failure = verdict;
@@ -187,6 +208,19 @@ public final class Chain {
 
   public Link getCurrent() {
     return links.getLast();
+  }
+
+  public DecodedOperation getCurrentOperation() {
+    return getCurrent().operations.get(operationIndex);
+  }
+
+  /** Returns the position of the oldest loaded link. */
+  int getFirstPosition() {
+    return -storedLinks.size();
+  }
+
+  Link getLink(int position) {
+    return position < 0 ? storedLinks.get(-1 - position) : chunkLinks.get(position);
   }
 
   public long getBase() {
@@ -207,11 +241,11 @@ public final class Chain {
   }
 
   private boolean computeHasLostView() {
-    long sharedThrough = epochs.getSharedThrough(getCurrent().transaction.getEpoch());
+    long sharedThrough = epochs.getSharedThrough(getCurrent().envelope.getEpoch());
     if (sharedThrough == Epochs.UNLIMITED) {
       return false;
     }
-    if (getCurrent().transaction.getBase() > sharedThrough) {
+    if (getCurrent().envelope.getBase() > sharedThrough) {
       return true;
     }
     loadWhile(this::isPending);
@@ -220,12 +254,12 @@ public final class Chain {
         return link.timestamp > sharedThrough;
       }
     }
-    return links.getFirst().transaction.getPredecessorNonce() != 0;
+    return links.getFirst().envelope.getPredecessorNonce() != 0;
   }
 
   /** Returns whether the current operation was made on another state than its base. */
   boolean isReplayed() {
-    return hasLostView || getCurrent().transaction.getOperations(operationIndex).getIsReplayed();
+    return hasLostView || getCurrentOperation().isReplayed();
   }
 
   /** Returns the lowest base of the current transaction and of the work that hid values from it. */
@@ -263,8 +297,8 @@ public final class Chain {
         break;
       }
       if (link.failure == null && link.base < getBase() && hidesDownload(link)) {
-        int index = link.transaction.getOperationsCount() - 1;
-        while (!Operations.isEnding(link.transaction.getOperations(index))) {
+        int index = link.operations.size() - 1;
+        while (!link.operations.get(index).isEnding()) {
           index--;
         }
         return new OwnOperation(link, index);
@@ -309,7 +343,7 @@ public final class Chain {
     if (writer.timestamp() == current.timestamp) {
       return current;
     }
-    if (writer.homeKey() != current.transaction.getId().getHomeKey()) {
+    if (writer.homeKey() != current.envelope.getId().getHomeKey()) {
       return null;
     }
     loadWhile(oldest -> oldest.timestamp > writer.timestamp());
@@ -319,7 +353,7 @@ public final class Chain {
   /** Returns the operation of {@code writer} if it is in the chain, or else null. */
   @Nullable OwnOperation findOperation(Writer writer) {
     Link link = findLink(writer);
-    if (link != null && link.transaction.getOperationsCount() == 0) {
+    if (link != null && link.operations.isEmpty()) {
       throw Failure.createHistoryPruned();
     }
     return link == null ? null : new OwnOperation(link, writer.operationIndex());
@@ -328,7 +362,8 @@ public final class Chain {
   /** Returns the last operation of a failed pending predecessor that named {@code fact}. */
   @Nullable OwnOperation findLastFailed(Fact fact, Predicate<OwnOperation> condition) {
     return hasFailedPendingPredecessor()
-        ? findLast(getMisleadingOperations(fact), own -> isFailedInView(own) && condition.test(own))
+        ? findLast(
+            misleadingOperations.getByFact(fact), own -> isFailedInView(own) && condition.test(own))
         : null;
   }
 
@@ -336,21 +371,22 @@ public final class Chain {
   @Nullable OwnOperation findLastCommitted(
       Fact fact, long base, Predicate<OwnOperation> condition) {
     requireOperationsAfter(base);
-    return findLastCommitted(getOperations(fact), base, condition);
+    return findLastCommitted(allOperations.getByFact(fact), base, condition);
   }
 
   /** Returns whether a mispredicted operation above {@code base} named {@code fact}. */
   boolean hasMispredicted(Fact fact, long base) {
     requireOperationsAfter(base);
-    return findLastCommitted(getMisleadingOperations(fact), base, this::isMispredicted) != null;
+    return findLastCommitted(misleadingOperations.getByFact(fact), base, this::isMispredicted)
+        != null;
   }
 
   /** Returns whether the view had an operation that failed or is mispredicted. */
   boolean hasMisleadingOperation() {
     requireOperationsAfter(getEffectiveBase());
-    updateIndex();
     return findLast(
-            misleadingOperations, own -> isInView(own) && (own.hasFailed() || isMispredicted(own)))
+            misleadingOperations.getAll(),
+            own -> isInView(own) && (own.hasFailed() || isMispredicted(own)))
         != null;
   }
 
@@ -370,7 +406,7 @@ public final class Chain {
   /** Returns the operations that named {@code fact} and that the view had on top of its base. */
   List<OwnOperation> listOperationsInView(Fact fact) {
     requireOperationsAfter(getEffectiveBase());
-    return getOperations(fact).stream().filter(this::isInView).toList();
+    return allOperations.getByFact(fact).stream().filter(this::isInView).toList();
   }
 
   /**
@@ -378,8 +414,7 @@ public final class Chain {
    */
   @Nullable OwnOperation findLastDivergent(Predicate<OwnOperation> condition) {
     requireOperationsAfter(getEffectiveBase());
-    updateIndex();
-    return findLast(divergentOperations, own -> isInView(own) && condition.test(own));
+    return findLast(divergentOperations.getAll(), own -> isInView(own) && condition.test(own));
   }
 
   /**
@@ -390,8 +425,8 @@ public final class Chain {
     if (!isReplayed()) {
       return findLastDivergent(OwnOperation::isMergeWithChildren);
     }
-    updateIndex();
-    return findLast(divergentOperations, own -> isCurrent(own) && own.isMergeWithChildren());
+    return findLast(
+        divergentOperations.getAll(), own -> isCurrent(own) && own.isMergeWithChildren());
   }
 
   /** Returns whether {@code own} is an earlier operation of the current transaction. */
@@ -419,22 +454,18 @@ public final class Chain {
 
   private long getOldestPendingPosition() {
     return getCurrent().position
-        - Integer.toUnsignedLong(getCurrent().transaction.getPendingPredecessorCount());
+        - Integer.toUnsignedLong(getCurrent().envelope.getPendingPredecessorCount());
   }
 
   private static @Nullable OwnOperation findLast(
       Deque<OwnOperation> operations, Predicate<OwnOperation> condition) {
-    return operations.reversed().stream().filter(condition).findFirst().orElse(null);
-  }
-
-  private Deque<OwnOperation> getOperations(Fact fact) {
-    updateIndex();
-    return operationsByFact.getOrDefault(fact, new ArrayDeque<>(0));
-  }
-
-  private Deque<OwnOperation> getMisleadingOperations(Fact fact) {
-    updateIndex();
-    return misleadingOperationsByFact.getOrDefault(fact, new ArrayDeque<>(0));
+    for (Iterator<OwnOperation> older = operations.descendingIterator(); older.hasNext(); ) {
+      OwnOperation own = older.next();
+      if (condition.test(own)) {
+        return own;
+      }
+    }
+    return null;
   }
 
   private void loadPending() {
@@ -461,17 +492,17 @@ public final class Chain {
       }
       if (link.failure != null) {
         failedLinks.addFirst(link);
-      } else if (link.transaction.getOperationsCount() == 0) {
+      } else if (link.operations.isEmpty()) {
         lastPrunedTimestamp = Math.max(lastPrunedTimestamp, link.timestamp);
       }
       links.addFirst(link);
-      linksByNonce.put(link.transaction.getId().getNonce(), link);
-      unindexedLinks.addFirst(link);
+      linksByNonce.put(link.envelope.getId().getNonce(), link);
+      storedLinks.add(link);
     }
   }
 
   private @Nullable Link loadPredecessor(Link successor) {
-    long nonce = successor.transaction.getPredecessorNonce();
+    long nonce = successor.envelope.getPredecessorNonce();
     StoredTransaction stored = nonce == 0 ? null : store.loadTransaction(nonce);
     if (stored == null) {
       if (nonce != 0 && !epochs.isRestored()) {
@@ -480,17 +511,17 @@ public final class Chain {
       return null;
     }
     Verdict verdict = stored.getVerdict();
-    Transaction transaction = TransactionStore.parseTransaction(stored);
+    DecodedTransaction transaction = new TransactionReader().read(stored.getTransaction());
     Link link =
         new Link(
             transaction,
-            epochs.getBase(transaction),
+            epochs.getBase(transaction.envelope()),
             successor.position - 1,
             verdict.getTimestamp(),
             stored.getAuthor(),
             stored.getFirstAuthor().isEmpty() ? stored.getAuthor() : stored.getFirstAuthor());
     // A store without a secret cannot be told from an impostor, and must survive a new login.
-    if (transaction.getStoreSecret() != 0 && !link.isFromSameStore(successor)) {
+    if (link.envelope.getStoreSecret() != 0 && !link.isFromSameStore(successor)) {
       return null;
     }
     if (stored.getHasEnding()) {
@@ -505,47 +536,7 @@ public final class Chain {
     return link;
   }
 
-  /** Indexes the loaded predecessors, and the current transaction up to its current operation. */
-  private void updateIndex() {
-    Deque<Link> stored = new ArrayDeque<>(0);
-    while (unindexedLinks.getFirst().position < 0) {
-      stored.addFirst(unindexedLinks.removeFirst());
-    }
-    for (Link link : stored) {
-      for (int index = link.transaction.getOperationsCount() - 1; index >= 0; index--) {
-        index(link, index, Deque::addFirst);
-      }
-    }
-    while (true) {
-      Link link = unindexedLinks.getFirst();
-      boolean isCurrent = unindexedLinks.size() == 1;
-      int operationCount = isCurrent ? operationIndex : link.transaction.getOperationsCount();
-      while (link.indexedOperationCount < operationCount) {
-        index(link, link.indexedOperationCount++, Deque::addLast);
-      }
-      if (isCurrent) {
-        return;
-      }
-      unindexedLinks.removeFirst();
-    }
-  }
-
-  private void index(Link link, int index, BiConsumer<Deque<OwnOperation>, OwnOperation> update) {
-    OwnOperation own = new OwnOperation(link, index);
-    boolean isMisleading =
-        own.hasFailed() || own.isForwarded() || own.hasUnexpectedOutcome(/* isCurrent= */ false);
-    for (Fact fact : own.listNamedFacts()) {
-      update.accept(operationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
-      if (isMisleading) {
-        update.accept(
-            misleadingOperationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
-      }
-    }
-    if (isMisleading) {
-      update.accept(misleadingOperations, own);
-    }
-    if (isMisleading || own.isMergeWithChildren()) {
-      update.accept(divergentOperations, own);
-    }
+  private static boolean isMisleading(OwnOperation own) {
+    return own.hasFailed() || own.isForwarded() || own.hasUnexpectedOutcome(/* isCurrent= */ false);
   }
 }

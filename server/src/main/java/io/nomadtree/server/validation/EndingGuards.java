@@ -1,5 +1,6 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
@@ -7,7 +8,6 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Merge;
-import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.tree.Cell;
@@ -116,11 +116,11 @@ final class EndingGuards {
 
   /** Released SDKs expanded mergeWithChildren on the device, and copied fields with sets. */
   private boolean hasSetEnsuredNode() {
-    List<Operation> operations = chain.getCurrent().transaction.getOperationsList();
+    List<DecodedOperation> operations = chain.getCurrent().operations;
     for (; ensuredSetSearchIndex < chain.getOperationIndex(); ensuredSetSearchIndex++) {
-      Operation operation = operations.get(ensuredSetSearchIndex);
-      if ((operation.hasSet() || operation.hasRepoint())
-          && DecodedOperation.listNamedNodes(operation).getFirst().isEnsured()) {
+      if (operations.get(ensuredSetSearchIndex) instanceof DecodedOperation.FieldAccess access
+          && access.isOverwrite()
+          && access.node().isEnsured()) {
         return true;
       }
     }

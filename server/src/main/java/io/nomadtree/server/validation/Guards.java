@@ -1,5 +1,6 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.server.tree.Writer;
@@ -57,6 +58,7 @@ public final class Guards {
     resolver.beginOperation();
     switch (operation) {
       case DecodedOperation.Insertion insertion -> positions.insert(insertion, writer);
+      case DecodedOperation.Ensuring ensure -> positions.ensure(ensure, writer);
       case DecodedOperation.FieldAccess access -> fields.evaluate(access, writer);
       case DecodedOperation.Other other -> evaluateOther(other.operation(), writer);
     }
@@ -64,7 +66,6 @@ public final class Guards {
 
   private void evaluateOther(Operation operation, Writer writer) {
     switch (operation.getKindCase()) {
-      case ENSURE -> positions.ensure(operation.getEnsure(), writer);
       case MOVE -> positions.move(operation.getMove(), writer);
       case RENAME -> positions.rename(operation.getRename(), writer);
       case DELETE -> endings.delete(operation.getDelete(), writer);
@@ -81,8 +82,7 @@ public final class Guards {
    * @throws MissingFact if the search needs another round
    */
   public Failure findCause(FailedGuard failed) {
-    Operation operation = chain.getCurrent().transaction.getOperations(chain.getOperationIndex());
-    List<NodeId> involvedNodes = new ArrayList<>(DecodedOperation.listNamedNodes(operation));
+    List<NodeId> involvedNodes = new ArrayList<>(chain.getCurrentOperation().listNamedNodes());
     involvedNodes.addAll(resolver.getPassedNodes());
     try {
       return causes.findCause(failed, involvedNodes, endings.getExpansions());

@@ -1,36 +1,27 @@
 package io.nomadtree.server.validation;
 
-import com.google.protobuf.ByteString;
-import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.Operations;
-import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Add;
-import io.nomadtree.protocol.Expect;
-import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Writer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An operation of the author's chain, with the outcome that it had. Ordered as in the queue. */
 record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperation> {
 
-  Operation getOperation() {
-    return link.transaction.getOperations(index);
+  DecodedOperation getOperation() {
+    return link.operations.get(index);
   }
 
   OperationKind getKind() {
-    return DecodedOperation.getKind(getOperation());
+    return getOperation().kind();
   }
 
   Writer getWriter() {
@@ -50,7 +41,8 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
   }
 
   boolean isMergeWithChildren() {
-    return getOperation().getMerge().getWithChildren();
+    return getOperation() instanceof DecodedOperation.Other other
+        && other.operation().getMerge().getWithChildren();
   }
 
   /**
@@ -58,23 +50,18 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
    * prediction that is assumed, except within the transaction itself.
    */
   boolean hasUnexpectedOutcome(boolean isCurrent) {
-    Add add = getOperation().getAdd();
-    Expect expect = getOperation().getExpect();
-    if (add.getOtherwiseCount() == 0 && expect.getOtherwiseCount() == 0) {
+    if (!(getOperation() instanceof DecodedOperation.FieldAccess access)
+        || access.otherwise().isEmpty()) {
       return false;
     }
-    boolean hasPrediction = add.hasPredictsFallback() || expect.hasPredictsFallback();
-    return hasPrediction
-        ? hasRunFallback() != (add.getPredictsFallback() || expect.getPredictsFallback())
-        : !isCurrent;
+    Boolean predictsFallback = access.predictsFallback();
+    return predictsFallback != null ? hasRunFallback() != predictsFallback : !isCurrent;
   }
 
   /** Returns the nodes that it named and that a merge forwarded. */
   List<NodeId> listForwardedNodes() {
     Map<NodeId, NodeId> redirects = link.redirects.getOrDefault(index, Map.of());
-    return DecodedOperation.listNamedNodes(getOperation()).stream()
-        .filter(redirects::containsKey)
-        .toList();
+    return getOperation().listNamedNodes().stream().filter(redirects::containsKey).toList();
   }
 
   /** Returns the node that it created or acted on, after forwarding. */
@@ -83,8 +70,9 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
   }
 
   private NodeId getRequestedSubject() {
-    NodeId created = Operations.findCreatedNode(link.transaction.getId(), index, getOperation());
-    return created != null ? created : DecodedOperation.listNamedNodes(getOperation()).getFirst();
+    return getOperation() instanceof DecodedOperation.Creation creation
+        ? creation.node()
+        : getOperation().listNamedNodes().getFirst();
   }
 
   private NodeId getEffectiveNode(NodeId requested) {
@@ -94,29 +82,13 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
   /** Returns the facts that it was to write, both where it aimed and where it was forwarded to. */
   Set<Fact> listNamedFacts() {
     Set<Fact> facts = new LinkedHashSet<>();
-    if (!isWellFormed()) {
+    if (!link.isWellFormed(index)) {
       return facts;
     }
-    Operation operation = getOperation();
-    switch (operation.getKindCase()) {
-      case INSERT -> {
-        addCreation(operation.getInsert().getParent(), facts);
-        for (Field field : operation.getInsert().getFieldsList()) {
-          if (Values.isLiveReference(field.getValue())) {
-            facts.add(Fact.ofField(getSubject(), field.getName()));
-          }
-        }
-      }
-      case ENSURE -> addCreation(operation.getEnsure().getParent(), facts);
-      case MOVE -> {
-        addChildren(operation.getMove().getParent(), facts);
-        facts.add(Fact.ofParent(getRequestedSubject()));
-      }
-      case RENAME -> facts.add(Fact.ofName(getRequestedSubject()));
-      case DELETE, MERGE -> facts.add(Fact.ofExistence(getRequestedSubject()));
-      case SET, REPOINT, ADD, MAX, MIN, EXPECT ->
-          addFields(Objects.requireNonNull(FieldRules.getFieldOperation(operation)), facts);
-      case EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> {}
+    switch (getOperation()) {
+      case DecodedOperation.Creation creation -> addCreation(creation, facts);
+      case DecodedOperation.FieldAccess access -> addFields(access, facts);
+      case DecodedOperation.Other other -> addStructure(other.operation(), facts);
     }
     return facts;
   }
@@ -129,57 +101,60 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
     if (!fact.node().equals(getRequestedSubject())) {
       return null;
     }
-    Operation operation = getOperation();
-    return switch (operation.getKindCase()) {
-      case INSERT ->
-          selectPosition(fact, operation.getInsert().getParent(), operation.getInsert().getName());
-      case ENSURE ->
-          selectPosition(fact, operation.getEnsure().getParent(), operation.getEnsure().getName());
-      case MOVE -> Values.ofLiveReference(NodeId.of(operation.getMove().getParent()));
-      case RENAME -> Values.ofText(operation.getRename().getName());
+    return switch (getOperation()) {
+      case DecodedOperation.Creation creation ->
+          selectPosition(fact, creation.parent(), creation.name());
+      case DecodedOperation.Other(Operation operation) when operation.hasMove() ->
+          Values.ofLiveReference(NodeId.of(operation.getMove().getParent()));
+      case DecodedOperation.Other(Operation operation) when operation.hasRename() ->
+          Values.ofText(operation.getRename().getName());
       default -> Values.ABSENT;
     };
   }
 
-  private static Value selectPosition(Fact fact, ByteString parent, String name) {
+  private static Value selectPosition(Fact fact, NodeId parent, String name) {
     return switch (fact.kind()) {
-      case PARENT -> Values.ofLiveReference(NodeId.of(parent));
+      case PARENT -> Values.ofLiveReference(parent);
       case NAME -> Values.ofText(name);
       default -> Values.ofBoolean(true);
     };
   }
 
-  /** A malformed operation of an invalid transaction was in nobody's view. */
-  private boolean isWellFormed() {
-    try {
-      if (hasFailed()) {
-        TransactionFormat.checkOperation(
-            link.transaction.getId(), link.transaction.getOperationsList(), index);
-      }
-      return true;
-    } catch (NomadtreeException _) {
-      return false;
-    }
-  }
-
-  private void addCreation(ByteString parent, Set<Fact> facts) {
-    facts.addAll(Fact.listPosition(getRequestedSubject()));
+  private void addCreation(DecodedOperation.Creation creation, Set<Fact> facts) {
+    facts.addAll(Fact.listPosition(creation.node()));
     facts.addAll(Fact.listPosition(getSubject()));
-    addChildren(parent, facts);
-  }
-
-  private void addChildren(ByteString parent, Set<Fact> facts) {
-    facts.add(Fact.ofChildren(NodeId.of(parent)));
-    facts.add(Fact.ofChildren(getEffectiveNode(NodeId.of(parent))));
-  }
-
-  private void addFields(FieldRules.FieldOperation operation, Set<Fact> facts) {
-    if (operation.kind() != OperationKind.EXPECT) {
-      facts.add(Fact.ofField(getRequestedSubject(), operation.field()));
-      facts.add(Fact.ofField(getSubject(), operation.field()));
+    addChildren(creation.parent(), facts);
+    if (creation instanceof DecodedOperation.Insertion insertion) {
+      for (String field : insertion.fields().listLiveReferences().keySet()) {
+        facts.add(Fact.ofField(getSubject(), field));
+      }
     }
-    for (SetField set : operation.otherwise()) {
-      facts.add(Fact.ofField(NodeId.of(set.getNode()), set.getField()));
+  }
+
+  private void addStructure(Operation operation, Set<Fact> facts) {
+    switch (operation.getKindCase()) {
+      case MOVE -> {
+        addChildren(NodeId.of(operation.getMove().getParent()), facts);
+        facts.add(Fact.ofParent(getRequestedSubject()));
+      }
+      case RENAME -> facts.add(Fact.ofName(getRequestedSubject()));
+      case DELETE, MERGE -> facts.add(Fact.ofExistence(getRequestedSubject()));
+      default -> {}
+    }
+  }
+
+  private void addChildren(NodeId parent, Set<Fact> facts) {
+    facts.add(Fact.ofChildren(parent));
+    facts.add(Fact.ofChildren(getEffectiveNode(parent)));
+  }
+
+  private void addFields(DecodedOperation.FieldAccess access, Set<Fact> facts) {
+    if (access.kind() != OperationKind.EXPECT) {
+      facts.add(Fact.ofField(access.node(), access.field()));
+      facts.add(Fact.ofField(getEffectiveNode(access.node()), access.field()));
+    }
+    for (DecodedOperation.FieldAccess set : access.otherwise()) {
+      facts.add(Fact.ofField(set.node(), set.field()));
     }
   }
 

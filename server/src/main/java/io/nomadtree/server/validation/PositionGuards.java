@@ -1,9 +1,10 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;
@@ -17,6 +18,7 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -32,9 +34,9 @@ record PositionGuards(
   void insert(DecodedOperation.Insertion insertion, Writer writer) {
     NodeId node = insertion.node();
     NodeId parent = resolver.forward(insertion.parent(), Grants.Right.WRITE, insertion.name());
-    List<Field> fields = insertion.fields();
-    if (insertion.hasLiveReference()
-        || (insertion.hasPinnedReference() && chain.hasFailedPendingPredecessor())) {
+    InsertedFields fields = insertion.fields();
+    if (fields.hasLiveReference()
+        || (fields.hasPinnedReference() && chain.hasFailedPendingPredecessor())) {
       fields = resolveReferences(fields);
     }
     checkDepth(parent);
@@ -43,37 +45,32 @@ record PositionGuards(
       throw Failure.createInvalid(ErrorCode.MALFORMED, "node ID " + node + " is already in use");
     }
 
-    Header header = Header.createLive(writer, parent, insertion.name());
-    if (!insertion.hasLiveReference()) {
-      effects.insert(node, header, fields, insertion.encodedFields());
-      return;
+    effects.insert(node, Header.createLive(writer, parent, insertion.name()), fields);
+    if (fields.hasLiveReference()) {
+      for (NodeId target : new LinkedHashSet<>(fields.listLiveReferences().values())) {
+        effects.addReferences(target, List.of(node), writer);
+      }
     }
-    effects.insert(node, header, fields, InsertedNodes.encodeFields(fields));
-    fields.stream()
-        .filter(field -> Values.isLiveReference(field.getValue()))
-        .map(field -> NodeId.of(field.getValue().getReference().getNode()))
-        .distinct()
-        .forEach(target -> effects.addReferences(target, List.of(node), writer));
   }
 
-  private List<Field> resolveReferences(List<Field> requested) {
-    List<Field> fields = new ArrayList<>(requested);
+  private InsertedFields resolveReferences(InsertedFields requested) {
+    List<Field> fields = requested.decode();
     for (int i = 0; i < fields.size(); i++) {
       Value value = resolver.resolveReference(fields.get(i).getValue());
       if (Values.isLiveReference(value)) {
         fields.set(i, fields.get(i).toBuilder().setValue(value).build());
       }
     }
-    return fields;
+    return requested.hasLiveReference() ? InsertedFields.encode(fields) : requested;
   }
 
-  void ensure(Ensure ensure, Writer writer) {
-    String name = ensure.getName();
-    NodeId requestedParent = NodeId.of(ensure.getParent());
+  void ensure(DecodedOperation.Ensuring ensure, Writer writer) {
+    String name = ensure.name();
+    NodeId requestedParent = ensure.parent();
     NodeId parent = resolver.forward(requestedParent, Grants.Right.WRITE, name);
-    NodeId node = NodeId.ofEnsured(parent, name);
-    NodeHistory history = getEnsuredHistory(parent, name, node);
     boolean isForwarded = !parent.equals(requestedParent);
+    NodeId node = isForwarded ? NodeId.ofEnsured(parent, name) : ensure.node();
+    NodeHistory history = getEnsuredHistory(parent, name, node);
     if (history.isEmpty() || tree.findEnd(node, NodeHistory.LATEST) != null) {
       TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ true);
       if (isForwarded && slot.isPresent()) {

@@ -1,7 +1,8 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
@@ -18,8 +19,7 @@ public interface TreeEffects {
   /** Declares the operation's access to {@code cell}, which is its field after forwarding. */
   void lockField(Cell cell, DecodedOperation.FieldAccess access);
 
-  /** {@code encodedFields} is {@code fields} from {@link InsertedNodes#encodeFields}. */
-  void insert(NodeId node, Header header, List<Field> fields, byte[] encodedFields);
+  void insert(NodeId node, Header header, InsertedFields fields);
 
   /** Opens a validity interval of an ensured node that has {@code history}. */
   void open(NodeId node, NodeHistory history, Header header);

@@ -21,9 +21,15 @@ class EscrowTest {
     return (hasFallback ? add.addOtherwise(SetField.getDefaultInstance()) : add).build();
   }
 
+  private static Escrow toEscrow(Add add) {
+    Value min = add.getMin().isEmpty() ? null : Values.ofDecimal(new BigDecimal(add.getMin()));
+    return Escrow.of(Values.ofDecimal(new BigDecimal(add.getDelta())), min, null);
+  }
+
   private static boolean canShare(int value, List<Add> adds) {
     return Escrow.canShare(
-        adds.stream().map(Escrow::of).toList(), () -> Values.ofDecimal(BigDecimal.valueOf(value)));
+        adds.stream().map(EscrowTest::toEscrow).toList(),
+        () -> Values.ofDecimal(BigDecimal.valueOf(value)));
   }
 
   @Test
@@ -56,8 +62,8 @@ class EscrowTest {
 
   @Test
   void sharesTheLastUnitsWithOrdersThatCannotGetThem() {
-    Escrow mixed = Escrow.of(createAdd(-2, "0", false)).add(Escrow.of(createAdd(-5, "0", false)));
-    Escrow tooLarge = Escrow.of(createAdd(-4, "0", false));
+    Escrow mixed = toEscrow(createAdd(-2, "0", false)).add(toEscrow(createAdd(-5, "0", false)));
+    Escrow tooLarge = toEscrow(createAdd(-4, "0", false));
     Value stock = Values.ofDecimal(BigDecimal.valueOf(3));
 
     assertThat(Escrow.canShare(List.of(mixed, tooLarge), () -> stock)).isTrue();

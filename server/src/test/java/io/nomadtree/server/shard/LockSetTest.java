@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.Add;
-import io.nomadtree.protocol.Operation;
+import io.nomadtree.core.Values;
+import io.nomadtree.server.proto.LockMode;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.tree.Cell;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,8 +34,7 @@ class LockSetTest {
     LockKey partition = LockKey.ofPartition(NODE);
     LockKey field = LockKey.ofField(new Cell(NODE, "stock"));
     Lock escrow =
-        Lock.forFieldOperation(
-            Operation.newBuilder().setAdd(Add.newBuilder().setDelta("-1")).build());
+        new Lock(LockMode.ESCROW, Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null));
     LockSet locks = new LockSet(0);
     locks.add(partition, Lock.WRITE);
     locks.add(field, escrow);

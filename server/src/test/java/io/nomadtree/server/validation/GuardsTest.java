@@ -7,6 +7,7 @@ import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.ObservedHash;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.TransactionReader;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Delete;
@@ -27,7 +28,6 @@ import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Cell;
 import java.math.BigDecimal;
-import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -97,13 +97,17 @@ class GuardsTest {
               .setBase(base)
               .setPendingPredecessorCount(pendingCount++);
       Stream.of(operations).forEach(transaction::addOperations);
-      Chain.Link link = chain.begin(transaction.build(), clock, "author", "author");
+      Chain.Link link =
+          chain.begin(
+              new TransactionReader().read(transaction.build().toByteString()),
+              clock,
+              "author",
+              "author");
       guards.beginTransaction();
       Verdict.Builder verdict = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
       try {
         for (int index = 0; index < operations.length; index++) {
-          var operation =
-              DecodedOperation.decode(id, index, operations[index].build(), new HashMap<>());
+          var operation = link.operations.get(index);
           guards.evaluateOperation(operation, link.getWriter(index, operation.kind()));
         }
         return verdict.setTransaction(id).build();

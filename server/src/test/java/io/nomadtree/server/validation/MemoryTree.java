@@ -1,8 +1,9 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Cell;
@@ -149,10 +150,13 @@ final class MemoryTree implements TreeFacts, TreeEffects {
   public void lockField(Cell cell, DecodedOperation.FieldAccess access) {}
 
   @Override
-  public void insert(NodeId node, Header header, List<Field> initialFields, byte[] encodedFields) {
+  public void insert(NodeId node, Header header, InsertedFields initialFields) {
     replaceHeader(node, header);
-    initialFields.forEach(
-        field -> writeField(new Cell(node, field.getName()), header.writer(), field.getValue()));
+    initialFields
+        .decode()
+        .forEach(
+            field ->
+                writeField(new Cell(node, field.getName()), header.writer(), field.getValue()));
   }
 
   @Override
