@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 /**
  * Finds the array behind a {@link ByteString}, which protobuf reveals only to a {@link ByteOutput}.
  */
-final class BackingArray extends ByteOutput {
+public final class BackingArray extends ByteOutput {
   byte[] bytes = {};
   int start;
   private int length;
@@ -18,7 +18,7 @@ final class BackingArray extends ByteOutput {
   private BackingArray() {}
 
   /** Copies {@code content} only if it is not one range of an array. Do not modify the result. */
-  static BackingArray of(ByteString content) {
+  public static BackingArray of(ByteString content) {
     BackingArray array = new BackingArray();
     try {
       UnsafeByteOperations.unsafeWriteTo(content, array);
@@ -30,6 +30,15 @@ final class BackingArray extends ByteOutput {
       array.start = 0;
     }
     return array;
+  }
+
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  /** Returns the index at which the content begins. */
+  public int getStart() {
+    return start;
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.util.Arrays;
  * numbers are below 16.
  */
 public final class WireWriter {
+  public static final int FIXED64_FIELD_BYTES = 1 + Long.BYTES;
+
   private byte[] bytes;
   private int position;
 
@@ -30,6 +32,27 @@ public final class WireWriter {
   /** Returns the size of a varint field. {@code value} is unsigned. */
   public static int computeVarintSize(int value) {
     return 1 + CodedOutputStream.computeUInt32SizeNoTag(value);
+  }
+
+  /** Returns the size of a 64-bit varint field. */
+  public static int computeLongVarintSize(long value) {
+    return 1 + CodedOutputStream.computeUInt64SizeNoTag(value);
+  }
+
+  /** Discards the content and keeps the array, which no earlier result may share. */
+  public void clear() {
+    position = 0;
+  }
+
+  public WireWriter addLongVarint(int fieldNumber, long value) {
+    addNumber((fieldNumber << 3) | WireFormat.WIRETYPE_VARINT);
+    int offset = reserve(CodedOutputStream.computeUInt64SizeNoTag(value));
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      bytes[offset++] = (byte) (rest | 0x80);
+    }
+    bytes[offset] = (byte) rest;
+    return this;
   }
 
   public WireWriter addVarint(int fieldNumber, int value) {
@@ -71,6 +94,11 @@ public final class WireWriter {
     return beginField(fieldNumber, content.length).addContent(content, 0, content.length);
   }
 
+  /** Adds what {@code content} has written so far. */
+  public WireWriter addField(int fieldNumber, WireWriter content) {
+    return beginField(fieldNumber, content.position).addContent(content.bytes, 0, content.position);
+  }
+
   public WireWriter addField(int fieldNumber, MessageLite message) {
     return beginField(fieldNumber, message.getSerializedSize()).addContent(message);
   }
@@ -90,14 +118,20 @@ public final class WireWriter {
   public WireWriter addFixed64(int fieldNumber, long value) {
     addNumber((fieldNumber << 3) | WireFormat.WIRETYPE_FIXED64);
     int offset = reserve(Long.BYTES);
-    for (int i = 0; i < Long.BYTES; i++) {
-      bytes[offset + i] = (byte) (value >>> (Byte.SIZE * i));
-    }
+    BigEndian.putLong(bytes, offset, Long.reverseBytes(value));
     return this;
   }
 
   /** Adds an unsigned varint without a tag. */
   public WireWriter addNumber(int value) {
+    if ((value & ~0x7f) != 0 || position == bytes.length) {
+      return addAnyNumber(value);
+    }
+    bytes[position++] = (byte) value;
+    return this;
+  }
+
+  private WireWriter addAnyNumber(int value) {
     int offset = reserve(CodedOutputStream.computeUInt32SizeNoTag(value));
     int rest = value;
     for (; (rest & ~0x7f) != 0; rest >>>= 7) {
@@ -120,6 +154,11 @@ public final class WireWriter {
   /** As {@link #build}, but it never copies. */
   public ByteString buildByteString() {
     return UnsafeByteOperations.unsafeWrap(bytes, 0, position);
+  }
+
+  /** Returns a copy of the content, so that this writer can be cleared. */
+  public ByteString copyContent() {
+    return ByteString.copyFrom(bytes, 0, position);
   }
 
   public byte[] build() {

@@ -6,7 +6,6 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.DeviceRecord;
-import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.PrepareRequest;
 import io.nomadtree.server.proto.PrepareResponse;
@@ -19,7 +18,8 @@ import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
 import io.nomadtree.server.shard.Leadership;
-import io.nomadtree.server.shard.LockSet;
+import io.nomadtree.server.shard.Lock;
+import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -97,8 +96,8 @@ final class Attempt {
     this.homeParticipant = homeParticipant;
     this.router = router;
     shardMap = router.getShardMap();
-    plan = Planner.plan(upload.chunk());
-    facts = new Facts(plan);
+    facts = new Facts(upload.chunk());
+    plan = Planner.plan(upload.chunk(), facts);
   }
 
   /**
@@ -106,19 +105,19 @@ final class Attempt {
    *
    * @param earlierLocks those of an attempt that clashed
    */
-  Supplier<CompletableFuture<?>> createFirstRound(@Nullable LockSet earlierLocks) {
+  Supplier<CompletableFuture<?>> createFirstRound(@Nullable Map<LockKey, Lock> earlierLocks) {
     if (earlierLocks != null) {
-      plan.locks.widen(earlierLocks);
+      plan.widenLocks(earlierLocks);
     }
-    return createRound(plan, plan.locks, earlierLocks != null);
+    return createRound(plan, earlierLocks != null);
   }
 
   CompletableFuture<Proposal> getResult() {
     return result;
   }
 
-  LockSet getLocks() {
-    return facts.heldLocks;
+  Map<LockKey, Lock> getLocks() {
+    return facts.listHeldLocks();
   }
 
   /** Returns the shards that can hold locks of this attempt. */
@@ -126,23 +125,19 @@ final class Attempt {
     return roundsByShard.keySet();
   }
 
-  private Supplier<CompletableFuture<?>> createRound(
-      Needs needs, LockSet newLocks, boolean isOrdered) {
-    Map<Integer, ByteString> locks = newLocks.encodeByShard(shardMap);
-    Map<Integer, FactQuery.Builder> queries = needs.getQueriesByShard(shardMap);
-    Set<Integer> shardIds = new TreeSet<>(locks.keySet());
-    shardIds.addAll(queries.keySet());
+  private Supplier<CompletableFuture<?>> createRound(Needs needs, boolean isOrdered) {
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
-    for (int shardId : shardIds) {
+    for (Map.Entry<Integer, Needs.ShardRound> round : needs.encodeByShard(shardMap).entrySet()) {
+      int shardId = round.getKey();
+      ByteString locks = round.getValue().getLocks();
       PrepareRequest request =
           PrepareRequest.newBuilder()
               .setAttempt(key)
-              .setRound(
-                  roundsByShard.merge(shardId, locks.containsKey(shardId) ? 1 : 0, Integer::sum))
-              .setLocks(locks.getOrDefault(shardId, ByteString.EMPTY))
+              .setRound(roundsByShard.merge(shardId, locks.isEmpty() ? 0 : 1, Integer::sum))
+              .setLocks(locks)
               .setLockTimeoutMillis(
                   isOrdered ? ORDERED_LOCK_TIMEOUT_MILLIS : SHORT_LOCK_TIMEOUT_MILLIS)
-              .setQuery(queries.getOrDefault(shardId, FactQuery.newBuilder()))
+              .setQuery(round.getValue().getQuery())
               .build();
       requests.put(shardId, request);
     }
@@ -289,10 +284,8 @@ final class Attempt {
       outcomes.add(evaluator.evaluate(upload.chunk().get(i), timestamps[i]));
     }
     Needs needs = evaluator.getNeeds();
-    LockSet upgrades = facts.heldLocks.getUpgrades(needs.locks);
-    if (needs.hasFactQueries() || !upgrades.isEmpty()) {
-      facts.upgrade(upgrades, needs);
-      var _ = createRound(needs, upgrades, false).get();
+    if (needs.planNextRound()) {
+      var _ = createRound(needs, false).get();
       return;
     }
     DeviceRecord device =

@@ -14,7 +14,8 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
 import io.nomadtree.server.shard.Leadership;
-import io.nomadtree.server.shard.LockSet;
+import io.nomadtree.server.shard.Lock;
+import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.Messages;
@@ -179,7 +180,7 @@ public final class Coordinator {
 
   private void retry(
       Upload upload,
-      @Nullable LockSet earlierLocks,
+      @Nullable Map<LockKey, Lock> earlierLocks,
       int retryCount,
       CompletableFuture<UploadResponse> result) {
     runOnPool(() -> runAttempt(upload, earlierLocks, retryCount, result), result);
@@ -187,7 +188,7 @@ public final class Coordinator {
 
   private void runAttempt(
       Upload upload,
-      @Nullable LockSet earlierLocks,
+      @Nullable Map<LockKey, Lock> earlierLocks,
       int retryCount,
       CompletableFuture<UploadResponse> result) {
     AttemptKey key =
@@ -248,10 +249,8 @@ public final class Coordinator {
     int count = upload.chunk().size() / 2;
     if (error instanceof Attempt.Blocked blocked && blocked.outcome == null) {
       for (int i = 0; i < upload.chunk().size(); i++) {
-        if (Planner.plan(upload.chunk().subList(i, i + 1))
-            .locks
-            .encodeByShard(router.getShardMap())
-            .containsKey(blocked.shardId)) {
+        if (Planner.listShardIds(upload.chunk().get(i), router.getShardMap())
+            .contains(blocked.shardId)) {
           count = i;
           break;
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireWriter;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.FieldWrite;
@@ -18,48 +19,70 @@ import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.server.tree.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the effects of one transaction as {@link PartitionWrite}s. */
+/**
+ * Encodes the effects of a chunk's transactions, one after another, as {@link PartitionWrite}s. The
+ * transactions reuse its buffers, which so stay in the CPU's caches.
+ */
 final class EffectWriter {
   /** A download page ends between two parts, so this bounds its smallest size. */
   private static final int MAX_PART_BYTES = 16 << 10;
 
-  private static final int INITIAL_PART_BYTES = 768;
+  private static final int INITIAL_PART_BYTES = 256;
   private static final int NODE_FIELD_BYTES = WireWriter.computeSize(NodeId.BYTE_COUNT);
 
   private final class Partition {
-    final long placementKey;
-    WireWriter part = new WireWriter(INITIAL_PART_BYTES);
+    final WireWriter part = new WireWriter(INITIAL_PART_BYTES);
+    long placementKey;
     int partIndex;
     int unpackingBytes;
+
+    /** Null until its first insert. It holds the open block, or is empty. */
     @Nullable NodePacker blockNodes;
+
     final List<NodeId> outerParents = new ArrayList<>(1);
     int blockIndex;
 
-    Partition(long placementKey) {
-      this.placementKey = placementKey;
+    /** Discards what an earlier transaction has left. */
+    void reset(long newPlacementKey) {
+      placementKey = newPlacementKey;
+      part.clear();
+      partIndex = 0;
+      unpackingBytes = 0;
+      blockIndex = 0;
+      clearBlock();
+    }
+
+    boolean hasOpenBlock() {
+      return blockNodes != null && blockNodes.getOutput().getSize() > 0;
+    }
+
+    void clearBlock() {
+      if (blockNodes != null) {
+        blockNodes.clear();
+      }
+      outerParents.clear();
     }
 
     void closeBlock() {
-      if (blockNodes != null) {
-        ByteString packed = blockNodes.build();
-        unpackingBytes += Math.max(0, blockNodes.getUnpackedBytes() - packed.size());
+      if (blockNodes != null && hasOpenBlock()) {
+        WireWriter packed = blockNodes.getOutput();
+        unpackingBytes += Math.max(0, blockNodes.getUnpackedBytes() - packed.getSize());
         int size =
             WireWriter.computeVarintSize(blockIndex)
                 + NODE_FIELD_BYTES * outerParents.size()
-                + WireWriter.computeSize(packed.size());
+                + WireWriter.computeSize(packed.getSize());
         part.beginField(PartitionWrite.BLOCKS_FIELD_NUMBER, size)
             .addVarint(BlockWrite.BLOCK_INDEX_FIELD_NUMBER, blockIndex);
         for (NodeId parent : outerParents) {
           part.addField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER, parent);
         }
         part.addField(BlockWrite.PACKED_NODES_FIELD_NUMBER, packed);
-        blockNodes = null;
-        outerParents.clear();
+        clearBlock();
       }
     }
 
@@ -73,12 +96,12 @@ final class EffectWriter {
       if (unpackingBytes > 0) {
         part.addVarint(PartitionWrite.UNPACKING_BYTES_FIELD_NUMBER, unpackingBytes);
       }
-      parts.add(new Part(placementKey, part.buildByteString()));
+      parts.add(new Part(placementKey, part.copyContent()));
     }
 
     void startNextPart() {
       closePart();
-      part = new WireWriter(INITIAL_PART_BYTES);
+      part.clear();
       partIndex++;
       unpackingBytes = 0;
     }
@@ -86,13 +109,30 @@ final class EffectWriter {
 
   record Part(long placementKey, ByteString serialized) {}
 
-  private final StoredWriter transaction;
-  private final Map<Long, Partition> partitions = new LinkedHashMap<>();
-  private final List<Part> parts = new ArrayList<>(1);
+  /** The serialized {@link StoredWriter} of the current transaction. */
+  private final WireWriter transaction = new WireWriter(64);
+
+  /** The current transaction has written to the first {@link #openCount}. */
+  private final List<Partition> partitions = new ArrayList<>();
+
+  private final Map<Long, Partition> openPartitionsByKey = new HashMap<>();
+  private final List<Part> parts = new ArrayList<>();
+  private int openCount;
   private @Nullable Partition lastPartition;
 
-  EffectWriter(Writer transaction) {
-    this.transaction = transaction.toStored();
+  /** Starts the next transaction, whether or not the last one was finished. */
+  void begin(Writer writer) {
+    transaction.clear();
+    transaction
+        .addFixed64(StoredWriter.HOME_KEY_FIELD_NUMBER, writer.homeKey())
+        .addFixed64(StoredWriter.NONCE_FIELD_NUMBER, writer.nonce())
+        .addFixed64(StoredWriter.TIMESTAMP_FIELD_NUMBER, writer.timestamp())
+        .addField(
+            StoredWriter.AUTHOR_FIELD_NUMBER, writer.author().getBytes(StandardCharsets.UTF_8));
+    openPartitionsByKey.clear();
+    parts.clear();
+    openCount = 0;
+    lastPartition = null;
   }
 
   void addInsertedNode(NodeId id, Header header, InsertedFields fields) {
@@ -130,8 +170,32 @@ final class EffectWriter {
         .addField(PartitionWrite.FORWARDINGS_FIELD_NUMBER, write);
   }
 
-  void addField(Cell cell, Writer writer, FieldWrite.Builder write) {
-    FieldWrite values = write.build();
+  void addField(Cell cell, Writer writer, Value operand) {
+    writeField(cell, writer, operand, 0);
+  }
+
+  /**
+   * Adds an add, max or min.
+   *
+   * @param creator opened the node's validity interval
+   * @param previous the field's value after the tree's write batch {@code batchNumber}
+   */
+  void addRelativeField(
+      Cell cell, Writer writer, Value operand, Writer creator, Value previous, long batchNumber) {
+    int suffixSize =
+        WireWriter.FIXED64_FIELD_BYTES
+            + WireWriter.computeVarintSize(creator.operationIndex())
+            + WireWriter.computeSize(previous.getSerializedSize())
+            + WireWriter.computeLongVarintSize(batchNumber);
+    writeField(cell, writer, operand, suffixSize)
+        .addFixed64(FieldWrite.CREATION_TIMESTAMP_FIELD_NUMBER, creator.timestamp())
+        .addVarint(FieldWrite.CREATION_INDEX_FIELD_NUMBER, creator.operationIndex())
+        .addField(FieldWrite.PREVIOUS_VALUE_FIELD_NUMBER, previous)
+        .addLongVarint(FieldWrite.BATCH_NUMBER_FIELD_NUMBER, batchNumber);
+  }
+
+  /** Writes a {@link FieldWrite} except for its last {@code suffixSize} bytes. */
+  private WireWriter writeField(Cell cell, Writer writer, Value operand, int suffixSize) {
     byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
     int kind = writer.kind().getNumber();
     int size =
@@ -139,15 +203,16 @@ final class EffectWriter {
             + WireWriter.computeSize(name.length)
             + WireWriter.computeVarintSize(writer.operationIndex())
             + WireWriter.computeVarintSize(kind)
-            + values.getSerializedSize();
-    getPartition(cell.node(), writer)
+            + WireWriter.computeSize(operand.getSerializedSize())
+            + suffixSize;
+    return getPartition(cell.node(), writer)
         .part
         .beginField(PartitionWrite.FIELDS_FIELD_NUMBER, size)
         .addField(FieldWrite.NODE_FIELD_NUMBER, cell.node())
         .addField(FieldWrite.FIELD_FIELD_NUMBER, name)
         .addVarint(FieldWrite.OPERATION_INDEX_FIELD_NUMBER, writer.operationIndex())
         .addVarint(FieldWrite.KIND_FIELD_NUMBER, kind)
-        .addContent(values);
+        .addField(FieldWrite.OPERAND_FIELD_NUMBER, operand);
   }
 
   void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
@@ -160,9 +225,12 @@ final class EffectWriter {
     getPartition(target, writer).part.addField(PartitionWrite.REFERENCES_FIELD_NUMBER, write);
   }
 
+  /** Returns the effects of the current transaction. */
   List<Part> finish() {
-    partitions.values().forEach(Partition::closePart);
-    return parts;
+    for (int i = 0; i < openCount; i++) {
+      partitions.get(i).closePart();
+    }
+    return List.copyOf(parts);
   }
 
   private void addEdge(NodeId child, Header position, Writer writer, boolean isPresent) {
@@ -185,7 +253,7 @@ final class EffectWriter {
   /** Returns the partition of {@code node}. A part does not end within a block. */
   private Partition getPartition(NodeId node, Writer writer) {
     if (lastPartition == null || lastPartition.placementKey != node.placementKey()) {
-      lastPartition = partitions.computeIfAbsent(node.placementKey(), Partition::new);
+      lastPartition = findOrOpenPartition(node.placementKey());
     }
     Partition partition = lastPartition;
 
@@ -194,9 +262,22 @@ final class EffectWriter {
       partition.closeBlock();
       partition.blockIndex = blockIndex;
     }
-    if (partition.blockNodes == null
+    if (!partition.hasOpenBlock()
         && partition.part.getSize() + partition.unpackingBytes >= MAX_PART_BYTES) {
       partition.startNextPart();
+    }
+    return partition;
+  }
+
+  private Partition findOrOpenPartition(long placementKey) {
+    Partition partition = openPartitionsByKey.get(placementKey);
+    if (partition == null) {
+      if (openCount == partitions.size()) {
+        partitions.add(new Partition());
+      }
+      partition = partitions.get(openCount++);
+      partition.reset(placementKey);
+      openPartitionsByKey.put(placementKey, partition);
     }
     return partition;
   }

@@ -63,7 +63,7 @@ final class Evaluator {
   Evaluator(UploadContext upload, List<QueuedTransaction> chunk, Facts facts) {
     this.upload = upload;
     this.facts = facts;
-    needs = new Needs(facts.heldLocks, 0);
+    needs = new Needs(facts, 0);
     Set<Long> nonces = HashSet.newHashSet(chunk.size());
     for (QueuedTransaction queued : chunk) {
       nonces.add(queued.getEnvelope().getId().getNonce());
@@ -71,9 +71,9 @@ final class Evaluator {
 
     // A device chooses its nonces, so one can be that of another store's stored nodes. Those nodes
     // must not count as new, which would skip their authorization, locks and facts.
-    for (int i = 0; i < facts.histories.size(); i++) {
-      NodeId node = facts.histories.getNode(i);
-      NodeHistory history = facts.histories.getValue(i);
+    for (int i = 0; i < facts.nodes.size(); i++) {
+      NodeId node = facts.nodes.get(i).node;
+      NodeHistory history = facts.nodes.get(i).stored;
       if (!node.isEnsured()
           && history != null
           && !history.isEmpty()
@@ -81,7 +81,7 @@ final class Evaluator {
         takenNonces.add(node.group());
       }
     }
-    tree = new WorkingTree(facts, needs, nonces, QueuedTransaction.countOperations(chunk));
+    tree = new WorkingTree(facts, needs, nonces);
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);

@@ -6,33 +6,49 @@ import io.nomadtree.server.proto.ChildrenFact;
 import io.nomadtree.server.proto.DetailFact;
 import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.FactSet;
+import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.proto.SinceQuery;
 import io.nomadtree.server.proto.SlotFact;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.server.shard.CellMap;
 import io.nomadtree.server.shard.FieldFact;
-import io.nomadtree.server.shard.FieldQuery;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
-import io.nomadtree.server.shard.LockSet;
 import io.nomadtree.server.shard.PackedHistories;
 import io.nomadtree.server.shard.PackedReader;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.server.validation.TreeFacts;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The locks that an attempt holds, and the committed state that it has read under them. */
 final class Facts {
+  /** The lock on a block of IDs, whose node is the first of them. */
+  static final class BlockState extends LockState {
+    /** Whether the block exists, or null if no round has read that. */
+    @Nullable Boolean isTaken;
 
-  final LockSet heldLocks;
+    boolean isQueried;
+
+    BlockState(NodeId firstId) {
+      super(LockTarget.GROUP, firstId, "");
+    }
+  }
+
+  /** A field as it was at a timestamp. */
+  record PastField(Cell cell, long timestamp) {}
+
+  final EntryTable<NodeState> nodes;
+  final EntryTable<FieldState> fields;
+  final Map<PastField, FieldFact> pastFields = new LinkedHashMap<>();
   final Map<Cell, TreeFacts.Slot> slots = new HashMap<>();
   final Map<Needs.Since, SubtreeFact> subtrees = new HashMap<>();
   final Map<Needs.Since, ChildrenFact> children = new HashMap<>();
@@ -43,55 +59,87 @@ final class Facts {
   /** The ensured nodes that have never existed, and that no other attempt can create meanwhile. */
   final Set<NodeId> reservedNodes = new HashSet<>();
 
-  /** A dropped fact leaves an entry without a value, here and in {@link #fields}. */
-  final CellMap<NodeHistory> histories;
-
-  /** Whether a block exists, by its first ID. */
-  final CellMap<Boolean> groups = new CellMap<>();
-
-  /** By field and timestamp. */
-  private final CellMap<FieldFact> fields;
-
   long horizon;
 
-  /** Records that the first round takes the locks of {@code plan}. */
-  Facts(Needs plan) {
-    heldLocks = plan.locks;
+  private final EntryTable<LockState> partitions;
+  private final EntryTable<BlockState> blocks;
+  private final EntryTable<LockState> slotLocks;
+  private final EntryTable<LockState> resolutionLocks = new EntryTable<>(0);
+
+  // Consecutive lookups are often for the same entry.
+  private @Nullable NodeState lastNode;
+  private @Nullable LockState lastPartition;
+  private @Nullable BlockState lastBlock;
+
+  /** Allocates for the usual needs of {@code chunk}. */
+  Facts(List<QueuedTransaction> chunk) {
+    int operationCount = QueuedTransaction.countOperations(chunk);
     // The answers also hold ancestors.
-    histories = new CellMap<>(plan.getNodeCount() * 5 / 4);
-    fields = new CellMap<>(plan.getFieldCount() * 5 / 4);
+    nodes = new EntryTable<>(operationCount * 5 / 4);
+    fields = new EntryTable<>(operationCount * 3 / 4);
+    partitions = new EntryTable<>(chunk.size() * 5 / 4);
+    blocks = new EntryTable<>(chunk.size());
+    slotLocks = new EntryTable<>(chunk.size());
   }
 
-  @Nullable FieldFact getField(Cell cell, long timestamp) {
-    return fields.get(cell.node(), cell.name(), timestamp);
+  // Each of the following adds the entry if it is missing.
+
+  NodeState getNode(NodeId id) {
+    NodeState node = lastNode != null && lastNode.node.equals(id) ? lastNode : nodes.find(id, "");
+    lastNode = node != null ? node : nodes.add(new NodeState(id, getPartition(id)));
+    return lastNode;
   }
 
-  /**
-   * Records that the next round takes {@code upgrades}. Facts that a weaker lock left unstable are
-   * dropped and added to {@code needs}.
-   */
-  void upgrade(LockSet upgrades, Needs needs) {
-    heldLocks.widen(upgrades);
-    Predicate<NodeId> isNowExclusive =
-        node -> Lock.EXCLUSIVE.equals(upgrades.get(LockKey.ofPartition(node)));
-    for (int i = 0; i < histories.size(); i++) {
-      NodeHistory history = histories.getValue(i);
-      if (history != null && history.isEmpty() && isNowExclusive.test(histories.getNode(i))) {
-        histories.setValue(i, null);
-        NodeId node = histories.getNode(i);
-        needs.addHistory(node);
-        slots.keySet().removeIf(slot -> slot.node().equals(node));
+  FieldState getField(NodeState owner, String name) {
+    FieldState field = fields.find(owner.node, name);
+    return field != null ? field : fields.add(new FieldState(owner, name));
+  }
+
+  LockState getPartition(NodeId member) {
+    if (lastPartition == null || lastPartition.node.placementKey() != member.placementKey()) {
+      lastPartition = getLock(partitions, LockKey.ofPartition(member));
+    }
+    return lastPartition;
+  }
+
+  BlockState getBlock(NodeId member) {
+    if (lastBlock == null || !TreeKeys.areInSameBlock(lastBlock.node, member)) {
+      NodeId firstId = TreeKeys.getFirstIdOfBlock(member);
+      BlockState block = blocks.find(firstId, "");
+      lastBlock = block != null ? block : blocks.add(new BlockState(firstId));
+    }
+    return lastBlock;
+  }
+
+  LockState getLock(LockKey key) {
+    return switch (key.target()) {
+      case PARTITION -> getPartition(key.node());
+      case FIELD -> getField(getNode(key.node()), key.name());
+      case GROUP -> getBlock(key.node());
+      case SLOT -> getLock(slotLocks, key);
+      case RESOLUTION -> getLock(resolutionLocks, key);
+      default -> throw new IllegalArgumentException("unexpected lock target " + key.target());
+    };
+  }
+
+  private static LockState getLock(EntryTable<LockState> table, LockKey key) {
+    LockState lock = table.find(key.node(), key.name());
+    return lock != null ? lock : table.add(new LockState(key.target(), key.node(), key.name()));
+  }
+
+  /** Returns the locks that the rounds so far have asked for. */
+  Map<LockKey, Lock> listHeldLocks() {
+    Map<LockKey, Lock> locks = new LinkedHashMap<>();
+    for (EntryTable<? extends LockState> table :
+        List.of(partitions, fields, blocks, slotLocks, resolutionLocks)) {
+      for (int i = 0; i < table.size(); i++) {
+        LockState lock = table.get(i);
+        if (lock.held != null) {
+          locks.put(lock.getKey(), lock.held);
+        }
       }
     }
-    for (int i = 0; i < fields.size(); i++) {
-      FieldFact fact = fields.getValue(i);
-      if (fact != null
-          && (upgrades.get(LockKey.ofField(fact.cell())) != null
-              || isNowExclusive.test(fact.cell().node()))) {
-        fields.setValue(i, null);
-        needs.addField(new FieldQuery(fact.cell(), fact.timestamp(), 1));
-      }
-    }
+    return locks;
   }
 
   /**
@@ -100,25 +148,20 @@ final class Facts {
   void reserveAbsentChildren(Needs round) {
     round.ensuredChildren.forEach(
         (slot, child) -> {
-          if (Objects.requireNonNull(histories.get(child, "", 0)).isEmpty()) {
-            reservedNodes.add(child);
-            heldLocks.add(LockKey.ofSlot(slot), Lock.EXCLUSIVE);
+          if (Objects.requireNonNull(child.stored).isEmpty()) {
+            reservedNodes.add(child.node);
+            getLock(LockKey.ofSlot(slot)).held = Lock.EXCLUSIVE;
           }
         });
   }
 
   void add(FactQuery query, FactSet answers) {
     horizon = Math.max(horizon, answers.getHorizon());
-    PackedHistories.decode(answers.getHistories(), histories::put);
+    PackedHistories.decode(
+        answers.getHistories(), (node, history) -> getNode(node).stored = history);
     for (PackedReader input = new PackedReader(answers.getFields()); input.hasNext(); ) {
-      FieldFact fact = FieldFact.read(input, answers.getBatchNumber());
-      int index = fields.intern(fact.cell().node(), fact.cell().name(), fact.timestamp());
-      FieldFact known = fields.getValue(index);
-      if (known == null || fact.isMoreCompleteThan(known)) {
-        fields.setValue(index, fact);
-      }
+      addField(FieldFact.read(input, answers.getBatchNumber()));
     }
-
     for (SlotFact fact : answers.getSlotsList()) {
       NodeId child = fact.getChild().isEmpty() ? null : NodeId.of(fact.getChild());
       slots.put(
@@ -135,10 +178,23 @@ final class Facts {
       details.put(toKey(query.getDetails(i)), answers.getDetails(i));
     }
     for (int i = 0; i < answers.getGroupsCount(); i++) {
-      groups.put(NodeId.of(query.getGroups(i)), answers.getGroups(i));
+      getBlock(NodeId.of(query.getGroups(i))).isTaken = answers.getGroups(i);
     }
     for (int i = 0; i < answers.getTransactionsCount(); i++) {
       transactions.put(query.getTransactions(i), answers.getTransactions(i));
+    }
+  }
+
+  private void addField(FieldFact fact) {
+    Cell cell = fact.cell();
+    if (fact.timestamp() != NodeHistory.LATEST) {
+      pastFields.put(new PastField(cell, fact.timestamp()), fact);
+      return;
+    }
+    FieldState field = fields.find(cell.node(), cell.name());
+    field = field != null ? field : getField(getNode(cell.node()), cell.name());
+    if (field.stored == null || fact.isMoreCompleteThan(field.stored)) {
+      field.stored = fact;
     }
   }
 

@@ -1,37 +1,61 @@
 package io.nomadtree.server.commit;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.SinceQuery;
 import io.nomadtree.server.proto.SlotFact;
+import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
-import io.nomadtree.server.shard.CellMap;
 import io.nomadtree.server.shard.FieldQuery;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
-import io.nomadtree.server.shard.LockSet;
-import io.nomadtree.server.shard.PackedWriters;
+import io.nomadtree.server.shard.PackedLocks;
+import io.nomadtree.server.shard.PackedWriter;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.NodeHistory;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
-import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The locks and facts that the next round of an attempt has to get. */
+/**
+ * The locks and facts that the next round of an attempt has to get. It marks them in the entries of
+ * {@link Facts}, so an attempt has one instance at a time, until {@link #encodeByShard}.
+ */
 final class Needs {
   record Since(NodeId node, long timestamp) {}
 
-  final LockSet locks;
+  /** One shard's part of a round. */
+  static final class ShardRound {
+    private final PackedWriter locks = new PackedWriter();
+    private final PackedWriter nodes = new PackedWriter();
+    private final PackedWriter fields = new PackedWriter();
+    private final FactQuery.Builder query = FactQuery.newBuilder();
+
+    /** The result is empty if the round only reads on this shard. */
+    ByteString getLocks() {
+      return locks.build();
+    }
+
+    FactQuery.Builder getQuery() {
+      return query.setNodes(nodes.build()).setFields(fields.build());
+    }
+  }
+
   final Set<Cell> slots = new LinkedHashSet<>();
 
   /** The child that each planned ensure gets or creates. */
-  final Map<Cell, NodeId> ensuredChildren = new LinkedHashMap<>();
+  final Map<Cell, NodeState> ensuredChildren = new LinkedHashMap<>();
 
+  final Set<Facts.PastField> pastFields = new LinkedHashSet<>();
   final Set<Since> subtrees = new LinkedHashSet<>();
   final Set<Since> children = new LinkedHashSet<>();
   final Set<Since> details = new LinkedHashSet<>();
@@ -40,119 +64,198 @@ final class Needs {
   /** Nodes whose headers are needed up to a timestamp, without a lock. */
   final Map<NodeId, Long> ancestors = new LinkedHashMap<>();
 
-  private final LockSet heldLocks;
+  private final Facts facts;
+  private final List<LockState> locks;
+  private final List<NodeState> nodes;
+  private final List<FieldState> fields;
+  private final List<Facts.BlockState> blocks = new ArrayList<>();
 
-  /** Used as sets, without values. */
-  private final CellMap<Void> nodes;
-
-  private final CellMap<Void> groups = new CellMap<>();
-
-  /** By field and timestamp. */
-  private final CellMap<FieldQuery> fields;
-
-  /** Omits what {@code heldLocks} covers, and allocates for about {@code operationCount} needs. */
-  Needs(LockSet heldLocks, int operationCount) {
-    this.heldLocks = heldLocks;
-    locks = new LockSet(operationCount);
-    nodes = new CellMap<>(operationCount);
-    fields = new CellMap<>(operationCount);
+  /** Allocates for about {@code operationCount} needs. */
+  Needs(Facts facts, int operationCount) {
+    this.facts = facts;
+    locks = new ArrayList<>(operationCount);
+    nodes = new ArrayList<>(operationCount);
+    fields = new ArrayList<>(operationCount);
   }
 
-  int getNodeCount() {
-    return nodes.size();
-  }
-
-  int getFieldCount() {
-    return fields.size();
-  }
-
-  void addLock(LockKey key, Lock lock) {
-    if (!heldLocks.covers(key, lock)) {
-      locks.add(key, lock);
+  /** Adds the lock of one more operation, unless the held one covers it. */
+  void addLock(LockState state, Lock lock) {
+    if (state.held == null || !state.held.covers(lock, state.isPartition())) {
+      setNeeded(state, state.needed == null ? lock : state.needed.add(lock, state.isPartition()));
     }
   }
 
-  void lockPartition(NodeId member, Lock lock) {
-    addLock(LockKey.ofPartition(member), lock);
+  void addLock(LockKey key, Lock lock) {
+    addLock(facts.getLock(key), lock);
   }
 
-  void addNode(NodeId node, Lock partitionLock) {
-    lockPartition(node, partitionLock);
+  /** Strengthens the needed locks until they cover those of another attempt at the same chunk. */
+  void widenLocks(Map<LockKey, Lock> earlierLocks) {
+    earlierLocks.forEach(
+        (key, lock) -> {
+          LockState state = facts.getLock(key);
+          setNeeded(state, widen(state.needed, lock, state));
+        });
+  }
+
+  private void setNeeded(LockState state, Lock lock) {
+    if (state.needed == null) {
+      locks.add(state);
+    }
+    state.needed = lock;
+  }
+
+  private static Lock widen(@Nullable Lock lock, Lock other, LockState state) {
+    return lock == null ? other : lock.widen(other, state.isPartition());
+  }
+
+  void addNode(NodeState node, Lock partitionLock) {
+    addLock(node.partition, partitionLock);
     addHistory(node);
   }
 
   /** Asks for the history of a node whose partition is locked anyway. */
-  void addHistory(NodeId node) {
-    nodes.intern(node, "", 0);
+  private void addHistory(NodeState node) {
+    if (!node.isQueried) {
+      node.isQueried = true;
+      nodes.add(node);
+    }
   }
 
-  /** Asks for all that an ensure needs, whether or not its child has ever existed. */
-  void addEnsure(Cell slot, NodeId child) {
-    if (!ensuredChildren.containsKey(slot)) {
-      ensuredChildren.put(slot, child);
+  /** Asks for all that an ensure needs, whether or not {@code child} has ever existed. */
+  void addEnsure(Cell slot, NodeState child) {
+    if (ensuredChildren.putIfAbsent(slot, child) == null) {
       addLock(LockKey.ofSlot(slot), Lock.ENSURE);
       addHistory(child);
     }
   }
 
-  /** Asks whether the block that begins with {@code firstId} exists. Returns if that is new. */
-  boolean addGroup(NodeId firstId) {
-    int previousCount = groups.size();
-    return groups.intern(firstId, "", 0) == previousCount;
+  /** Asks whether {@code block} exists. */
+  void addBlock(Facts.BlockState block) {
+    if (!block.isQueried) {
+      block.isQueried = true;
+      blocks.add(block);
+    }
   }
 
-  void addField(FieldQuery query) {
-    int index = fields.intern(query.cell().node(), query.cell().name(), query.timestamp());
-    FieldQuery earlier = fields.getValue(index);
-    if (earlier == null || earlier.limit() < query.limit()) {
-      fields.setValue(index, query);
+  /** Asks for the newest versions. {@code limit} and {@code base} are as in {@link FieldQuery}. */
+  void addField(FieldState field, int limit, long base) {
+    if (field.queryLimit == 0) {
+      fields.add(field);
+    }
+    if (field.queryLimit < limit) {
+      field.queryLimit = limit;
+      field.queryBase = base;
     }
   }
 
   boolean hasFactQueries() {
     return !(nodes.isEmpty()
         && fields.isEmpty()
+        && pastFields.isEmpty()
         && slots.isEmpty()
         && subtrees.isEmpty()
         && children.isEmpty()
         && details.isEmpty()
-        && groups.isEmpty()
+        && blocks.isEmpty()
         && transactions.isEmpty()
         && ancestors.isEmpty());
   }
 
-  Map<Integer, FactQuery.Builder> getQueriesByShard(ShardMap shardMap) {
-    Map<Integer, FactQuery.Builder> queries = new TreeMap<>();
-    IntFunction<FactQuery.Builder> getQuery =
-        shardId -> queries.computeIfAbsent(shardId, _ -> FactQuery.newBuilder());
-    LongFunction<FactQuery.Builder> queryOf = key -> getQuery.apply(shardMap.getShardId(key));
-    PackedWriters nodeOutputs = new PackedWriters(shardMap);
-    for (int i = 0; i < nodes.size(); i++) {
-      NodeId node = nodes.getNode(i);
-      nodeOutputs.getWriter(node).writeNode(node);
+  /**
+   * Reduces the locks to those that are stronger than the held ones, and asks again for the facts
+   * that the held ones left unstable. Returns whether anything needs another round.
+   */
+  boolean planNextRound() {
+    for (LockState state : locks) {
+      Lock widened = widen(state.held, Objects.requireNonNull(state.needed), state);
+      state.needed = widened.equals(state.held) ? null : widened;
     }
-    nodeOutputs.build().forEach((shardId, packed) -> getQuery.apply(shardId).setNodes(packed));
-    PackedWriters fieldOutputs = new PackedWriters(shardMap);
-    for (int i = 0; i < fields.size(); i++) {
-      FieldQuery query = Objects.requireNonNull(fields.getValue(i));
-      query.writeTo(fieldOutputs.getWriter(query.cell().node()));
+    locks.removeIf(state -> state.needed == null);
+    if (!locks.isEmpty()) {
+      dropUnstableHistories();
+      dropUnstableFields();
     }
-    fieldOutputs.build().forEach((shardId, packed) -> getQuery.apply(shardId).setFields(packed));
-    for (int i = 0; i < groups.size(); i++) {
-      NodeId group = groups.getNode(i);
-      queryOf.apply(group.placementKey()).addGroups(group.toBytes());
-    }
+    return !locks.isEmpty() || hasFactQueries();
+  }
 
-    slots.forEach(slot -> queryOf.apply(slot.node().placementKey()).addSlots(toQuery(slot)));
+  private void dropUnstableHistories() {
+    for (int i = 0; i < facts.nodes.size(); i++) {
+      NodeState node = facts.nodes.get(i);
+      if (node.stored != null && node.stored.isEmpty() && becomesExclusive(node.partition)) {
+        node.stored = null;
+        addHistory(node);
+        facts.slots.keySet().removeIf(slot -> slot.node().equals(node.node));
+      }
+    }
+  }
+
+  private void dropUnstableFields() {
+    for (int i = 0; i < facts.fields.size(); i++) {
+      FieldState field = facts.fields.get(i);
+      if (field.stored != null && isUnstable(field)) {
+        field.stored = null;
+        addField(field, 1, NodeHistory.LATEST);
+      }
+    }
+    for (Facts.PastField past : List.copyOf(facts.pastFields.keySet())) {
+      if (isUnstable(facts.getField(facts.getNode(past.cell().node()), past.cell().name()))) {
+        facts.pastFields.remove(past);
+        pastFields.add(past);
+      }
+    }
+  }
+
+  private static boolean isUnstable(FieldState field) {
+    return field.needed != null || becomesExclusive(field.owner.partition);
+  }
+
+  private static boolean becomesExclusive(LockState partition) {
+    return Lock.EXCLUSIVE.equals(partition.needed);
+  }
+
+  /**
+   * Returns the round, in ascending shard order, and records its locks as held. Any round but the
+   * first needs {@link #planNextRound} before.
+   */
+  SortedMap<Integer, ShardRound> encodeByShard(ShardMap shardMap) {
+    RoundsByShard rounds = new RoundsByShard(shardMap);
+    for (LockState state : locks) {
+      state.held = Objects.requireNonNull(state.needed);
+      state.needed = null;
+      PackedLocks.write(rounds.get(state.node).locks, state.getKey(), state.held);
+    }
+    for (NodeState node : nodes) {
+      node.isQueried = false;
+      rounds.get(node.node).nodes.writeNode(node.node);
+    }
+    for (FieldState field : fields) {
+      Cell cell = new Cell(field.node, field.name);
+      new FieldQuery(cell, NodeHistory.LATEST, field.queryLimit, field.queryBase)
+          .writeTo(rounds.get(field.node).fields);
+      field.queryLimit = 0;
+    }
+    for (Facts.BlockState block : blocks) {
+      block.isQueried = false;
+      rounds.get(block.node).query.addGroups(block.node.toBytes());
+    }
+    encodeRareQueries(rounds);
+    return rounds.byShardId;
+  }
+
+  private void encodeRareQueries(RoundsByShard rounds) {
+    for (Facts.PastField past : pastFields) {
+      new FieldQuery(past.cell(), past.timestamp(), 1)
+          .writeTo(rounds.get(past.cell().node()).fields);
+    }
+    slots.forEach(slot -> rounds.get(slot.node()).query.addSlots(toQuery(slot)));
     ensuredChildren.forEach(
         (slot, child) ->
-            queryOf.apply(child.placementKey()).addSlots(toQuery(slot).setChild(child.toBytes())));
-    subtrees.forEach(since -> queryOf.apply(since.node.placementKey()).addSubtrees(toQuery(since)));
-    children.forEach(since -> queryOf.apply(since.node.placementKey()).addChildren(toQuery(since)));
-
-    details.forEach(since -> queryOf.apply(since.node.placementKey()).addDetails(toQuery(since)));
-    transactions.forEach(id -> queryOf.apply(id.getHomeKey()).addTransactions(id));
-    return queries;
+            rounds.get(child.node).query.addSlots(toQuery(slot).setChild(child.node.toBytes())));
+    subtrees.forEach(since -> rounds.get(since.node).query.addSubtrees(toQuery(since)));
+    children.forEach(since -> rounds.get(since.node).query.addChildren(toQuery(since)));
+    details.forEach(since -> rounds.get(since.node).query.addDetails(toQuery(since)));
+    transactions.forEach(id -> rounds.get(id.getHomeKey()).query.addTransactions(id));
   }
 
   private static SlotFact.Builder toQuery(Cell slot) {
@@ -161,5 +264,30 @@ final class Needs {
 
   private static SinceQuery toQuery(Since since) {
     return SinceQuery.newBuilder().setNode(since.node.toBytes()).setSince(since.timestamp).build();
+  }
+
+  /** Finds the part of the shard that owns a key. Consecutive items are usually on one shard. */
+  private static final class RoundsByShard {
+    final SortedMap<Integer, ShardRound> byShardId = new TreeMap<>();
+    private final ShardMap shardMap;
+    private KeyRange lastRange = KeyRange.ALL;
+    private @Nullable ShardRound lastRound;
+
+    RoundsByShard(ShardMap shardMap) {
+      this.shardMap = shardMap;
+    }
+
+    ShardRound get(NodeId node) {
+      return get(node.placementKey());
+    }
+
+    ShardRound get(long placementKey) {
+      if (lastRound == null || !lastRange.contains(placementKey)) {
+        ShardMap.Shard shard = shardMap.getOwner(placementKey);
+        lastRange = shard.range();
+        lastRound = byShardId.computeIfAbsent(shard.id(), _ -> new ShardRound());
+      }
+      return lastRound;
+    }
   }
 }

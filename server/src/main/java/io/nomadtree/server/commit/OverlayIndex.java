@@ -1,7 +1,6 @@
 package io.nomadtree.server.commit;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.shard.CellMap;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.TreeFacts;
@@ -20,9 +19,8 @@ import java.util.Set;
  */
 final class OverlayIndex {
   private final WorkingTree tree;
-  private final CellMap<?> writtenFields;
   private final List<NodeId> unindexedNodes = new ArrayList<>();
-  private int indexedFieldCount;
+  private final List<FieldState> unindexedFields = new ArrayList<>();
 
   /** The touched nodes and their ancestors, under each parent that they have had. */
   private final Map<NodeId, Set<NodeId>> childrenByParent = new HashMap<>();
@@ -31,14 +29,18 @@ final class OverlayIndex {
   private final Map<NodeId, List<String>> fieldsByNode = new HashMap<>();
   private final Map<NodeId, List<TreeFacts.Reference>> referencesByTarget = new HashMap<>();
 
-  OverlayIndex(WorkingTree tree, CellMap<?> writtenFields) {
+  OverlayIndex(WorkingTree tree) {
     this.tree = tree;
-    this.writtenFields = writtenFields;
   }
 
   /** Makes {@code node}, whose history is known, reachable from its ancestors. */
   void addNode(NodeId node) {
     unindexedNodes.add(node);
+  }
+
+  /** Records the first write of the overlay to {@code field}. */
+  void addField(FieldState field) {
+    unindexedFields.add(field);
   }
 
   void addReference(TreeFacts.Reference reference) {
@@ -61,13 +63,11 @@ final class OverlayIndex {
   }
 
   private void update() {
-    for (; indexedFieldCount < writtenFields.size(); indexedFieldCount++) {
-      NodeId node = writtenFields.getNode(indexedFieldCount);
-      fieldsByNode
-          .computeIfAbsent(node, _ -> new ArrayList<>(2))
-          .add(writtenFields.getName(indexedFieldCount));
-      addNode(node);
+    for (FieldState field : unindexedFields) {
+      fieldsByNode.computeIfAbsent(field.node, _ -> new ArrayList<>(2)).add(field.name);
+      addNode(field.node);
     }
+    unindexedFields.clear();
     for (int i = 0; i < unindexedNodes.size(); i++) {
       NodeId node = unindexedNodes.get(i);
       NodeHistory history = node.isRoot() ? null : tree.peekHistory(node);

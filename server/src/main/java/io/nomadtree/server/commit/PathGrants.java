@@ -2,7 +2,6 @@ package io.nomadtree.server.commit;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.auth.Grants;
-import io.nomadtree.server.shard.CellMap;
 import io.nomadtree.server.tree.Cell;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +12,22 @@ import org.jspecify.annotations.Nullable;
 final class PathGrants {
   record Position(NodeId parent, String name) {}
 
+  private static final int EXPECTED_PARENT_COUNT = 64;
+
+  private static final class Memo extends EntryTable.Entry {
+    final Grants grants;
+
+    Memo(NodeId node, Grants grants) {
+      super(node, "");
+      this.grants = grants;
+    }
+  }
+
   private final Grants root;
   private final Function<NodeId, @Nullable Position> positions;
 
   /** Holds only parents: most nodes are checked once, and are one step from a parent. */
-  private CellMap<Grants> memo = new CellMap<>();
+  private EntryTable<Memo> memo = new EntryTable<>(EXPECTED_PARENT_COUNT);
 
   /** {@code positions} returns null for a node that is not in that version. */
   PathGrants(Grants root, Function<NodeId, @Nullable Position> positions) {
@@ -27,7 +37,7 @@ final class PathGrants {
 
   /** Call it when a position can have changed. */
   void clearMemo() {
-    memo = new CellMap<>();
+    memo = new EntryTable<>(0);
   }
 
   /** Returns whether {@code right} is granted on {@code node}, or on its child if one is named. */
@@ -53,7 +63,8 @@ final class PathGrants {
   }
 
   private @Nullable Grants findMemoized(NodeId node) {
-    return node.isRoot() ? root : memo.get(node);
+    Memo found = memo.find(node, "");
+    return found != null ? found.grants : node.isRoot() ? root : null;
   }
 
   private @Nullable Grants memoizePath(NodeId node) {
@@ -72,7 +83,7 @@ final class PathGrants {
     }
     for (int i = path.size() - 1; i >= 0; i--) {
       grants = grants.getChild(path.get(i).name());
-      memo.put(path.get(i).node(), grants);
+      memo.add(new Memo(path.get(i).node(), grants));
     }
     return grants;
   }

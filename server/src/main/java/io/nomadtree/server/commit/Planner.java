@@ -5,13 +5,11 @@ import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
-import io.nomadtree.server.shard.FieldQuery;
+import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
-import io.nomadtree.server.shard.LockSet;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.HashSet;
@@ -23,18 +21,31 @@ import java.util.Set;
  * prediction: {@link WorkingTree} asks for whatever the evaluation really uses.
  */
 final class Planner {
+  private final Facts facts;
   private final Needs needs;
-  private final Set<Long> nonces = new HashSet<>();
+  private final Set<Long> nonces;
 
-  private Planner(int operationCount) {
-    needs = new Needs(new LockSet(0), operationCount);
+  /** That of the current transaction, which is in {@link #nonces}. */
+  private long nonce;
+
+  private Planner(List<QueuedTransaction> chunk, Facts facts) {
+    this.facts = facts;
+    needs = new Needs(facts, QueuedTransaction.countOperations(chunk));
+    nonces = HashSet.newHashSet(chunk.size());
   }
 
-  static Needs plan(List<QueuedTransaction> chunk) {
-    Planner planner = new Planner(QueuedTransaction.countOperations(chunk));
+  /** Returns the shards that the first round of {@code transaction} alone would ask. */
+  static Set<Integer> listShardIds(QueuedTransaction transaction, ShardMap shardMap) {
+    List<QueuedTransaction> chunk = List.of(transaction);
+    return plan(chunk, new Facts(chunk)).encodeByShard(shardMap).keySet();
+  }
+
+  /** Returns the first round of an attempt whose {@code facts} are empty. */
+  static Needs plan(List<QueuedTransaction> chunk, Facts facts) {
+    Planner planner = new Planner(chunk, facts);
     for (QueuedTransaction queued : chunk) {
-      Transaction transaction = queued.getEnvelope();
-      planner.nonces.add(transaction.getId().getNonce());
+      planner.nonce = queued.getEnvelope().getId().getNonce();
+      planner.nonces.add(planner.nonce);
       for (DecodedOperation operation : queued.operations()) {
         switch (operation) {
           case DecodedOperation.Insertion insertion -> planner.planInsertion(insertion);
@@ -53,12 +64,13 @@ final class Planner {
     planSlot(insertion.parent(), insertion.name());
     // The node of a retry has the nonce of another transaction, so only a fact shows it to be new.
     if (!isNew(insertion.node())) {
-      needs.addNode(insertion.node(), Lock.WRITE);
+      needs.addNode(facts.getNode(insertion.node()), Lock.WRITE);
     }
-    LockKey group = LockKey.ofGroup(insertion.node());
-    if (needs.addGroup(group.node())) {
-      needs.lockPartition(insertion.node(), Lock.WRITE);
-      needs.addLock(group, Lock.EXCLUSIVE);
+    Facts.BlockState block = facts.getBlock(insertion.node());
+    if (!block.isQueried) {
+      needs.addBlock(block);
+      needs.addLock(facts.getPartition(insertion.node()), Lock.WRITE);
+      needs.addLock(block, Lock.EXCLUSIVE);
     }
     if (insertion.fields().hasLiveReference()) {
       insertion.fields().listLiveReferences().values().forEach(node -> planNode(node, Lock.READ));
@@ -67,7 +79,7 @@ final class Planner {
 
   private void planEnsure(DecodedOperation.Ensuring ensure) {
     if (planNode(ensure.parent(), Lock.READ)) {
-      needs.addEnsure(new Cell(ensure.parent(), ensure.name()), ensure.node());
+      needs.addEnsure(new Cell(ensure.parent(), ensure.name()), facts.getNode(ensure.node()));
     }
   }
 
@@ -99,15 +111,12 @@ final class Planner {
   }
 
   private void planField(DecodedOperation.FieldAccess access, long base) {
-    Cell cell = new Cell(access.node(), access.field());
-    boolean isStored = planNode(cell.node(), Lock.forPartition(access));
-    planValue(access.operand());
-    if (isStored) {
-      needs.addLock(LockKey.ofField(cell), Lock.forField(access));
-      needs.addField(
-          new FieldQuery(
-              cell, NodeHistory.LATEST, 1, access.isOverwrite() ? base : NodeHistory.LATEST));
+    if (planNode(access.node(), Lock.forPartition(access))) {
+      FieldState field = facts.getField(facts.getNode(access.node()), access.field());
+      needs.addLock(field, Lock.forField(access));
+      needs.addField(field, 1, access.isOverwrite() ? base : NodeHistory.LATEST);
     }
+    planValue(access.operand());
   }
 
   private NodeId planNode(ByteString nodeBytes, Lock partitionLock) {
@@ -120,9 +129,9 @@ final class Planner {
   private boolean planNode(NodeId node, Lock partitionLock) {
     boolean isStored = !isNew(node);
     if (isStored) {
-      needs.addNode(node, partitionLock);
+      needs.addNode(facts.getNode(node), partitionLock);
     } else if (partitionLock.mode() == LockMode.EXCLUSIVE) {
-      needs.lockPartition(node, partitionLock);
+      needs.addLock(facts.getPartition(node), partitionLock);
     }
     return isStored;
   }
@@ -156,6 +165,6 @@ final class Planner {
   }
 
   private boolean isNew(NodeId node) {
-    return !node.isEnsured() && nonces.contains(node.group());
+    return !node.isEnsured() && (node.group() == nonce || nonces.contains(node.group()));
   }
 }

@@ -12,13 +12,10 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.ChildrenFact;
 import io.nomadtree.server.proto.DetailFact;
-import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.server.shard.CellMap;
 import io.nomadtree.server.shard.FieldFact;
-import io.nomadtree.server.shard.FieldQuery;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.Cell;
@@ -47,61 +44,41 @@ import org.jspecify.annotations.Nullable;
 final class WorkingTree implements TreeFacts, TreeEffects {
   private static final int PAGE_GROWTH_FACTOR = 16;
 
-  /** What the evaluation knows about a node. */
-  private static final class WorkingNode {
-    final NodeId id;
-
-    /** Whether its ID is one that only a transaction of the chunk can insert. */
-    final boolean hasChunkNonce;
-
-    /** Null if it needs another round. */
-    @Nullable NodeHistory history;
-
-    /** Null unless the node exists only in the overlay. */
-    @Nullable InsertedFields initialFields;
-
-    WorkingNode(NodeId id, boolean hasChunkNonce, @Nullable NodeHistory history) {
-      this.id = id;
-      this.hasChunkNonce = hasChunkNonce;
-      this.history = history;
-    }
-  }
-
   private final Facts facts;
   private final Needs needs;
   private final Set<Long> chunkNonces;
-  private final CellMap<WorkingNode> nodes;
-
-  /** The versions that the overlay wrote, oldest first. */
-  private final CellMap<List<FieldVersion>> fields = new CellMap<>();
-
   private final Map<Cell, Slot> slots = new HashMap<>();
 
-  private final OverlayIndex overlay = new OverlayIndex(this, fields);
+  private final OverlayIndex overlay = new OverlayIndex(this);
 
   private final List<Runnable> undoLog = new ArrayList<>();
-  private EffectWriter effects = new EffectWriter(Writer.NONE);
+  private final EffectWriter effects = new EffectWriter();
   private int structureVersion;
   private long firstTimestamp = NodeHistory.LATEST;
   private long nonce;
 
-  /** An operation asks about its node many times in a row. */
-  private WorkingNode lastNode;
+  /** An operation asks about its field several times in a row. */
+  private @Nullable FieldState lastField;
 
-  WorkingTree(Facts facts, Needs needs, Set<Long> chunkNonces, int operationCount) {
+  /** How many of the entries of {@link Facts#nodes} hold the state of this evaluation. */
+  private int initializedNodeCount;
+
+  /** Discards the overlay of an earlier evaluation, which the entries of {@code facts} hold. */
+  WorkingTree(Facts facts, Needs needs, Set<Long> chunkNonces) {
     this.facts = facts;
     this.needs = needs;
     this.chunkNonces = chunkNonces;
-    nodes = new CellMap<>(operationCount * 5 / 4);
-    lastNode = new WorkingNode(NodeId.ROOT, false, NodeHistory.ROOT);
-    nodes.put(NodeId.ROOT, lastNode);
+    initializeNodes();
+    for (int i = 0; i < facts.fields.size(); i++) {
+      facts.fields.get(i).written = null;
+    }
   }
 
   void begin(Writer transaction) {
     firstTimestamp = Math.min(firstTimestamp, transaction.timestamp());
     nonce = transaction.nonce();
     undoLog.clear();
-    effects = new EffectWriter(transaction);
+    effects.begin(transaction);
   }
 
   List<EffectWriter.Part> commit() {
@@ -119,7 +96,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   }
 
   private void lockPartition(NodeId member, Lock lock) {
-    needs.lockPartition(member, lock);
+    needs.addLock(facts.getPartition(member), lock);
   }
 
   @Override
@@ -134,7 +111,11 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   /** Returns whether the store holds nothing about {@code node}, and nobody else can reach it. */
   boolean isNew(NodeId node) {
-    return node.isEnsured() ? getNode(node).initialFields != null : getNode(node).hasChunkNonce;
+    return isNew(getNode(node));
+  }
+
+  private static boolean isNew(NodeState state) {
+    return state.node.isEnsured() ? state.initialFields != null : state.hasChunkNonce;
   }
 
   /** Returns the history if that needs no further round, or else null. */
@@ -142,34 +123,42 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     return getNode(node).history;
   }
 
-  private WorkingNode getNode(NodeId id) {
-    if (!lastNode.id.equals(id)) {
-      lastNode = internNode(id);
-    }
-    return lastNode;
-  }
-
-  private WorkingNode internNode(NodeId id) {
-    int index = nodes.intern(id, "", 0);
-    WorkingNode node = nodes.getValue(index);
-    if (node == null) {
-      NodeHistory history = facts.histories.get(id);
-      // The evaluator has removed the nonces that stored nodes have.
-      boolean hasChunkNonce =
-          (history == null || history.isEmpty())
-              && !id.isEnsured()
-              && chunkNonces.contains(id.group());
-      node = new WorkingNode(id, hasChunkNonce, hasChunkNonce ? NodeHistory.EMPTY : history);
-      nodes.setValue(index, node);
+  private NodeState getNode(NodeId id) {
+    NodeState node = facts.getNode(id);
+    if (initializedNodeCount < facts.nodes.size()) {
+      initializeNodes();
     }
     return node;
+  }
+
+  private void initializeNodes() {
+    for (; initializedNodeCount < facts.nodes.size(); initializedNodeCount++) {
+      NodeState state = facts.nodes.get(initializedNodeCount);
+      NodeHistory history = state.node.isRoot() ? NodeHistory.ROOT : state.stored;
+      // The evaluator has removed the nonces that stored nodes have.
+      state.hasChunkNonce =
+          (history == null || history.isEmpty())
+              && !state.node.isEnsured()
+              && chunkNonces.contains(state.node.group());
+      state.history = state.hasChunkNonce ? NodeHistory.EMPTY : history;
+      state.initialFields = null;
+    }
+  }
+
+  private FieldState getField(Cell cell) {
+    if (lastField == null
+        || !lastField.node.equals(cell.node())
+        || !lastField.name.equals(cell.name())) {
+      lastField = facts.getField(getNode(cell.node()), cell.name());
+    }
+    return lastField;
   }
 
   @Override
   public NodeHistory getHistory(NodeId node) {
     NodeHistory history = peekHistory(node);
     if (history == null) {
-      needs.addNode(node, Lock.READ);
+      needs.addNode(getNode(node), Lock.READ);
       throw new MissingFact();
     }
     return history;
@@ -177,7 +166,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public NodeHistory getEnsuredHistory(NodeId parent, NodeId node) {
-    WorkingNode working = getNode(node);
+    NodeState working = getNode(node);
     if (working.history == null && isNew(parent) && getHistory(parent).forwardings().isEmpty()) {
       working.history = NodeHistory.EMPTY;
     }
@@ -188,7 +177,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   public void requireHistories(Collection<NodeId> nodes) {
     List<NodeId> missing = nodes.stream().filter(node -> peekHistory(node) == null).toList();
     if (!missing.isEmpty()) {
-      missing.forEach(node -> needs.addNode(node, Lock.EXCLUSIVE));
+      missing.forEach(node -> needs.addNode(getNode(node), Lock.EXCLUSIVE));
       throw new MissingFact();
     }
   }
@@ -198,9 +187,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     NodeHistory history = getHistory(node);
     if (history.isEmpty()) {
       confirmAbsent(node);
-      if (!needs.hasFactQueries() && facts.histories.get(node) == null) {
+      if (!needs.hasFactQueries() && getNode(node).stored == null) {
         // It only looks new: a transaction of the chunk has reused the nonce in its ID.
-        needs.addNode(node, Lock.READ);
+        needs.addNode(getNode(node), Lock.READ);
       }
       throw explainInconsistency("node " + node + " is referenced but has no header");
     }
@@ -218,8 +207,8 @@ final class WorkingTree implements TreeFacts, TreeEffects {
    */
   @Override
   public void confirmAbsent(NodeId node) {
-    if (!isNew(node) && !Lock.EXCLUSIVE.equals(facts.heldLocks.get(LockKey.ofPartition(node)))) {
-      needs.addNode(node, Lock.EXCLUSIVE);
+    if (!isNew(node) && !Lock.EXCLUSIVE.equals(getNode(node).partition.held)) {
+      needs.addNode(getNode(node), Lock.EXCLUSIVE);
       throw new MissingFact();
     }
   }
@@ -246,14 +235,13 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public boolean isIdTaken(NodeId insertedNode) {
-    LockKey key = LockKey.ofGroup(insertedNode);
-    needs.addLock(key, Lock.EXCLUSIVE);
-    Boolean isTaken = facts.groups.get(key.node());
-    if (isTaken == null) {
-      needs.addGroup(key.node());
+    Facts.BlockState block = facts.getBlock(insertedNode);
+    needs.addLock(block, Lock.EXCLUSIVE);
+    if (block.isTaken == null) {
+      needs.addBlock(block);
       throw new MissingFact();
     }
-    return isTaken || !getHistory(insertedNode).isEmpty();
+    return block.isTaken || !getHistory(insertedNode).isEmpty();
   }
 
   @Override
@@ -353,9 +341,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
-    lockPartition(cell.node(), Lock.forPartition(access));
-    if (!isNew(cell.node())) {
-      needs.addLock(LockKey.ofField(cell), Lock.forField(access));
+    FieldState field = getField(cell);
+    needs.addLock(field.owner.partition, Lock.forPartition(access));
+    if (!isNew(field.owner)) {
+      needs.addLock(field, Lock.forField(access));
     }
   }
 
@@ -369,16 +358,17 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public @Nullable FieldVersion findVersion(Cell cell, int age) {
-    List<FieldVersion> written = fields.get(cell.node(), cell.name(), 0);
+    FieldState field = getField(cell);
+    List<FieldVersion> written = field.written;
     int writeCount = written == null ? 0 : written.size();
     return written != null && age < writeCount
         ? written.get(writeCount - 1 - age)
-        : findStoredVersion(cell, NodeHistory.LATEST, age - writeCount);
+        : findStoredVersion(field, NodeHistory.LATEST, age - writeCount);
   }
 
   @Override
   public @Nullable FieldVersion findVersionAt(Cell cell, long timestamp) {
-    return findStoredVersion(cell, timestamp, 0);
+    return findStoredVersion(getField(cell), timestamp, 0);
   }
 
   @Override
@@ -386,26 +376,35 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     return facts.horizon;
   }
 
-  private @Nullable FieldVersion findStoredVersion(Cell cell, long timestamp, int age) {
-    InsertedFields initialFields = getNode(cell.node()).initialFields;
+  /** Only the newest version at a past {@code timestamp} can be asked for. */
+  private @Nullable FieldVersion findStoredVersion(FieldState field, long timestamp, int age) {
+    InsertedFields initialFields = field.owner.initialFields;
     if (initialFields != null) {
-      return age == 0 ? createInitialVersion(cell, initialFields.findValue(cell.name())) : null;
+      return age == 0 ? createInitialVersion(field, initialFields.findValue(field.name)) : null;
     }
-    FieldFact page = facts.getField(cell, timestamp);
+    FieldFact page =
+        timestamp == NodeHistory.LATEST
+            ? field.stored
+            : require(
+                facts.pastFields,
+                new Facts.PastField(new Cell(field.node, field.name), timestamp),
+                needs.pastFields);
     if (page != null && age < page.versions().size()) {
       return page.versions().get(age);
     }
     if (page != null && page.initialValue() != null) {
-      return age == page.versions().size() ? createInitialVersion(cell, page.initialValue()) : null;
+      return age == page.versions().size()
+          ? createInitialVersion(field, page.initialValue())
+          : null;
     }
-    needs.addField(new FieldQuery(cell, timestamp, age == 0 ? 1 : PAGE_GROWTH_FACTOR * age));
+    needs.addField(field, age == 0 ? 1 : PAGE_GROWTH_FACTOR * age, NodeHistory.LATEST);
     throw new MissingFact();
   }
 
-  private @Nullable FieldVersion createInitialVersion(Cell cell, Value value) {
+  private @Nullable FieldVersion createInitialVersion(FieldState field, Value value) {
     return Values.isAbsent(value)
         ? null
-        : new FieldVersion(getHeader(cell.node()).creator(), value, Values.ABSENT);
+        : new FieldVersion(getHeader(field.node).creator(), value, Values.ABSENT);
   }
 
   @Override
@@ -419,10 +418,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     // A block derives the writer of each node from its ID, which a retry has kept.
     effects.addHeader(node, null, header);
     for (Field field : initialFields.decode()) {
-      effects.addField(
-          new Cell(node, field.getName()),
-          header.writer(),
-          FieldWrite.newBuilder().setOperand(field.getValue()));
+      effects.addField(new Cell(node, field.getName()), header.writer(), field.getValue());
     }
   }
 
@@ -466,7 +462,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   }
 
   private void appendHeader(NodeId node, NodeHistory history, Header header) {
-    WorkingNode working = getNode(node);
+    NodeState working = getNode(node);
     NodeHistory previousHistory = working.history;
     InsertedFields previousFields = working.initialFields;
     undoLog.add(
@@ -475,7 +471,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
           working.initialFields = previousFields;
         });
     working.history = history.append(header);
-    lockPartition(node, Lock.WRITE);
+    needs.addLock(working.partition, Lock.WRITE);
   }
 
   private void setSlot(Header position, Slot holder) {
@@ -492,24 +488,22 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public void writeField(Cell cell, Writer writer, Value operand) {
-    Value previous = FieldRules.isRelative(writer.kind()) ? getValue(cell) : Values.ABSENT;
-    FieldWrite.Builder write = FieldWrite.newBuilder().setOperand(operand);
+    boolean isRelative = FieldRules.isRelative(writer.kind());
+    Value previous = isRelative ? getValue(cell) : Values.ABSENT;
     Writer creator = getHeader(cell.node()).creator();
-    if (FieldRules.isRelative(writer.kind())) {
-      // A new node has no page, and nobody else can have written to it.
-      FieldFact page = facts.getField(cell, NodeHistory.LATEST);
-      write
-          .setCreationTimestamp(creator.timestamp())
-          .setCreationIndex(creator.operationIndex())
-          .setPreviousValue(previous)
-          .setBatchNumber(page == null ? Long.MAX_VALUE : page.batchNumber());
+    FieldState field = getField(cell);
+    if (field.written == null) {
+      field.written = new ArrayList<>(2);
+      overlay.addField(field);
     }
-    int index = fields.intern(cell.node(), cell.name(), 0);
-    List<FieldVersion> written =
-        Objects.requireNonNullElseGet(fields.getValue(index), () -> new ArrayList<>(2));
-    fields.setValue(index, written);
-    append(written, FieldVersion.create(writer, previous, operand));
-    effects.addField(cell, writer, write);
+    append(field.written, FieldVersion.create(writer, previous, operand));
+    if (isRelative) {
+      // A new node has no page, and nobody else can have written to it.
+      long batchNumber = field.stored == null ? Long.MAX_VALUE : field.stored.batchNumber();
+      effects.addRelativeField(cell, writer, operand, creator, previous, batchNumber);
+    } else {
+      effects.addField(cell, writer, operand);
+    }
   }
 
   @Override

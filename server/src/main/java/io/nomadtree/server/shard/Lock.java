@@ -65,13 +65,21 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
     return mode != LockMode.EXCLUSIVE && (mode == other.mode || isReadAndWrite(other, true));
   }
 
+  /**
+   * Returns whether this lock includes {@code other} for any number of operations. Escrows add up,
+   * so it is false for them.
+   */
+  public boolean covers(Lock other, boolean isPartition) {
+    return other.escrow == null && (mode == other.mode || widen(other, isPartition).mode == mode);
+  }
+
   /** Returns the lock for the operations of both. */
-  Lock add(Lock other, boolean isPartition) {
+  public Lock add(Lock other, boolean isPartition) {
     return combine(other, isPartition, Escrow::add);
   }
 
   /** Returns the weakest lock that covers each of two locks for the same operations. */
-  Lock widen(Lock other, boolean isPartition) {
+  public Lock widen(Lock other, boolean isPartition) {
     return combine(other, isPartition, Escrow::widen);
   }
 

@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.BackingArray;
 import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.OperationKind;
@@ -14,16 +15,20 @@ import java.util.List;
 public final class PackedReader {
   private final List<String> texts = new ArrayList<>();
   private final byte[] buffer;
+  private final int limit;
   private int position;
   private NodeId previousNode = NodeId.ROOT;
   private Writer previousWriter = Writer.NONE;
 
   public PackedReader(ByteString bytes) {
-    buffer = bytes.toByteArray();
+    BackingArray array = BackingArray.of(bytes);
+    buffer = array.getBytes();
+    position = array.getStart();
+    limit = position + bytes.size();
   }
 
   public boolean hasNext() {
-    return position < buffer.length;
+    return position < limit;
   }
 
   NodeId readNode() {

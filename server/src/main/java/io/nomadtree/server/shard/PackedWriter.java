@@ -37,7 +37,7 @@ public final class PackedWriter {
     return position;
   }
 
-  ByteString build() {
+  public ByteString build() {
     return UnsafeByteOperations.unsafeWrap(buffer, 0, position);
   }
 

@@ -35,7 +35,8 @@ public final class Participant {
     for (List<PreparedRound> rounds : leadership.getState().getPreparedAttempts()) {
       for (PreparedRound round : rounds) {
         LockHolder holder =
-            lockTable.grant(round.getAttempt(), LockSet.decode(round.getLocks()), round::getToken);
+            lockTable.grant(
+                round.getAttempt(), PackedLocks.decode(round.getLocks()), round::getToken);
         holder.confirmedRound = Math.max(holder.confirmedRound, round.getRound());
         leadership.observe(round.getToken());
       }
@@ -64,7 +65,7 @@ public final class Participant {
     }
     lockTable.acquire(
         request.getAttempt(),
-        LockSet.decode(request.getLocks()),
+        PackedLocks.decode(request.getLocks()),
         request.getLockTimeoutMillis(),
         outcome -> {
           if (outcome == PrepareResponse.Outcome.PREPARED) {

@@ -86,8 +86,18 @@ public final class NodePacker {
     return unpackedBytes;
   }
 
-  public ByteString build() {
-    return output.buildByteString();
+  /** Returns the nodes so far. The result is valid until the next call. */
+  public WireWriter getOutput() {
+    return output;
+  }
+
+  /** Starts another block. */
+  public void clear() {
+    output.clear();
+    nameCount = 0;
+    nextNameIndex = 0;
+    lastOuterParent = null;
+    unpackedBytes = 0;
   }
 
   private void addFieldName(byte[] source, int start, int length) {

@@ -1,0 +1,28 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.server.proto.LockTarget;
+import io.nomadtree.server.shard.FieldFact;
+import io.nomadtree.server.tree.FieldVersion;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an attempt holds and knows of one field. */
+final class FieldState extends LockState {
+  final NodeState owner;
+
+  /** The newest committed versions, or null if no round has read them. */
+  @Nullable FieldFact stored;
+
+  /** The limit of the {@link FieldQuery} in the next round, or 0. Only {@link Needs} uses it. */
+  int queryLimit;
+
+  long queryBase;
+
+  /** The versions that the current evaluation wrote, oldest first. */
+  @Nullable List<FieldVersion> written;
+
+  FieldState(NodeState owner, String name) {
+    super(LockTarget.FIELD, owner.node, name);
+    this.owner = owner;
+  }
+}

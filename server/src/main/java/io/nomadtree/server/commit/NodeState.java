@@ -1,0 +1,33 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.InsertedFields;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.tree.NodeHistory;
+import org.jspecify.annotations.Nullable;
+
+/** What an attempt knows about one node ID. */
+final class NodeState extends EntryTable.Entry {
+  final LockState partition;
+
+  /** The committed history, or null if no round has read it. */
+  @Nullable NodeHistory stored;
+
+  /** Whether {@link Needs} asks for it in the next round. */
+  boolean isQueried;
+
+  // Each evaluation's WorkingTree initializes the rest.
+
+  /** The history with the overlay's headers, or null if it needs another round. */
+  @Nullable NodeHistory history;
+
+  /** Null unless the node exists only in the overlay. */
+  @Nullable InsertedFields initialFields;
+
+  /** Whether its ID is one that only a transaction of the chunk can insert. */
+  boolean hasChunkNonce;
+
+  NodeState(NodeId node, LockState partition) {
+    super(node, "");
+    this.partition = partition;
+  }
+}

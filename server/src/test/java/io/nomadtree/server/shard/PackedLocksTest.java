@@ -1,0 +1,38 @@
+package io.nomadtree.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.server.proto.LockMode;
+import io.nomadtree.server.tree.Cell;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PackedLocksTest {
+
+  @Test
+  void decodesMoreNamesThanWriterRemembers() {
+    PackedWriter output = new PackedWriter();
+    List<LockKey> expected = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      expected.add(LockKey.ofField(new Cell(new NodeId(1, 2, i), "field-" + i % 100)));
+      PackedLocks.write(output, expected.getLast(), Lock.READ);
+    }
+
+    assertThat(PackedLocks.decode(output.build())).map(entry -> entry.key).isEqualTo(expected);
+  }
+
+  @Test
+  void coversWeakerLocksButNoEscrow() {
+    Lock escrow =
+        new Lock(LockMode.ESCROW, Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null));
+
+    assertThat(Lock.WRITE.covers(Lock.READ, /* isPartition= */ true)).isTrue();
+    assertThat(Lock.WRITE.covers(Lock.EXCLUSIVE, /* isPartition= */ true)).isFalse();
+    assertThat(escrow.covers(Lock.READ, /* isPartition= */ false)).isFalse();
+    assertThat(escrow.covers(escrow, /* isPartition= */ false)).isFalse();
+  }
+}
