@@ -19,6 +19,7 @@ import java.util.UUID;
  * </ol>
  *
  * <p>All three have a fixed size, so an unauthenticated peer cannot make a node allocate memory.
+ * The upper half of a nonce is random for each process, and the lower half for each connection.
  */
 @SuppressWarnings("EnumOrdinal") // MAGIC versions the order of the channels.
 record Hello(int connectorNodeId, int acceptorNodeId, Channel channel, UUID nonce) {

@@ -1,22 +1,35 @@
 package io.nomadtree.server.network;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.nomadtree.server.runtime.Transport.Channel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A queue of messages, bounded in bytes, that is consumed as a byte stream with a {@link
- * MessageHeader} before each. Any thread can call {@link #offer} and {@link #getQueuedBytes}; one
- * thread calls the other methods.
+ * MessageHeader} before each. Any thread can call {@link #offer}, {@link #requestKeepAlive} and
+ * {@link #getQueuedBytes}; one thread at a time calls the other methods.
  */
 final class SendQueue {
   /** Counted for each message in addition to its size: its header and its objects. */
   private static final int OVERHEAD_BYTES = 64;
 
-  private record Message(Channel channel, ByteString bytes) {}
+  /** {@code content} is a {@link ByteString}, or a message that is serialized into the stream. */
+  record Message(Channel channel, Object content, int size) {
+    Message(Channel channel, ByteString bytes) {
+      this(channel, bytes, bytes.size());
+    }
+
+    Message(Channel channel, MessageLite message) {
+      this(channel, message, message.getSerializedSize());
+    }
+  }
 
   private final long capacityBytes;
   private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
@@ -25,13 +38,14 @@ final class SendQueue {
   /** The part of the current message that did not fit into the last buffer. */
   private ByteString remainder = ByteString.EMPTY;
 
+  private volatile boolean isKeepAliveRequested;
+
   SendQueue(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
   /** Returns false if the queue is full. The last accepted message can exceed the capacity. */
-  boolean offer(Channel channel, ByteString bytes) {
-    Message message = new Message(channel, bytes);
+  boolean offer(Message message) {
     long cost = getCost(message);
     if (queuedBytes.getAndAdd(cost) >= capacityBytes) {
       queuedBytes.addAndGet(-cost);
@@ -40,12 +54,17 @@ final class SendQueue {
     return messages.add(message);
   }
 
+  /** Makes the stream continue, with a keep-alive if it has no message. */
+  void requestKeepAlive() {
+    isKeepAliveRequested = true;
+  }
+
   long getQueuedBytes() {
     return queuedBytes.get();
   }
 
   boolean isEmpty() {
-    return remainder.isEmpty() && messages.isEmpty();
+    return remainder.isEmpty() && messages.isEmpty() && !isKeepAliveRequested;
   }
 
   /** Returns at least the length of the byte stream that is queued now. */
@@ -53,23 +72,48 @@ final class SendQueue {
     return remainder.size() + queuedBytes.get();
   }
 
-  /** Moves the next bytes of the stream to {@code output}, without growing it. */
-  void drainTo(ByteBuf output) {
-    while (output.writableBytes() > Integer.BYTES) {
-      if (remainder.isEmpty()) {
-        Message message = messages.poll();
-        if (message == null) {
-          return;
-        }
-        queuedBytes.addAndGet(-getCost(message));
-        output.writeInt(new MessageHeader(message.channel, message.bytes.size()).encode());
-        remainder = message.bytes;
-      }
-      int length = Math.min(remainder.size(), output.writableBytes());
-      remainder.substring(0, length).copyTo(output.nioBuffer(output.writerIndex(), length));
-      output.writerIndex(output.writerIndex() + length);
+  /**
+   * Moves the next bytes of the stream to {@code output}, without growing it.
+   *
+   * @return whether they include a part of a message
+   */
+  boolean drainTo(ByteBuf output) throws IOException {
+    ByteBuffer target = output.nioBuffer(output.writerIndex(), output.writableBytes());
+    int startPosition = target.position();
+    while (target.remaining() > Integer.BYTES && (!remainder.isEmpty() || startMessage(target))) {
+      int length = Math.min(remainder.size(), target.remaining());
+      remainder.substring(0, length).copyTo(target);
       remainder = remainder.substring(length);
     }
+    boolean hasMessageBytes = target.position() > startPosition;
+    if (isKeepAliveRequested && !hasMessageBytes) {
+      target.putInt(MessageHeader.KEEP_ALIVE_BITS);
+    }
+    isKeepAliveRequested = false;
+    output.writerIndex(output.writerIndex() + target.position() - startPosition);
+    return hasMessageBytes;
+  }
+
+  /** Writes the next header, and leaves what it does not write in {@code remainder}. */
+  private boolean startMessage(ByteBuffer target) throws IOException {
+    Message message = messages.poll();
+    if (message == null) {
+      return false;
+    }
+    queuedBytes.addAndGet(-getCost(message));
+    target.putInt(new MessageHeader(message.channel, message.size).encode());
+    if (!(message.content instanceof MessageLite content)) {
+      remainder = (ByteString) message.content;
+    } else if (message.size > target.remaining()) {
+      remainder = content.toByteString();
+    } else {
+      CodedOutputStream encoder =
+          CodedOutputStream.newInstance(target.slice(target.position(), message.size));
+      content.writeTo(encoder);
+      encoder.flush();
+      target.position(target.position() + message.size);
+    }
+    return true;
   }
 
   void clear() {
@@ -80,6 +124,6 @@ final class SendQueue {
   }
 
   private static long getCost(Message message) {
-    return (long) message.bytes.size() + OVERHEAD_BYTES;
+    return (long) message.size + OVERHEAD_BYTES;
   }
 }

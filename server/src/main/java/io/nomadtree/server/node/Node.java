@@ -11,7 +11,7 @@ import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.inspection.TokenEndingSource;
 import io.nomadtree.server.live.WatchService;
-import io.nomadtree.server.network.NettyTransport;
+import io.nomadtree.server.network.TcpTransport;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
@@ -111,13 +111,14 @@ final class Node implements AutoCloseable {
                 tuning.computeStorageMemoryBytes(),
                 ShardKeys::isIdKey));
     shutdownSteps.add(environment);
-    NettyTransport connections =
+    TcpTransport connections =
         closeAtShutdown(
-            new NettyTransport(
+            new TcpTransport(
                 nodeId,
                 layout.listPeerAddresses(),
                 key.deriveKey("peers of " + layout.formatIdentity()),
-                configuration.tls()));
+                configuration.tls(),
+                environment));
     connections.listen(new InetSocketAddress(listenAddress, member.peerPort()));
     RelayTransport transport = RelayTransport.start(nodeId, environment, connections);
 
@@ -188,7 +189,7 @@ final class Node implements AutoCloseable {
   }
 
   /** The addresses of the founding nodes come from this node's configuration. */
-  private void addPeers(NettyTransport transport, ClusterMap map) {
+  private void addPeers(TcpTransport transport, ClusterMap map) {
     map.getNodesList().stream()
         .skip(configuration.cluster().nodes().size())
         .forEach(

@@ -1,6 +1,8 @@
 package io.nomadtree.server.relay;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.netty.channel.Channel;
 import io.nomadtree.server.proto.RelayMessage;
 import io.nomadtree.server.proto.RelayedPayload;
 import io.nomadtree.server.runtime.Environment;
@@ -73,6 +75,17 @@ public final class RelayTransport implements Transport {
   }
 
   @Override
+  public void send(int targetNodeId, Channel channel, MessageLite message) {
+    PeerRoute route = getRoute(targetNodeId);
+    if (route.isRelayed()) {
+      send(targetNodeId, channel, message.toByteString());
+    } else {
+      route.recordSend();
+      direct.send(targetNodeId, channel, message);
+    }
+  }
+
+  @Override
   public void setReceiver(Channel channel, Receiver receiver) {
     receivers.put(channel, receiver);
     direct.setReceiver(
@@ -95,12 +108,16 @@ public final class RelayTransport implements Transport {
   }
 
   private PeerRoute getRoute(int peerNodeId) {
-    return routesByNodeId.computeIfAbsent(peerNodeId, PeerRoute::new);
+    PeerRoute route = routesByNodeId.get(peerNodeId);
+    return route != null ? route : routesByNodeId.computeIfAbsent(peerNodeId, PeerRoute::new);
   }
 
   private void sendVia(int hopNodeId, int targetNodeId, RelayMessage.Builder message) {
-    message.setSourceNodeId(nodeId).setTargetNodeId(targetNodeId);
-    direct.send(hopNodeId, Channel.RELAY, message.build().toByteString());
+    direct.send(hopNodeId, Channel.RELAY, encodeMessage(targetNodeId, message));
+  }
+
+  private ByteString encodeMessage(int targetNodeId, RelayMessage.Builder message) {
+    return message.setSourceNodeId(nodeId).setTargetNodeId(targetNodeId).build().toByteString();
   }
 
   private void tick() {
@@ -114,7 +131,10 @@ public final class RelayTransport implements Transport {
     for (PeerRoute route : routes) {
       int hopNodeId = tickCount % TICKS_PER_ACK == 0 ? route.pollIncomingHopNodeId() : 0;
       if (hopNodeId != 0) {
-        sendVia(hopNodeId, route.getPeerNodeId(), RelayMessage.newBuilder().setAck(true));
+        direct.sendWithNext(
+            hopNodeId,
+            Channel.RELAY,
+            encodeMessage(route.getPeerNodeId(), RelayMessage.newBuilder().setAck(true)));
       }
       sendProbes(route, relays);
     }

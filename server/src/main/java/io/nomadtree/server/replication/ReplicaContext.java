@@ -33,6 +33,6 @@ record ReplicaContext(
         message.hasSnapshotChunk() || message.hasSnapshotAck()
             ? Transport.Channel.SNAPSHOT
             : Transport.Channel.RAFT;
-    transport.send(targetNodeId, channel, message.setGroupId(groupId).build().toByteString());
+    transport.send(targetNodeId, channel, message.setGroupId(groupId).build());
   }
 }

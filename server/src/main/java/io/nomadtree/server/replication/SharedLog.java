@@ -52,7 +52,7 @@ final class SharedLog {
   SharedLog(Environment environment, StorageEngine engine, SyncMarker marker) {
     this.environment = environment;
     this.marker = marker;
-    writer = environment.createBlockingScheduler("raft-log");
+    writer = environment.createScheduler("raft-log");
     OpenedStore opened = openOrReplaceStore(engine);
     store = opened.store;
     DiskRecord record =

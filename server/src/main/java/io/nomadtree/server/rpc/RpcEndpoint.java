@@ -81,9 +81,7 @@ final class RpcEndpoint {
     if (targetNodeId == nodeId) {
       receive(nodeId, channel, message);
     } else {
-      run(
-          message.getSerializedSize(),
-          () -> transport.send(targetNodeId, channel, message.toByteString()));
+      run(message.getSerializedSize(), () -> transport.send(targetNodeId, channel, message));
     }
   }
 

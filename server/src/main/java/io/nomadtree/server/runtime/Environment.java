@@ -25,13 +25,8 @@ public interface Environment {
   /** Returns whether the node's code is still being compiled, which makes it a slow leader. */
   boolean isWarmingUp();
 
-  /** Creates a scheduler for tasks that rarely block. They need not all run on one thread. */
+  /** Creates a scheduler. Its tasks need not all run on one thread. */
   Scheduler createScheduler(String name);
-
-  /** Creates a scheduler for tasks that spend most of their time waiting for the disk. */
-  default Scheduler createBlockingScheduler(String name) {
-    return createScheduler(name);
-  }
 
   /** Returns the pool for storage reads on the commit path. Its tasks can run concurrently. */
   Executor getCommitPool();

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * an executor, and each sees the effects of the earlier ones, whichever thread ran them.
  */
 final class SerialScheduler implements Scheduler {
+  /** Within this time, the tasks that a batch has queued run in the same task of the executor. */
+  private static final long TIME_SLICE_NANOS = 100_000;
+
   private final Executor executor;
   private final ScheduledExecutorService timers;
   private final Consumer<Runnable> taskRunner;
@@ -62,18 +65,30 @@ final class SerialScheduler implements Scheduler {
   }
 
   private void runQueuedTasks() {
-    List<Runnable> tasks;
-    synchronized (this) {
-      tasks = queuedTasks;
-      queuedTasks = new ArrayList<>();
-    }
-    tasks.forEach(taskRunner);
-    synchronized (this) {
-      isSubmitted = !queuedTasks.isEmpty();
-      if (!isSubmitted) {
+    long startNanos = System.nanoTime();
+    List<Runnable> tasks = takeQueuedTasks();
+    while (!tasks.isEmpty()) {
+      tasks.forEach(taskRunner);
+      if (System.nanoTime() - startNanos > TIME_SLICE_NANOS && hasQueuedTasks()) {
+        executor.execute(this::runQueuedTasks);
         return;
       }
+      tasks = takeQueuedTasks();
     }
-    executor.execute(this::runQueuedTasks);
+  }
+
+  private synchronized boolean hasQueuedTasks() {
+    return !queuedTasks.isEmpty();
+  }
+
+  /** An empty result ends the submission. */
+  private synchronized List<Runnable> takeQueuedTasks() {
+    if (queuedTasks.isEmpty()) {
+      isSubmitted = false;
+      return List.of();
+    }
+    List<Runnable> tasks = queuedTasks;
+    queuedTasks = new ArrayList<>();
+    return tasks;
   }
 }

@@ -1,14 +1,13 @@
 package io.nomadtree.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -26,18 +25,19 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final int TASK_FAILURE_EXIT_CODE = 70;
   private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
-  /** A task waits at most twice this long behind tasks that block or run long. */
-  private static final long WORKER_CHECK_PERIOD_MICROS = 1_000;
-
   private static final SecureRandom SEED_SOURCE = new SecureRandom();
   private static final ThreadLocal<SplittableRandom> RANDOM =
       ThreadLocal.withInitial(() -> new SplittableRandom(SEED_SOURCE.nextLong()));
 
   private final Consumer<Throwable> failureHandler;
-  private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
-  private final ScheduledThreadPoolExecutor timers = createThread("timer");
-  private final WorkerPool workers;
-  private final Executor schedulerPool;
+  private final ScheduledThreadPoolExecutor timers =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("timer").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final SocketPoller poller = new SocketPoller(this::runTask);
+  private final WorkerPool workers = new WorkerPool(poller, System::nanoTime, this::runTask);
+  private final WorkerPool.TaskQueue schedulerQueue;
   private final Executor commitPool;
   private final Executor bulkPool;
   private final int bulkThreadCount;
@@ -53,20 +53,20 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     this.failureHandler = failureHandler;
     int coreCount = Runtime.getRuntime().availableProcessors();
     timers.setRemoveOnCancelPolicy(true);
-    workers =
-        new WorkerPool(
-            coreCount,
-            Thread.ofPlatform().daemon().name("worker-", 1).factory(),
-            check -> {
-              var _ = timers.schedule(check, WORKER_CHECK_PERIOD_MICROS, TimeUnit.MICROSECONDS);
-            });
+    timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     // Without a limit, so that a scheduler that blocks never stops another.
-    schedulerPool = workers.addQueue(Integer.MAX_VALUE);
+    schedulerQueue = workers.addQueue(Integer.MAX_VALUE);
     // Commit tasks wait for the disk when data is cold, so they get more threads than cores.
     commitPool = createPool(2 * coreCount);
     // Bulk tasks leave cores for commits and Raft.
     bulkThreadCount = Math.max(2, coreCount * 3 / 4);
     bulkPool = createPool(bulkThreadCount);
+    var _ =
+        timers.scheduleWithFixedDelay(
+            () -> runTask(workers::checkProgress),
+            0,
+            WorkerPool.CHECK_PERIOD_NANOS,
+            TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -102,12 +102,25 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Scheduler createScheduler(String name) {
-    return new SerialScheduler(schedulerPool, timers, this::runTask);
+    return new SerialScheduler(
+        schedulerQueue.createExecutor(),
+        timers,
+        task -> {
+          workers.runOverdueActions();
+          runTask(task);
+        });
   }
 
-  @Override
-  public Scheduler createBlockingScheduler(String name) {
-    return new SerialScheduler(createThread(name), timers, this::runTask);
+  public SocketPoller getSocketPoller() {
+    return poller;
+  }
+
+  /**
+   * Runs {@code action} after the caller's task, and once for all calls of that task and of the
+   * short tasks that directly follow it. Outside a task, it runs now.
+   */
+  public void runAfterTask(Runnable action) {
+    workers.deferAction(action);
   }
 
   @Override
@@ -129,12 +142,15 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    executors.forEach(ExecutorService::shutdown);
+    timers.shutdown();
     List<Thread> threads = workers.close();
     try {
       if (!awaitTermination(threads, getMonotonicMillis() + CLOSE_TIMEOUT_MILLIS)) {
         LOGGER.warn("A task is still running {} ms after close", CLOSE_TIMEOUT_MILLIS);
       }
+      poller.close();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close the selector", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -147,29 +163,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
         return false;
       }
     }
-    for (ExecutorService executor : executors) {
-      if (!executor.awaitTermination(
-          deadlineMillis - getMonotonicMillis(), TimeUnit.MILLISECONDS)) {
-        return false;
-      }
-    }
-    return true;
+    return timers.awaitTermination(deadlineMillis - getMonotonicMillis(), TimeUnit.MILLISECONDS);
   }
 
   private Executor createPool(int maxRunningCount) {
-    Executor queue = workers.addQueue(maxRunningCount);
+    Executor queue = workers.addQueue(maxRunningCount).createExecutor();
     return task -> queue.execute(() -> runTask(task));
-  }
-
-  private ScheduledThreadPoolExecutor createThread(String name) {
-    ScheduledThreadPoolExecutor executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().daemon().name(name).factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    executors.add(executor);
-    return executor;
   }
 
   private void runTask(Runnable task) {

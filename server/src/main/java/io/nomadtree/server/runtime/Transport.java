@@ -1,6 +1,7 @@
 package io.nomadtree.server.runtime;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 
 /**
  * One-way messages between nodes. A message can be lost, duplicated or reordered. All methods are
@@ -19,7 +20,7 @@ public interface Transport {
     RELAY
   }
 
-  /** Called on a network thread, so it must not block. */
+  /** Called by the thread that reads all sockets, so it must not block. */
   interface Receiver {
     void onMessage(int senderNodeId, ByteString message);
 
@@ -29,6 +30,16 @@ public interface Transport {
 
   /** Drops the message if this node does not know the target yet. */
   void send(int targetNodeId, Channel channel, ByteString message);
+
+  /** Sends the serialized {@code message}, which saves a copy. */
+  default void send(int targetNodeId, Channel channel, MessageLite message) {
+    send(targetNodeId, channel, message.toByteString());
+  }
+
+  /** Sends a message that can wait up to 100 ms to share the packet of another one. */
+  default void sendWithNext(int targetNodeId, Channel channel, ByteString message) {
+    send(targetNodeId, channel, message);
+  }
 
   /** Sets the one receiver of {@code channel}. Messages that arrive earlier are dropped. */
   void setReceiver(Channel channel, Receiver receiver);

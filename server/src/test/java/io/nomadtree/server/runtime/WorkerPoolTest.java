@@ -8,20 +8,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The tests run the pool's periodic check themselves. */
+/** The tests advance the pool's clock, and run its periodic check, themselves. */
 @Timeout(60)
-class WorkerPoolTest {
-  private final BlockingQueue<Runnable> checks = new LinkedBlockingQueue<>();
+@SuppressWarnings("ThreadPriorityCheck")
+class WorkerPoolTest implements WorkerPool.Poller {
+  private final BlockingQueue<Runnable> socketEvents = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final Semaphore permits = new Semaphore(0);
-  private final WorkerPool pool =
-      new WorkerPool(1, Thread.ofPlatform().daemon().factory(), checks::add);
-  private final Executor highPriority = pool.addQueue(Integer.MAX_VALUE);
-  private final Executor lowPriority = pool.addQueue(1);
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final WorkerPool pool = new WorkerPool(this, nowNanos::get, Runnable::run);
+  private final WorkerPool.TaskQueue highPriority = pool.addQueue(Integer.MAX_VALUE);
+  private final WorkerPool.TaskQueue lowPriority = pool.addQueue(1);
+
+  @Override
+  public void poll(boolean blocks) {
+    try {
+      if (blocks || !socketEvents.isEmpty()) {
+        socketEvents.take().run();
+      }
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public void wakeUp() {
+    socketEvents.add(() -> {});
+  }
 
   @AfterEach
   void closePool() throws InterruptedException {
@@ -32,33 +50,88 @@ class WorkerPoolTest {
   }
 
   @Test
-  void runsDeferredTasksByPriorityOnTheActiveWorker() throws Exception {
-    startBlockingTask(highPriority);
-    lowPriority.execute(() -> events.add("low"));
-    highPriority.execute(() -> events.add("high"));
-    permits.release();
+  void runsShortTasksByPriorityOnThePollingThread() throws Exception {
+    Executor low = createShortExecutor(lowPriority);
+    Executor high = createShortExecutor(highPriority);
 
-    assertThat(List.of(events.take(), events.take())).containsExactly("high", "low");
-    assertThat(pool.close()).hasSize(1);
+    socketEvents.add(
+        () -> {
+          Thread poller = Thread.currentThread();
+          low.execute(() -> events.add("low " + poller.equals(Thread.currentThread())));
+          high.execute(() -> events.add("high " + poller.equals(Thread.currentThread())));
+        });
+
+    assertThat(List.of(events.take(), events.take())).containsExactly("high true", "low true");
   }
 
   @Test
-  void startsTaskThatHasWaitedForAWholeCheckPeriod() throws Exception {
-    startBlockingTask(highPriority);
-    lowPriority.execute(() -> events.add("overdue"));
-    checks.take().run();
-    checks.take().run();
+  void handsOverThePollBeforeALongTask() throws Exception {
+    pool.checkProgress();
+    socketEvents.add(() -> highPriority.createExecutor().execute(permits::acquireUninterruptibly));
+    socketEvents.add(() -> events.add("polled"));
 
-    assertThat(events.take()).isEqualTo("overdue");
+    assertThat(events.take()).isEqualTo("polled");
+  }
+
+  @Test
+  void relievesAWorkerWhoseShortTaskBlocks() throws Exception {
+    Executor executor = createShortExecutor(highPriority);
+    socketEvents.add(
+        () ->
+            executor.execute(
+                () -> {
+                  events.add("blocked");
+                  permits.acquireUninterruptibly();
+                }));
+    events.take();
+    executor.execute(() -> events.add("queued"));
+    socketEvents.add(() -> events.add("polled"));
+    assertThat(events).isEmpty();
+
+    nowNanos.addAndGet(WorkerPool.CHECK_PERIOD_NANOS);
+    pool.checkProgress();
+
+    assertThat(List.of(events.take(), events.take())).containsOnly("queued", "polled");
+  }
+
+  @Test
+  void runsADeferredActionOnceAfterConsecutiveShortTasks() throws Exception {
+    Executor executor = createShortExecutor(highPriority);
+    Runnable flush = () -> events.add("flush");
+    Runnable send =
+        () -> {
+          pool.deferAction(flush);
+          events.add("send");
+        };
+
+    socketEvents.add(() -> List.of(send, send).forEach(executor::execute));
+
+    assertThat(List.of(events.take(), events.take(), events.take()))
+        .containsExactly("send", "send", "flush");
+    waitUntilIdle();
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void runsADeferredActionBeforeALongTask() throws Exception {
+    highPriority
+        .createExecutor()
+        .execute(
+            () -> {
+              pool.deferAction(() -> events.add("flush"));
+              highPriority.createExecutor().execute(permits::acquireUninterruptibly);
+            });
+
+    assertThat(events.take()).isEqualTo("flush");
   }
 
   @Test
   void startsNoOverdueTaskBeyondTheLimitOfItsQueue() throws Exception {
-    startBlockingTask(lowPriority);
-    lowPriority.execute(() -> events.add("low"));
-    highPriority.execute(() -> events.add("high"));
-    checks.take().run();
-    checks.take().run();
+    startBlockingTask(lowPriority.createExecutor());
+    lowPriority.createExecutor().execute(() -> events.add("low"));
+    highPriority.createExecutor().execute(() -> events.add("high"));
+    nowNanos.addAndGet(2 * WorkerPool.CHECK_PERIOD_NANOS);
+    pool.checkProgress();
 
     assertThat(events.take()).isEqualTo("high");
     assertThat(events).isEmpty();
@@ -67,31 +140,36 @@ class WorkerPoolTest {
   }
 
   @Test
-  void stopsCheckingWhenNoTaskIsDeferred() throws Exception {
-    startBlockingTask(highPriority);
-    highPriority.execute(() -> events.add("deferred"));
-    permits.release();
-    events.take();
-    checks.take().run();
-    checks.take().run();
-
-    assertThat(checks).isEmpty();
-  }
-
-  @Test
   void discardsQueuedAndLaterTasksAtClose() throws Exception {
-    startBlockingTask(highPriority);
-    highPriority.execute(() -> events.add("queued"));
+    Executor executor = lowPriority.createExecutor();
+    startBlockingTask(executor);
+    executor.execute(() -> events.add("queued"));
     pool.close();
-    highPriority.execute(() -> events.add("later"));
+    executor.execute(() -> events.add("later"));
     closePool();
 
     assertThat(events).isEmpty();
   }
 
-  private void startBlockingTask(Executor queue) {
+  /** The clock stands still, so each task lowers the executor's mean duration. */
+  private Executor createShortExecutor(WorkerPool.TaskQueue queue) {
+    Executor executor = queue.createExecutor();
+    for (int i = 0; i < 100; i++) {
+      CompletableFuture.runAsync(() -> {}, executor).join();
+    }
+    waitUntilIdle();
+    return executor;
+  }
+
+  private void waitUntilIdle() {
+    while (!pool.isIdle()) {
+      Thread.yield();
+    }
+  }
+
+  private void startBlockingTask(Executor executor) {
     CompletableFuture<Void> started = new CompletableFuture<>();
-    queue.execute(
+    executor.execute(
         () -> {
           started.complete(null);
           permits.acquireUninterruptibly();

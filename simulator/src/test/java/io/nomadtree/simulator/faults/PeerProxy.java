@@ -11,7 +11,6 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -33,6 +32,7 @@ final class PeerProxy implements Closeable {
   /** The hello starts with four integers: magic, connector, acceptor and channel. */
   private static final int HELLO_BYTES = 32;
 
+  private static final int NONCE_BYTES = 16;
   private static final int PROOF_BYTES = ClusterKey.KEY_BYTES;
 
   /** Drops the messages that match, until it is closed. */
@@ -118,35 +118,47 @@ final class PeerProxy implements Closeable {
       OutputStream output = acceptor.getOutputStream();
       byte[] hello = readBytes(input, HELLO_BYTES);
       int senderNodeId = ByteBuffer.wrap(hello).getInt(Integer.BYTES);
-      startThread(() -> forwardReplies(acceptor, connector, senderNodeId, target.id()));
+      startThread(() -> forwardReplies(acceptor, connector, target.id(), senderNodeId));
       output.write(hello);
       output.write(readBytes(input, PROOF_BYTES));
-      DataOutputStream messages = new DataOutputStream(new BufferedOutputStream(output));
-      while (true) {
-        MessageHeader header = MessageHeader.decode(input.readInt());
-        byte[] bytes = readBytes(input, header.length());
-        if (isDelivered(
-            new PeerMessage(
-                senderNodeId, target.id(), header.channel(), ByteString.copyFrom(bytes)))) {
-          messages.writeInt(header.encode());
-          messages.write(bytes);
-          messages.flush();
-        }
+      forwardMessages(input, output, senderNodeId, target.id());
+    }
+  }
+
+  private void forwardReplies(
+      Socket acceptor, Socket connector, int senderNodeId, int receiverNodeId) throws IOException {
+    try (connector) {
+      DataInputStream input =
+          new DataInputStream(new BufferedInputStream(acceptor.getInputStream()));
+      byte[] nonceAndProof = readBytes(input, NONCE_BYTES + PROOF_BYTES);
+      if (areConnected(senderNodeId, receiverNodeId)) {
+        connector.getOutputStream().write(nonceAndProof);
+        forwardMessages(input, connector.getOutputStream(), senderNodeId, receiverNodeId);
+      } else {
+        input.transferTo(OutputStream.nullOutputStream());
       }
     }
   }
 
-  /** The acceptor sends only its part of the handshake, and keep-alive bytes. */
-  private void forwardReplies(Socket acceptor, Socket connector, int nodeId, int otherNodeId)
+  private void forwardMessages(
+      DataInputStream input, OutputStream output, int senderNodeId, int receiverNodeId)
       throws IOException {
-    try (connector) {
-      byte[] buffer = new byte[1024];
-      InputStream input = acceptor.getInputStream();
-      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-        if (areConnected(nodeId, otherNodeId)) {
-          connector.getOutputStream().write(buffer, 0, count);
+    DataOutputStream messages = new DataOutputStream(new BufferedOutputStream(output));
+    while (true) {
+      int headerBits = input.readInt();
+      if (headerBits != MessageHeader.KEEP_ALIVE_BITS) {
+        MessageHeader header = MessageHeader.decode(headerBits);
+        byte[] bytes = readBytes(input, header.length());
+        if (isDelivered(
+            new PeerMessage(
+                senderNodeId, receiverNodeId, header.channel(), ByteString.copyFrom(bytes)))) {
+          messages.writeInt(headerBits);
+          messages.write(bytes);
         }
+      } else if (areConnected(senderNodeId, receiverNodeId)) {
+        messages.writeInt(headerBits);
       }
+      messages.flush();
     }
   }
 

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import io.netty.buffer.Unpooled;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.runtime.Transport.Channel;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,15 +19,20 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,13 +41,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
-class NettyTransportTest {
+class TcpTransportTest {
   private static final String HOST = "127.0.0.1";
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral(HOST);
   private static final ByteString MESSAGE = ByteString.copyFromUtf8("message");
 
   private final ClusterKey key = ClusterKey.generate();
-  private final List<NettyTransport> transports = new ArrayList<>();
+  private final List<TcpTransport> transports = new ArrayList<>();
+  @AutoClose private final SystemEnvironment environment = new SystemEnvironment();
   private Map<Integer, InetSocketAddress> addresses;
   @TempDir Path directory;
 
@@ -60,7 +69,7 @@ class NettyTransportTest {
   private record Delivery(int senderNodeId, ByteString message) {}
 
   private record TestNode(
-      NettyTransport transport,
+      TcpTransport transport,
       BlockingQueue<Delivery> deliveries,
       BlockingQueue<Integer> disconnects)
       implements Transport.Receiver {
@@ -85,7 +94,7 @@ class NettyTransportTest {
 
   @AfterEach
   void closeTransports() {
-    transports.forEach(NettyTransport::close);
+    transports.forEach(TcpTransport::close);
   }
 
   @ParameterizedTest
@@ -98,7 +107,7 @@ class NettyTransportTest {
     for (int i = 0; i < 5_000; i++) {
       messages.add(ByteString.copyFromUtf8("x".repeat(i % 300)).concat(MESSAGE));
     }
-    byte[] largest = new byte[NettyTransport.MAX_MESSAGE_BYTES];
+    byte[] largest = new byte[TcpTransport.MAX_MESSAGE_BYTES];
     new Random(1).nextBytes(largest);
     messages.add(ByteString.copyFrom(largest));
 
@@ -185,6 +194,85 @@ class NettyTransportTest {
     }
   }
 
+  /** The test is node 1. Node 2 reaches the process 7 at its address. */
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8})
+  void sendsOnAnAcceptedConnectionOnlyIfItIsFromTheProcessAtThePeersAddress(long connectorProcessId)
+      throws Exception {
+    try (ServerSocket peer = new ServerSocket()) {
+      peer.bind(addresses.get(1));
+      TestNode node = startNode(2, key, null);
+      node.transport.send(1, Channel.RAFT, MESSAGE);
+      try (Socket accepted = peer.accept();
+          Socket opened = new Socket(LOOPBACK, addresses.get(2).getPort())) {
+        completeHandshake(accepted, new Handshake(key, 1, new UUID(7, 1)));
+        assertThat(readMessage(accepted)).isEqualTo(MESSAGE);
+        Hello hello = new Hello(1, 2, Channel.RAFT, new UUID(connectorProcessId, 2));
+        completeHandshake(opened, new Handshake(key, hello));
+        new DataOutputStream(opened.getOutputStream())
+            .writeInt(new MessageHeader(Channel.RAFT, 0).encode());
+        node.deliveries.take();
+
+        node.transport.send(1, Channel.RAFT, MESSAGE);
+
+        assertThat(readMessage(connectorProcessId == 7 ? opened : accepted)).isEqualTo(MESSAGE);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversTheMessagesOfManyThreadsInBothDirections(boolean usesTls) throws Exception {
+    CertificateAuthority authority = new CertificateAuthority();
+    TestNode first = startNode(1, key, usesTls ? createTlsFiles(authority, 1, HOST) : null);
+    TestNode second = startNode(2, key, usesTls ? createTlsFiles(authority, 2, HOST) : null);
+    List<BytesValue> messages =
+        IntStream.range(0, 2000)
+            .mapToObj(i -> BytesValue.of(ByteString.copyFromUtf8((i + ",").repeat(i))))
+            .toList();
+
+    for (BytesValue message : messages) {
+      environment.getCommitPool().execute(() -> first.transport.send(2, Channel.RAFT, message));
+      environment.getBulkPool().execute(() -> second.transport.send(1, Channel.RAFT, message));
+    }
+
+    for (TestNode node : List.of(first, second)) {
+      Set<BytesValue> missing = new HashSet<>(messages);
+      while (!missing.isEmpty()) {
+        assertThat(missing.remove(BytesValue.parseFrom(node.deliveries.take().message))).isTrue();
+      }
+      assertThat(node.disconnects).isEmpty();
+    }
+  }
+
+  @Test
+  void sendsADeferredMessageAlsoIfNoOtherFollows() throws Exception {
+    TestNode sender = startNode(1, key, null);
+    TestNode receiver = startNode(2, key, null);
+
+    for (int i = 0; i < 2; i++) {
+      sender.transport.sendWithNext(2, Channel.RAFT, MESSAGE);
+      assertThat(receiver.deliveries.take()).isEqualTo(new Delivery(1, MESSAGE));
+    }
+  }
+
+  private static void completeHandshake(Socket socket, Handshake handshake) throws IOException {
+    while (true) {
+      for (byte[] bytes = handshake.pollOutput(); bytes != null; bytes = handshake.pollOutput()) {
+        socket.getOutputStream().write(bytes);
+      }
+      if (handshake.isComplete()) {
+        return;
+      }
+      handshake.read(ByteBuffer.wrap(socket.getInputStream().readNBytes(1)));
+    }
+  }
+
+  private static ByteString readMessage(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return ByteString.copyFrom(input.readNBytes(MessageHeader.decode(input.readInt()).length()));
+  }
+
   @Test
   void rejectsNodeWithAnotherClusterKey() throws Exception {
     assertRejected(startNode(1, ClusterKey.generate(), null), startNode(2, key, null));
@@ -250,7 +338,7 @@ class NettyTransportTest {
   }
 
   private TestNode startNode(int nodeId, ClusterKey clusterKey, TlsFiles tls) throws IOException {
-    NettyTransport transport = new NettyTransport(nodeId, addresses, clusterKey, tls);
+    TcpTransport transport = new TcpTransport(nodeId, addresses, clusterKey, tls, environment);
     transports.add(transport);
     TestNode node =
         new TestNode(transport, new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());

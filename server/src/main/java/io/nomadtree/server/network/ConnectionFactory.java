@@ -1,0 +1,171 @@
+package io.nomadtree.server.network;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.runtime.Failures;
+import io.nomadtree.server.runtime.SocketPoller;
+import io.nomadtree.server.runtime.Transport.Channel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.security.SecureRandom;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens and accepts the connections of one node, and closes them at the end. Thread-safe. */
+final class ConnectionFactory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionFactory.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final long ACCEPT_RETRY_NANOS = 100_000_000;
+  private static final int ACCEPT_BACKLOG = 1024;
+  private static final int READ_BUFFER_BYTES = 256 << 10;
+
+  private final int nodeId;
+  private final ClusterKey key;
+  private final @Nullable SslContext acceptorTls;
+  private final @Nullable SslContext connectorTls;
+  private final SocketPoller poller;
+  private final long processId = RANDOM.nextLong();
+  private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable ServerSocketChannel serverSocket;
+  private volatile @Nullable Thread acceptorThread;
+  private volatile boolean isClosed;
+
+  ConnectionFactory(int nodeId, ClusterKey key, @Nullable TlsFiles tls, SocketPoller poller)
+      throws IOException {
+    this.nodeId = nodeId;
+    this.key = key;
+    this.poller = poller;
+    acceptorTls = tls == null ? null : tls.createAcceptorContext();
+    connectorTls = tls == null ? null : tls.createConnectorContext();
+  }
+
+  /** Returns the connections that were open at the last call, or have been created since. */
+  Set<Connection> listConnections() {
+    connections.removeIf(Connection::isClosed);
+    return connections;
+  }
+
+  /**
+   * Returns a connection that can queue messages at once, and connects after {@code delayNanos}.
+   */
+  Connection connect(
+      int peerNodeId,
+      Channel channel,
+      InetSocketAddress address,
+      long delayNanos,
+      Connection.Listener listener) {
+    Hello hello = new Hello(nodeId, peerNodeId, channel, createNonce());
+    Connection connection = createConnection(new Handshake(key, hello), listener);
+    Thread.startVirtualThread(
+        () -> {
+          LockSupport.parkNanos(delayNanos);
+          try {
+            SocketChannel socket = openSocket(address);
+            connection.start(socket, createConnectorCodec(address));
+          } catch (IOException | RuntimeException e) {
+            connection.close(Failures.describe(e));
+          }
+        });
+    return connection;
+  }
+
+  void listen(InetSocketAddress address, Connection.Listener listener) throws IOException {
+    ServerSocketChannel server = ServerSocketChannel.open();
+    try {
+      server.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, ACCEPT_BACKLOG);
+    } catch (IOException e) {
+      server.close();
+      throw new ListenException(address, e);
+    }
+    serverSocket = server;
+    acceptorThread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("peer-acceptor")
+            .start(() -> acceptConnections(server, listener));
+  }
+
+  /** Returns once the port is free. */
+  void close() {
+    isClosed = true;
+    try {
+      if (serverSocket != null && acceptorThread != null) {
+        serverSocket.close();
+        acceptorThread.join();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close the peer port: {}", Failures.describe(e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    connections.forEach(connection -> connection.close("the transport is closed"));
+  }
+
+  private void acceptConnections(ServerSocketChannel server, Connection.Listener listener) {
+    while (server.isOpen()) {
+      try {
+        SocketChannel socket = server.accept();
+        createConnection(new Handshake(key, nodeId, createNonce()), listener)
+            .start(
+                socket,
+                acceptorTls == null
+                    ? null
+                    : new TlsCodec(acceptorTls.newHandler(ByteBufAllocator.DEFAULT)));
+      } catch (IOException | RuntimeException e) {
+        if (server.isOpen()) {
+          LOGGER.warn("Cannot accept a peer's connection: {}", Failures.describe(e));
+          LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+        }
+      }
+    }
+  }
+
+  private Connection createConnection(Handshake handshake, Connection.Listener listener) {
+    Connection connection = new Connection(handshake, listener, poller, readBuffer);
+    connections.add(connection);
+    if (isClosed) {
+      connection.close("the transport is closed");
+    }
+    return connection;
+  }
+
+  private UUID createNonce() {
+    return new UUID(processId, RANDOM.nextLong());
+  }
+
+  private @Nullable TlsCodec createConnectorCodec(InetSocketAddress address) {
+    return connectorTls == null
+        ? null
+        : new TlsCodec(
+            connectorTls.newHandler(
+                ByteBufAllocator.DEFAULT, address.getHostString(), address.getPort()));
+  }
+
+  /** Resolves the host name anew, and blocks. */
+  private static SocketChannel openSocket(InetSocketAddress address) throws IOException {
+    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+    if (resolved.isUnresolved()) {
+      throw new IOException("the host name does not resolve");
+    }
+    SocketChannel socket = SocketChannel.open();
+    try {
+      socket.socket().connect(resolved, CONNECT_TIMEOUT_MILLIS);
+      return socket;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+}
