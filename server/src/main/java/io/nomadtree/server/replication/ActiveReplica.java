@@ -6,8 +6,10 @@ import io.nomadtree.server.replication.proto.Entry;
 import io.nomadtree.server.replication.proto.ForkRecord;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.replication.proto.IdleGroup;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,7 +21,11 @@ import org.slf4j.LoggerFactory;
  * #advance} after every task.
  */
 final class ActiveReplica {
+  static final boolean LAZY = !Boolean.getBoolean("net.eager");
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveReplica.class);
+
+  /** A leader without requests becomes idle after this many ticks. */
+  private static final int QUIET_TICK_COUNT = 10;
 
   private final ReplicaContext context;
   private final Scheduler scheduler;
@@ -40,6 +46,9 @@ final class ActiveReplica {
 
   /** Present once the term's first entry is applied. */
   private @Nullable LeaderSession session;
+
+  private @Nullable IdlePeriod idlePeriod;
+  private int quietTickCount;
 
   /** Loads {@code stateMachine} and replays {@code log}, which must be durable. */
   ActiveReplica(
@@ -76,8 +85,13 @@ final class ActiveReplica {
   }
 
   /** Returns null unless the state machine knows that it leads in {@code term}. */
-  @Nullable LeaderSession getSession(long term) {
+  @Nullable LeaderSession prepareRequest(long term) {
+    endIdlePeriod();
     return session != null && session.getTerm() == term ? session : null;
+  }
+
+  @Nullable IdlePeriod getIdlePeriod() {
+    return idlePeriod;
   }
 
   /** Returns 0 if the leader is unknown. */
@@ -94,6 +108,7 @@ final class ActiveReplica {
   }
 
   void setPlacement(GroupPlacement placement) {
+    endIdlePeriod();
     GroupConfiguration previous = membership.getEffective();
     membership.setPlacement(placement);
     // Another leader has changed the voters. Old votes and acks must not count among the new ones.
@@ -120,6 +135,9 @@ final class ActiveReplica {
   }
 
   void handle(int senderNodeId, ReplicaMessage message) {
+    if (!message.hasAppendAck()) {
+      endIdlePeriod();
+    }
     switch (message.getBodyCase()) {
       case REJOIN_REQUEST -> {
         rejoin.answerRequest(senderNodeId, message.getRejoinRequest());
@@ -144,23 +162,89 @@ final class ActiveReplica {
   }
 
   void handleDisconnect(int peerNodeId) {
-    if (driver != null) {
+    if (driver != null && peerNodeId == driver.getLeaderNodeId()) {
+      endIdlePeriod();
       driver.getElections().suspectLeader(peerNodeId);
     }
   }
 
   void tick() {
-    rejoin.sendRequests(getLeaderNodeId() != 0);
-    if (supervisor != null) {
-      supervisor.tick(session);
+    if (idlePeriod != null
+        && (idlePeriod.hasSilentPeer(context.getMonotonicMillis())
+            || (supervisor != null && !canLeaderIdle()))) {
+      endIdlePeriod();
+    }
+    if (driver != null) {
+      applyCommittedEntries(driver);
+    }
+    if (idlePeriod == null) {
+      rejoin.sendRequests(getLeaderNodeId() != 0);
+      if (supervisor != null) {
+        supervisor.tick(session);
+      }
+      if (driver != null) {
+        tickDriver(driver);
+      }
     }
     applier.truncateLog(supervisor == null ? Long.MAX_VALUE : supervisor.getNeededIndex());
-    if (driver != null) {
-      driver.stepDownIfQuorumIsSilent();
+  }
+
+  private void tickDriver(RaftDriver raft) {
+    raft.tick();
+    quietTickCount = Math.min(quietTickCount + 1, QUIET_TICK_COUNT);
+    if (quietTickCount == QUIET_TICK_COUNT && raft.getLeaderTerm() != 0 && canLeaderIdle()) {
+      beginIdlePeriod(raft, raft.getFollowers().stream().map(FollowerTracker::getNodeId).toList());
     }
   }
 
-  /** Acts on all that the last task has changed. */
+  /** Becomes idle too, if this replica has all that the leader has. */
+  void followIdleLeader(int leaderNodeId, IdleGroup group) {
+    if (driver != null && leaderNodeId == getLeaderNodeId() && group.getTerm() == log.getTerm()) {
+      endIdlePeriod();
+      driver.recordLeaderHeartbeat();
+      applyCommittedEntries(driver);
+      if (isLogApplied() && rejoin.isCaughtUp() && log.getCommitIndex() == group.getLastIndex()) {
+        beginIdlePeriod(driver, List.of(leaderNodeId));
+      }
+    }
+  }
+
+  private boolean canLeaderIdle() {
+    return session != null
+        && !session.hasRequests()
+        && isLogApplied()
+        && supervisor != null
+        && supervisor.isSettled();
+  }
+
+  private boolean isLogApplied() {
+    return state.getAppliedIndex() == log.getLast().getIndex();
+  }
+
+  private void beginIdlePeriod(RaftDriver raft, List<Integer> peerNodeIds) {
+    IdleGroup group =
+        IdleGroup.newBuilder()
+            .setGroupId(context.groupId())
+            .setTerm(log.getTerm())
+            .setLastIndex(log.getLast().getIndex())
+            .setIsLeader(supervisor != null)
+            .build();
+    raft.getTimers().pauseClock();
+    idlePeriod = new IdlePeriod(group, peerNodeIds, context.getMonotonicMillis());
+  }
+
+  private void endIdlePeriod() {
+    quietTickCount = 0;
+    if (idlePeriod != null && driver != null) {
+      driver.getTimers().resumeClock(idlePeriod.getSilentMillis(context.getMonotonicMillis()));
+      idlePeriod = null;
+    }
+  }
+
+  /**
+   * Acts on all that the last task has changed. A follower leaves most entries to its next tick, so
+   * that applying them delays no ack.
+   */
   void advance() {
     rejoin.checkProgress();
     if (rejoin.isCaughtUp()) {
@@ -184,7 +268,9 @@ final class ActiveReplica {
       session.submitRequests();
     }
     raft.exchangeMessages();
-    applyCommittedEntries(raft);
+    if (supervisor != null || raft.hasApplyBatch() || !LAZY) {
+      applyCommittedEntries(raft);
+    }
     if (session != null) {
       session.completeRound();
     }
@@ -237,6 +323,7 @@ final class ActiveReplica {
 
   /** Stops campaigning, and completes when the attempt to transfer the leadership has ended. */
   CompletableFuture<?> resign() {
+    endIdlePeriod();
     if (driver != null) {
       driver.getElections().postponeCampaign(Integer.MAX_VALUE);
     }

@@ -87,6 +87,19 @@ final class FollowerSupervisor {
     }
   }
 
+  /** Returns whether a tick would find nothing to do, as long as no request or placement comes. */
+  boolean isSettled() {
+    return snapshotSenders.isEmpty()
+        && !driver.isTransferringLeadership()
+        && reconfigurer.isSettled()
+        && leaderPlacer.isSettled()
+        && driver.getFollowers().stream()
+            .allMatch(
+                follower ->
+                    follower.hasWholeLog()
+                        && follower.getMillisSinceResponse() < RESPONSIVE_MILLIS);
+  }
+
   private boolean isFollower(int nodeId) {
     return driver.getFollowers().stream().anyMatch(follower -> follower.getNodeId() == nodeId);
   }

@@ -2,7 +2,6 @@ package io.nomadtree.server.replication;
 
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
@@ -14,23 +13,19 @@ import io.nomadtree.server.replication.proto.ReplicaMessage;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
  * A leader's view of one follower during one term. It rewrites what MicroRaft sends: messages are
- * bounded in bytes, entries are not repeated while they may be in transit, a commit index waits
- * briefly for entries, and entries that left the heap come from the disk. A follower that keeps up
- * gets a stream of messages, and any other gets one at a time. Owned by the group's scheduler.
+ * bounded in bytes, entries are not repeated while they may be in transit, a commit index waits for
+ * entries or a heartbeat, and entries that left the heap come from the disk. A follower that keeps
+ * up gets a stream of messages, and any other gets one at a time. Owned by the group's scheduler.
  */
 final class FollowerTracker {
-  /**
-   * The interval between messages that no commit waits for: those with only a commit index, and
-   * those for a standby. It is also how long a commit waits if a follower that is no standby fails.
-   */
-  private static final long DEFERRAL_MILLIS = 25;
+  /** A standby gets its entries before the next heartbeat once they are this many or this large. */
+  private static final int STANDBY_BATCH_ENTRY_COUNT = 32;
 
-  private static final int STANDBY_BATCH_ENTRY_COUNT = 16;
+  private static final int STANDBY_BATCH_BYTES = 256 << 10;
   private static final int MAX_STREAMED_ENTRY_COUNT = 128;
 
   private final ReplicaContext context;
@@ -47,13 +42,20 @@ final class FollowerTracker {
   private long streamedIndex;
 
   private long sentQuerySequence;
-  private long deferUntilMillis = Long.MIN_VALUE;
+  private long ackedQuerySequence;
+  private long sentCommitIndex;
+
+  /** The last configuration or fork that was sent, or 0. Its commit is announced at once. */
+  private long controlEntryIndex;
+
+  private long nextHeartbeatMillis = Long.MIN_VALUE;
   private boolean isStandby;
-  private boolean hasDeferredAppend;
-  private boolean isDeferralTimerSet;
+  private boolean isMessageDue;
+  private boolean hasHeldRequest;
   private boolean needsSnapshot;
   private boolean isWarmingUp;
   private int logLatencyMillis;
+  private int lastLogLatencyMillis;
 
   FollowerTracker(
       ReplicaContext context, ReplicaLog log, RaftNodeImpl node, int nodeId, long termStartIndex) {
@@ -95,6 +97,11 @@ final class FollowerTracker {
     return logLatencyMillis;
   }
 
+  /** If several disks slow down at once, this shows it before the leader's own median does. */
+  int getWorstLogLatencyMillis() {
+    return Math.max(logLatencyMillis, lastLogLatencyMillis);
+  }
+
   /** A standby is not needed for the majority, so it gets its entries in batches. */
   void setStandby(boolean isStandby) {
     boolean isPromoted = this.isStandby && !isStandby;
@@ -102,6 +109,30 @@ final class FollowerTracker {
     if (isPromoted) {
       node.sendAppendEntriesRequest(endpoint);
     }
+  }
+
+  long getAckedQuerySequence() {
+    return ackedQuerySequence;
+  }
+
+  /** Returns whether the follower has every entry, and has been told that they are committed. */
+  boolean hasWholeLog() {
+    return Math.min(state.matchIndex(), sentCommitIndex) == log.getLast().getIndex();
+  }
+
+  /** Returns whether a standby has not been sent all entries and confirmation requests. */
+  boolean hasHeldRequest() {
+    return hasHeldRequest;
+  }
+
+  /** Lets MicroRaft's next message through, unless a recent one makes it unnecessary. */
+  void requestHeartbeat() {
+    isMessageDue |= isStandby || context.getMonotonicMillis() >= nextHeartbeatMillis;
+  }
+
+  void sendNow() {
+    isMessageDue = true;
+    node.sendAppendEntriesRequest(endpoint);
   }
 
   void sendFromHeap(AppendEntriesRequest request) {
@@ -143,18 +174,28 @@ final class FollowerTracker {
    */
   private void stream(Append.Builder append, List<LogEntry> newEntries) {
     state.resetRequestBackoff();
-    boolean isUrgent =
-        isStandby
-            ? newEntries.size() >= STANDBY_BATCH_ENTRY_COUNT
-                || newEntries.stream()
-                    .map(FollowerTracker::getEntry)
-                    .anyMatch(ControlEntries::isControlEntry)
-            : !newEntries.isEmpty() || append.getQuerySequence() > sentQuerySequence;
-    if (isUrgent || !tryDefer()) {
+    hasHeldRequest = !newEntries.isEmpty() || append.getQuerySequence() > sentQuerySequence;
+    if (mustSend() || (isStandby ? isBatchComplete(newEntries) : hasHeldRequest)) {
       send(append, iterate(newEntries));
       streamedIndex =
           Math.max(streamedIndex, append.getPrevious().getIndex() + append.getEntriesCount());
     }
+  }
+
+  private boolean mustSend() {
+    return isMessageDue
+        || (sentCommitIndex < controlEntryIndex && controlEntryIndex <= node.state().commitIndex());
+  }
+
+  private static boolean isBatchComplete(List<LogEntry> entries) {
+    long byteCount = 0;
+    for (LogEntry entry : entries) {
+      if (ControlEntries.isControlEntry(getEntry(entry))) {
+        return true;
+      }
+      byteCount += getEntry(entry).getSerializedSize();
+    }
+    return entries.size() >= STANDBY_BATCH_ENTRY_COUNT || byteCount >= STANDBY_BATCH_BYTES;
   }
 
   private static Iterator<Entry> iterate(List<LogEntry> entries) {
@@ -185,7 +226,7 @@ final class FollowerTracker {
 
   private void sendAndAwait(Append.Builder append, Iterator<Entry> entries) {
     // Without a flow sequence, the message has no entries and nothing awaits its response.
-    if (append.getFlowSequence() != 0 || !tryDefer()) {
+    if (append.getFlowSequence() != 0 || mustSend()) {
       send(append, unansweredSequence == 0 ? entries : Collections.emptyIterator());
       if (append.getEntriesCount() > 0) {
         unansweredSequence = append.getFlowSequence();
@@ -194,8 +235,9 @@ final class FollowerTracker {
   }
 
   private void send(Append.Builder append, Iterator<Entry> entries) {
-    hasDeferredAppend = false;
-    deferUntilMillis = context.getMonotonicMillis() + DEFERRAL_MILLIS;
+    isMessageDue = false;
+    hasHeldRequest = false;
+    nextHeartbeatMillis = context.getMonotonicMillis() + RaftTimers.HEARTBEAT_PERIOD_MILLIS / 2;
     sentQuerySequence = append.getQuerySequence();
     long byteCount = 0;
     while (entries.hasNext()) {
@@ -210,44 +252,23 @@ final class FollowerTracker {
         break;
       }
       append.addEntries(entry);
+      if (ControlEntries.isControlEntry(entry)) {
+        controlEntryIndex = append.getPrevious().getIndex() + append.getEntriesCount();
+      }
     }
     // A single voter commits before its flush, and can have a learner.
-    append
-        .setCommitIndex(Math.min(node.state().commitIndex(), log.getDurableIndex()))
-        .setTermStartIndex(termStartIndex);
+    sentCommitIndex = Math.min(node.state().commitIndex(), log.getDurableIndex());
+    append.setCommitIndex(sentCommitIndex).setTermStartIndex(termStartIndex);
     context.send(getNodeId(), ReplicaMessage.newBuilder().setTerm(log.getTerm()).setAppend(append));
-  }
-
-  /** Returns whether the last message is recent. A timer then sends the next one. */
-  private boolean tryDefer() {
-    hasDeferredAppend = context.getMonotonicMillis() < deferUntilMillis;
-    if (hasDeferredAppend && !isDeferralTimerSet) {
-      isDeferralTimerSet = true;
-      node.getExecutor()
-          .schedule(
-              this::sendDeferredAppend,
-              DEFERRAL_MILLIS * RaftTimers.TIME_SCALE,
-              TimeUnit.MILLISECONDS);
-    }
-    return hasDeferredAppend;
-  }
-
-  private void sendDeferredAppend() {
-    isDeferralTimerSet = false;
-    LeaderState leader = node.state().leaderState();
-    if (hasDeferredAppend
-        && leader != null
-        && state.equals(leader.getFollowerStateOrNull(endpoint))) {
-      deferUntilMillis = Long.MIN_VALUE;
-      node.sendAppendEntriesRequest(endpoint);
-    }
   }
 
   /** Called after MicroRaft has handled {@code ack}. */
   void onAck(AppendAck ack) {
     recordResponse(ack.getFlowSequence());
+    ackedQuerySequence = Math.max(ackedQuerySequence, ack.getQuerySequence());
     isWarmingUp = ack.getIsWarmingUp();
     logLatencyMillis = ack.getLogLatencyMillis();
+    lastLogLatencyMillis = ack.getLastLogLatencyMillis();
     needsSnapshot &= state.matchIndex() < log.getBase().getIndex();
     // After an ack without progress, MicroRaft would leave new entries to the next heartbeat.
     if (!needsSnapshot

@@ -56,15 +56,20 @@ final class LeaderPlacer {
     returnLeadershipIfStable(currentNodeIds, nowMillis);
   }
 
+  boolean isSettled() {
+    return membership.getPreferredLeaderNodeId() == context.nodeId()
+        && !LogLatencyMeter.isMuchSlower(log.getLatencyMeter().getLatencyMillis(), 0);
+  }
+
   /** A transfer gains nothing unless the faster followers are a majority by themselves. */
   private void transferIfDiskIsSlow(Set<Integer> currentNodeIds, long nowMillis) {
-    int latencyMillis = log.getLatencyMillis();
+    int latencyMillis = log.getLatencyMeter().getLatencyMillis();
     List<Integer> voterNodeIds = membership.getCommitted().getVoterNodeIdsList();
     List<FollowerTracker> fasterVoters =
         driver.getFollowers().stream()
             .filter(
                 follower ->
-                    LogLatencyMeter.isMuchSlower(latencyMillis, follower.getLogLatencyMillis())
+                    LogLatencyMeter.isMuchSlower(latencyMillis, follower.getWorstLogLatencyMillis())
                         && currentNodeIds.contains(follower.getNodeId())
                         && voterNodeIds.contains(follower.getNodeId()))
             .toList();
@@ -95,7 +100,7 @@ final class LeaderPlacer {
             follower ->
                 follower.getNodeId() == membership.getPreferredLeaderNodeId()
                     && LogLatencyMeter.isMuchSlower(
-                        follower.getLogLatencyMillis(), log.getLatencyMillis()));
+                        follower.getLogLatencyMillis(), log.getLatencyMeter().getLatencyMillis()));
   }
 
   private void returnLeadershipIfStable(Set<Integer> currentNodeIds, long nowMillis) {

@@ -43,6 +43,10 @@ final class LeaderSession {
     return term;
   }
 
+  boolean hasRequests() {
+    return !appendFutures.isEmpty() || !confirmationFutures.isEmpty();
+  }
+
   CompletableFuture<Void> append(ByteString payload) {
     return appendEntry(Entry.newBuilder().setPayload(payload));
   }

@@ -22,6 +22,7 @@ final class LogLatencyMeter {
   private long totalMillis;
   private int sampleCount;
   private volatile int latencyMillis;
+  private volatile int lastLatencyMillis;
 
   static boolean isMuchSlower(int latencyMillis, int otherLatencyMillis) {
     return latencyMillis >= (long) MIN_SLOWDOWN_FACTOR * otherLatencyMillis
@@ -30,6 +31,11 @@ final class LogLatencyMeter {
 
   int getLatencyMillis() {
     return latencyMillis;
+  }
+
+  /** Returns the mean of the last second with writes. */
+  int getLastLatencyMillis() {
+    return lastLatencyMillis;
   }
 
   /**
@@ -41,7 +47,8 @@ final class LogLatencyMeter {
     }
     totalMillis += durableMillis - queuedMillis;
     if (durableMillis - intervalStartMillis >= INTERVAL_MILLIS) {
-      meanMillisByInterval[intervalIndex] = (int) (totalMillis / sampleCount);
+      lastLatencyMillis = (int) (totalMillis / sampleCount);
+      meanMillisByInterval[intervalIndex] = lastLatencyMillis;
       intervalIndex = (intervalIndex + 1) % INTERVAL_COUNT;
       intervalStartMillis = durableMillis;
       totalMillis = 0;

@@ -27,7 +27,6 @@ import io.nomadtree.server.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +48,6 @@ import org.jspecify.annotations.Nullable;
 final class RaftDriver {
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 4096;
 
-  private static final Comparator<FollowerTracker> BY_DESCENDING_MATCH_INDEX =
-      Comparator.comparingLong(FollowerTracker::getMatchIndex).reversed();
-
   private record Outgoing(int targetNodeId, RaftMessage message) {}
 
   private record Incoming(int senderNodeId, ReplicaMessage message) {}
@@ -64,12 +60,10 @@ final class RaftDriver {
   private final RaftState state;
   private final ElectionGuard elections;
   private final RaftMembers members;
+  private final StandbySelector standbys;
   private final Deque<Outgoing> outbox = new ArrayDeque<>();
   private final List<Incoming> deferredAcks = new ArrayList<>();
   private final Map<Integer, FollowerTracker> followers = new TreeMap<>();
-
-  /** The followers that vote, most advanced first. Among equals, the order is kept. */
-  private final List<FollowerTracker> rankedVoters = new ArrayList<>();
 
   private int leaderTerm;
   private long termStartIndex;
@@ -106,6 +100,7 @@ final class RaftDriver {
     state = node.state();
     elections = new ElectionGuard(context, membership, rejoin, node, timers);
     members = new RaftMembers(context.nodeId(), membership, node);
+    standbys = new StandbySelector(state, scheduler);
     node.start().join();
   }
 
@@ -146,9 +141,17 @@ final class RaftDriver {
     return storage.pollCommittedEntry();
   }
 
+  boolean hasApplyBatch() {
+    return storage.hasApplyBatch();
+  }
+
+  boolean isTransferringLeadership() {
+    return state.leadershipTransferState() != null;
+  }
+
   /** Returns how many entries the leader can append now. */
   long getAppendCapacity() {
-    return state.leadershipTransferState() != null
+    return isTransferringLeadership()
         ? 0
         : MAX_UNCOMMITTED_ENTRY_COUNT - (log.getLast().getIndex() - state.commitIndex());
   }
@@ -168,7 +171,7 @@ final class RaftDriver {
   /** Suspends appends until the leadership ends or the heartbeat timeout passes. */
   CompletableFuture<?> transferLeadership(int targetNodeId) {
     successorNodeId = targetNodeId;
-    selectStandbys();
+    standbys.selectStandbys(/* allowsStandbys= */ false);
     return node.transferLeadership(new Endpoint(targetNodeId));
   }
 
@@ -183,19 +186,21 @@ final class RaftDriver {
     }
   }
 
-  /** MicroRaft's own check also counts the responses of learners. */
-  void stepDownIfQuorumIsSilent() {
-    long responsiveCount =
-        rankedVoters.stream()
-            .filter(voter -> voter.getMillisSinceResponse() < RaftTimers.HEARTBEAT_TIMEOUT_MILLIS)
-            .count();
-    if (leaderTerm != 0 && responsiveCount < countNeededFollowers()) {
+  /** Sends a leader's heartbeats, or checks a follower's leader. */
+  void tick() {
+    followers.values().forEach(FollowerTracker::requestHeartbeat);
+    timers.runPeriodicTasks();
+    if (leaderTerm != 0 && standbys.isQuorumSilent()) {
       stepDown();
     }
   }
 
-  private int countNeededFollowers() {
-    return state.logReplicationQuorumSize() - (state.isVotingMember(state.localEndpoint()) ? 1 : 0);
+  void recordLeaderHeartbeat() {
+    node.leaderHeartbeatReceived();
+  }
+
+  RaftTimers getTimers() {
+    return timers;
   }
 
   ElectionGuard getElections() {
@@ -257,12 +262,12 @@ final class RaftDriver {
       triggerElectionIfCurrent();
     }
     log.setCommitIndex(state.commitIndex());
-    // The disk works while the messages are encoded.
     log.submit();
     while (!outbox.isEmpty()) {
       Outgoing outgoing = outbox.remove();
       send(outgoing.targetNodeId, outgoing.message);
     }
+    standbys.updateStallTimer();
   }
 
   /**
@@ -290,7 +295,7 @@ final class RaftDriver {
   private void triggerElectionIfCurrent() {
     FollowerTracker successor = followers.get(successorNodeId);
     long lastIndex = log.getLast().getIndex();
-    if (successor == null || state.leadershipTransferState() == null) {
+    if (successor == null || !isTransferringLeadership()) {
       successorNodeId = 0;
     } else if (state.commitIndex() == lastIndex && successor.getMatchIndex() == lastIndex) {
       context.send(
@@ -309,7 +314,7 @@ final class RaftDriver {
       haveFollowersChanged = true;
       leaderTerm = getLeaderTerm();
       followers.clear();
-      rankedVoters.clear();
+      standbys.setVoters(List.of());
       if (leaderTerm != 0) {
         // MicroRaft counts its own copy of the term's first entry only after sending it from the
         // heap, which never happens if FollowerTracker sends it from the disk.
@@ -324,23 +329,11 @@ final class RaftDriver {
         followers.computeIfAbsent(
             nodeId, _ -> new FollowerTracker(context, log, node, nodeId, termStartIndex));
       }
-      rankedVoters.clear();
-      followers.forEach(
-          (nodeId, follower) -> {
-            follower.setStandby(false);
-            if (state.isVotingMember(new Endpoint(nodeId))) {
-              rankedVoters.add(follower);
-            }
-          });
-    }
-  }
-
-  /** A standby that overtakes another follower takes its place in the majority. */
-  private void selectStandbys() {
-    rankedVoters.sort(BY_DESCENDING_MATCH_INDEX);
-    int neededCount = countNeededFollowers();
-    for (int i = 0; i < rankedVoters.size(); i++) {
-      rankedVoters.get(i).setStandby(i >= neededCount && successorNodeId == 0);
+      followers.values().forEach(follower -> follower.setStandby(false));
+      standbys.setVoters(
+          followers.values().stream()
+              .filter(follower -> state.isVotingMember(new Endpoint(follower.getNodeId())))
+              .toList());
     }
   }
 
@@ -352,7 +345,7 @@ final class RaftDriver {
       }
       deliver(ack.senderNodeId, ack.message);
       follower.onAck(ack.message.getAppendAck());
-      selectStandbys();
+      standbys.selectStandbys(/* allowsStandbys= */ successorNodeId == 0);
       // MicroRaft omits this if the ack advances the match index but not the commit index.
       node.tryRunQueries();
     }
@@ -390,7 +383,8 @@ final class RaftDriver {
         ReplicaMessage.Builder ack = MessageCodec.encode(message);
         ack.getAppendAckBuilder()
             .setIsWarmingUp(context.environment().isWarmingUp())
-            .setLogLatencyMillis(log.getLatencyMillis());
+            .setLogLatencyMillis(log.getLatencyMeter().getLatencyMillis())
+            .setLastLogLatencyMillis(log.getLatencyMeter().getLastLatencyMillis());
         sendWhenDurable(targetNodeId, ack);
       }
       case PreVoteRequest _ when !elections.canCampaign() -> {}
@@ -422,6 +416,7 @@ final class RaftDriver {
 
   void stop() {
     timers.stop();
+    standbys.cancelStallTimer();
   }
 
   private final class OutboxTransport implements Transport {

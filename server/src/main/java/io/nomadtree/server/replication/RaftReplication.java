@@ -29,6 +29,7 @@ public final class RaftReplication implements Replication {
   private final ReplicationOptions options;
   private final SharedLog sharedLog;
   private final SnapshotThrottle snapshotThrottle;
+  private final NodeHeartbeat heartbeat;
 
   /**
    * The groups whose store this process has copied, and that have never run here. Guarded by {@code
@@ -62,6 +63,8 @@ public final class RaftReplication implements Replication {
     this.options = options;
     snapshotThrottle = new SnapshotThrottle(options.snapshotBytesPerSecond());
     sharedLog = new SharedLog(environment, engine, marker);
+    heartbeat = new NodeHeartbeat(environment, transport, replicasByGroupId);
+    heartbeat.scheduleTick();
     transport.setReceiver(Transport.Channel.RAFT, new Router());
     transport.setReceiver(Transport.Channel.SNAPSHOT, new Router());
   }
@@ -97,7 +100,7 @@ public final class RaftReplication implements Replication {
 
   /** Returns how long recent log writes took to become durable. */
   public int getLogLatencyMillis() {
-    return sharedLog.getLatencyMillis();
+    return sharedLog.getLatencyMeter().getLatencyMillis();
   }
 
   private synchronized void fork(StateStore source, int groupId, boolean isFirstReplica) {
@@ -141,7 +144,10 @@ public final class RaftReplication implements Replication {
       try {
         ReplicaMessage message = Records.parse(ReplicaMessage.parser(), encoded);
         Replica replica = replicasByGroupId.get(message.getGroupId());
-        if (replica != null && message.getBodyCase() != ReplicaMessage.BodyCase.BODY_NOT_SET) {
+        if (message.hasIdleGroups()) {
+          heartbeat.handleIdleGroups(senderNodeId, message.getIdleGroups());
+        } else if (replica != null
+            && message.getBodyCase() != ReplicaMessage.BodyCase.BODY_NOT_SET) {
           replica.onMessage(senderNodeId, message);
         }
       } catch (InvalidProtocolBufferException e) {

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * empty and only evict entries from that cache.
  */
 final class RaftStorage implements RaftStore, StateMachine {
+  private static final int APPLY_BATCH_BYTES = 128 << 10;
+
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
@@ -40,6 +42,9 @@ final class RaftStorage implements RaftStore, StateMachine {
   private final RaftGroupMembersView members;
   private final Deque<Entry> committedEntries = new ArrayDeque<>();
   private long cachedBytes;
+
+  /** Of the entries that were committed since the last poll. */
+  private long unappliedBytes;
 
   RaftStorage(
       ReplicaContext context,
@@ -93,13 +98,21 @@ final class RaftStorage implements RaftStore, StateMachine {
   }
 
   @Nullable Entry pollCommittedEntry() {
+    unappliedBytes = 0;
     return committedEntries.poll();
+  }
+
+  /** Returns whether the committed entries should not wait for more. */
+  boolean hasApplyBatch() {
+    return unappliedBytes >= APPLY_BATCH_BYTES;
   }
 
   @Override
   public Object runOperation(long index, Object operation) {
     Entry entry = (Entry) operation;
     committedEntries.add(entry);
+    unappliedBytes +=
+        ControlEntries.isControlEntry(entry) ? APPLY_BATCH_BYTES : entry.getSerializedSize();
     cachedBytes += entry.getPayload().size();
     // Evicting at each multiple of heapLogEntryCount preempts MicroRaft's own snapshot, which can
     // move the head of its ring buffer back over entries that were evicted before.

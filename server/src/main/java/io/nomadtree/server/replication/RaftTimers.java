@@ -1,6 +1,8 @@
 package io.nomadtree.server.replication;
 
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.nomadtree.server.runtime.Environment;
@@ -9,6 +11,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +30,19 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
   /** Failed elections double the timeout, so that they also succeed with a slow disk. */
   private static final int MAX_ELECTION_BACKOFF_EXPONENT = 4;
 
+  /** MicroRaft counts its back-off in rounds of 250 ms of its own time. */
+  private static final int BACKOFF_ROUNDS_PER_TICK = 4;
+
   private final Environment environment;
   private final Scheduler scheduler;
   private final Runnable onElectionTimeout;
   private final long startMillis;
   private long originMillis;
   private Scheduler.@Nullable Timer electionTimer;
+  private @Nullable Runnable heartbeatTask;
+  private @Nullable Runnable backoffTask;
+  private boolean isClockPaused;
+  private long pauseMillis;
   private int electionCount;
   private boolean isStopped;
 
@@ -51,7 +61,8 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
 
   @Override
   public long millis() {
-    return (environment.getMonotonicMillis() - originMillis) * TIME_SCALE;
+    return ((isClockPaused ? pauseMillis : environment.getMonotonicMillis()) - originMillis)
+        * TIME_SCALE;
   }
 
   @Override
@@ -62,6 +73,27 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
   /** Advances the clock, so that a follower considers its leader failed. */
   void expireHeartbeatTimeout() {
     originMillis -= HEARTBEAT_TIMEOUT_MILLIS;
+  }
+
+  void pauseClock() {
+    isClockPaused = true;
+    pauseMillis = environment.getMonotonicMillis();
+  }
+
+  /** Only {@code elapsedMillis} of the pause count toward MicroRaft's timeouts. */
+  void resumeClock(long elapsedMillis) {
+    isClockPaused = false;
+    originMillis += environment.getMonotonicMillis() - pauseMillis - elapsedMillis;
+  }
+
+  /** Runs MicroRaft's periodic tasks. Call it once in each heartbeat period. */
+  void runPeriodicTasks() {
+    for (int i = 0; i < BACKOFF_ROUNDS_PER_TICK && backoffTask != null; i++) {
+      Runnable task = backoffTask;
+      backoffTask = null;
+      execute(task);
+    }
+    execute(Objects.requireNonNull(heartbeatTask));
   }
 
   void resetElectionBackoff() {
@@ -88,7 +120,11 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long delayMillis = unit.toMillis(delay) / TIME_SCALE;
-    if (task instanceof LeaderElectionTimeoutTask) {
+    if (task instanceof HeartbeatTask) {
+      heartbeatTask = task;
+    } else if (task instanceof LeaderBackoffResetTask) {
+      backoffTask = task;
+    } else if (task instanceof LeaderElectionTimeoutTask) {
       int exponent = Math.min(electionCount++, MAX_ELECTION_BACKOFF_EXPONENT);
       replaceElectionTimer(onElectionTimeout, delayMillis << exponent);
     } else if (task instanceof PreVoteTimeoutTask) {

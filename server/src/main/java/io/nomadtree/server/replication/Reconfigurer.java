@@ -75,6 +75,14 @@ final class Reconfigurer {
     }
   }
 
+  boolean isSettled() {
+    GroupPlacement placement = membership.getPlacement();
+    GroupConfiguration configuration = membership.getCommitted();
+    return placement.getTargetVersion() == configuration.getTargetVersion()
+        && Set.copyOf(placement.getTargetNodeIdsList())
+            .equals(Set.copyOf(configuration.getVoterNodeIdsList()));
+  }
+
   private void propose(LeaderSession session, List<Integer> voters, Set<Integer> currentNodeIds) {
     if (voters.stream().filter(currentNodeIds::contains).count() > voters.size() / 2) {
       LOGGER.info("Group {}: changing the voters to {}", context.groupId(), voters);

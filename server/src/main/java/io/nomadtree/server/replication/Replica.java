@@ -3,6 +3,7 @@ package io.nomadtree.server.replication;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.replication.proto.Entry;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.replication.proto.IdleGroup;
 import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.replication.proto.SnapshotChunk;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica implements ReplicatedLog {
   private static final int MAX_ENTRY_BYTES = 48 << 20;
-  private static final long TICK_MILLIS = 100;
+  private static final long DELETE_RETRY_MILLIS = 100;
   private static final long RESIGNATION_TIMEOUT_MILLIS = 500;
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
@@ -42,6 +43,8 @@ final class Replica implements ReplicatedLog {
   private @Nullable ActiveReplica active;
   private GroupPlacement placement;
   private boolean isStopping;
+  private volatile boolean isTickPending;
+  private volatile @Nullable IdlePeriod idlePeriod;
   private volatile LogStatus status = new LogStatus(0, 0, 0, 0, "the recovery of its store", null);
 
   Replica(
@@ -97,7 +100,7 @@ final class Replica implements ReplicatedLog {
 
   private CompletableFuture<Void> callSession(
       long term, Function<LeaderSession, CompletableFuture<Void>> request) {
-    LeaderSession session = active == null ? null : active.getSession(term);
+    LeaderSession session = active == null ? null : active.prepareRequest(term);
     return session == null
         ? CompletableFuture.failedFuture(ActiveReplica.createNotLeaderException(context, term))
         : request.apply(session);
@@ -116,7 +119,6 @@ final class Replica implements ReplicatedLog {
             log.markVerified(LogPositions.START);
           }
           activate(stores.openLatestStore(), () -> {});
-          tick();
         });
   }
 
@@ -124,6 +126,28 @@ final class Replica implements ReplicatedLog {
     if (senderNodeId != context.nodeId()) {
       scheduler.execute(() -> handle(senderNodeId, message));
     }
+  }
+
+  void requestTick() {
+    isTickPending = true;
+    scheduler.execute(this::tick);
+  }
+
+  boolean isTickPending() {
+    return isTickPending;
+  }
+
+  @Nullable IdlePeriod getIdlePeriod() {
+    return idlePeriod;
+  }
+
+  void onIdleLeader(int senderNodeId, IdleGroup group) {
+    scheduler.execute(
+        () -> {
+          if (active != null) {
+            active.followIdleLeader(senderNodeId, group);
+          }
+        });
   }
 
   void onDisconnect(int peerNodeId) {
@@ -185,7 +209,7 @@ final class Replica implements ReplicatedLog {
   private void deleteOnceActive(CompletableFuture<Void> deleted) {
     StateStore current = state;
     if (current == null) {
-      scheduler.schedule(() -> deleteOnceActive(deleted), TICK_MILLIS);
+      scheduler.schedule(() -> deleteOnceActive(deleted), DELETE_RETRY_MILLIS);
       return;
     }
     isStopping = true;
@@ -217,10 +241,10 @@ final class Replica implements ReplicatedLog {
   }
 
   private void tick() {
+    isTickPending = false;
     if (isStopping) {
       return;
     }
-    scheduler.schedule(this::tick, TICK_MILLIS);
     if (state != null && state.isCorrupt()) {
       replaceStore(state, "it is corrupt");
     } else if (active != null) {
@@ -331,6 +355,7 @@ final class Replica implements ReplicatedLog {
   }
 
   private void publishStatus() {
+    idlePeriod = active == null ? null : active.getIdlePeriod();
     status =
         active == null || state == null
             ? new LogStatus(

@@ -77,9 +77,8 @@ final class ReplicaLog {
     return durableIndex;
   }
 
-  /** See {@link LogLatencyMeter}. */
-  int getLatencyMillis() {
-    return sharedLog.getLatencyMillis();
+  LogLatencyMeter getLatencyMeter() {
+    return sharedLog.getLatencyMeter();
   }
 
   /** Reads an entry after the base and up to the durable index. */

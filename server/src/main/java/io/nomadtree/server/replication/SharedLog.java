@@ -86,8 +86,8 @@ final class SharedLog {
     return epoch;
   }
 
-  int getLatencyMillis() {
-    return latencyMeter.getLatencyMillis();
+  LogLatencyMeter getLatencyMeter() {
+    return latencyMeter;
   }
 
   long getRollbackEpoch() {

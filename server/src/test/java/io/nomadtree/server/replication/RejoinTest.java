@@ -190,7 +190,13 @@ class RejoinTest {
       cluster.commitEntries(1);
       simulation.runFor(50);
     }
+    // The snapshot has ended by now. A follower applies an entry within two heartbeat periods.
+    assertThat(cluster.getReplica(3).getEntryCount()).isGreaterThanOrEqualTo(406);
+    long snapshotMessageCount = simulation.getNetwork().getMessageCount(Channel.SNAPSHOT);
+    simulation.runFor(200);
     assertThat(cluster.getReplica(3).getEntryCount()).isEqualTo(410);
+    assertThat(simulation.getNetwork().getMessageCount(Channel.SNAPSHOT))
+        .isEqualTo(snapshotMessageCount);
   }
 
   @ParameterizedTest

@@ -61,6 +61,32 @@ class StreamingTest {
     cluster.awaitConvergence();
   }
 
+  @Test
+  void sendsNoSeparateCommitIndexBetweenSparseEntries() {
+    long previousCount = simulation.getNetwork().getMessageCount(Transport.Channel.RAFT);
+
+    for (int i = 0; i < 100; i++) {
+      cluster.commitEntries(1);
+      simulation.runFor(40);
+    }
+
+    // An append and an ack for each entry, and for each of about 42 heartbeats of the standby.
+    assertThat(simulation.getNetwork().getMessageCount(Transport.Channel.RAFT) - previousCount)
+        .isLessThan(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void confirmsWithTheOtherFollowerAfterOneStall(int nodeId) {
+    simulation.getNode(nodeId).pause();
+
+    for (int i = 0; i < 10; i++) {
+      long startMillis = simulation.getNowMillis();
+      assertThat(simulation.await(leader.confirmLeadership(), TIMEOUT_MILLIS)).isTrue();
+      assertThat(simulation.getNowMillis() - startMillis).isLessThan(i == 0 ? 45 : 10);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void waitsOnlyOnceAndBrieflyWhenAFollowerStalls(int nodeId) {
