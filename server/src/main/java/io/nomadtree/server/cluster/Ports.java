@@ -47,7 +47,8 @@ public final class Ports {
       List<String> hosts, int basePort, int shardCount, int replicaCount) {
     List<Member> members = assignPorts(hosts, basePort);
     return new ClusterLayout(
-        UUID.randomUUID().toString(), shardCount, Math.min(replicaCount, hosts.size()), members);
+            UUID.randomUUID().toString(), shardCount, Math.min(replicaCount, hosts.size()), members)
+        .withNewCopysets();
   }
 
   /** Returns a random base port at which {@code nodeCount} nodes can listen on loopback now. */

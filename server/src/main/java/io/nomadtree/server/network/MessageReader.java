@@ -44,7 +44,7 @@ final class MessageReader {
   /** Returns whether {@code target} is full. */
   static boolean fillBuffer(ByteBuffer target, ByteBuffer input) {
     int length = Math.min(target.remaining(), input.remaining());
-    input.get(target.array(), target.position(), length);
+    input.get(target.array(), target.arrayOffset() + target.position(), length);
     return !target.position(target.position() + length).hasRemaining();
   }
 }

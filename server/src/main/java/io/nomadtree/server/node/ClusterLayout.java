@@ -5,6 +5,7 @@ import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.topology.ClusterMaps;
+import io.nomadtree.server.topology.Copysets;
 import io.nomadtree.server.topology.MapEdits;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +24,15 @@ import org.jspecify.annotations.Nullable;
  * @param id distinguishes this cluster's data directories from those of others
  * @param replicaCount the replicas of each shard; at most the number of nodes
  * @param nodes with the IDs 1, 2, and so on, in this order
+ * @param copysets a partition of the node IDs, within which the first replicas are placed; null for
+ *     one set of all nodes
  */
-public record ClusterLayout(String id, int shardCount, int replicaCount, List<Member> nodes) {
+public record ClusterLayout(
+    String id,
+    int shardCount,
+    int replicaCount,
+    List<Member> nodes,
+    @Nullable List<List<Integer>> copysets) {
   private static final int MAX_PORT = 65_535;
 
   /** One node. Devices use {@code apiPort}, and other nodes {@code peerPort}. */
@@ -84,6 +93,21 @@ public record ClusterLayout(String id, int shardCount, int replicaCount, List<Me
       }
     }
     nodes = List.copyOf(nodes);
+    if (copysets != null) {
+      checkCopysets(copysets, nodes.size(), replicaCount);
+    }
+  }
+
+  public ClusterLayout(String id, int shardCount, int replicaCount, List<Member> nodes) {
+    this(id, shardCount, replicaCount, nodes, null);
+  }
+
+  /** Chooses the copysets from the nodes and their zones. It is only for a cluster without data. */
+  public ClusterLayout withNewCopysets() {
+    List<List<Integer>> divided =
+        Copysets.divideNodes(nodes.stream().map(Member::toNode).toList(), replicaCount);
+    return new ClusterLayout(
+        id, shardCount, replicaCount, nodes, divided.size() == 1 ? null : divided);
   }
 
   public Member findMember(int nodeId) {
@@ -91,22 +115,27 @@ public record ClusterLayout(String id, int shardCount, int replicaCount, List<Me
     return nodes.get(nodeId - 1);
   }
 
-  /** {@code zones} has one entry for each node. */
+  /** {@code zones} has one entry for each node. It is only for a cluster without data. */
   public ClusterLayout withZones(List<String> zones) {
     if (zones.size() != nodes.size()) {
       throw new IllegalArgumentException(
           "%d zones are given for %d nodes".formatted(zones.size(), nodes.size()));
     }
     return new ClusterLayout(
-        id,
-        shardCount,
-        replicaCount,
-        nodes.stream()
-            .map(
-                node ->
-                    new Member(
-                        node.id, node.host, node.apiPort, node.peerPort, zones.get(node.id - 1)))
-            .toList());
+            id,
+            shardCount,
+            replicaCount,
+            nodes.stream()
+                .map(
+                    node ->
+                        new Member(
+                            node.id,
+                            node.host,
+                            node.apiPort,
+                            node.peerPort,
+                            zones.get(node.id - 1)))
+                .toList())
+        .withNewCopysets();
   }
 
   public List<Integer> listNodeIds() {
@@ -115,7 +144,10 @@ public record ClusterLayout(String id, int shardCount, int replicaCount, List<Me
 
   public ClusterMap createFoundingMap() {
     return ClusterMaps.createFoundingMap(
-        nodes.stream().map(Member::toNode).toList(), shardCount, replicaCount);
+        nodes.stream().map(Member::toNode).toList(),
+        Objects.requireNonNullElse(copysets, List.of(listNodeIds())),
+        shardCount,
+        replicaCount);
   }
 
   /** Returns the name of a node's sync marker, which stays the same when its disk is replaced. */
@@ -131,7 +163,19 @@ public record ClusterLayout(String id, int shardCount, int replicaCount, List<Me
   /** Returns the values that determine the founding map, and that all nodes must agree on. */
   String formatIdentity() {
     return "cluster %s with %d nodes, %d shards and %d replicas"
-        .formatted(id, nodes.size(), shardCount, replicaCount);
+            .formatted(id, nodes.size(), shardCount, replicaCount)
+        + (copysets == null ? "" : " in the copysets " + copysets);
+  }
+
+  private static void checkCopysets(List<List<Integer>> copysets, int nodeCount, int replicaCount) {
+    if (copysets.stream().anyMatch(copyset -> copyset == null || copyset.size() < replicaCount)
+        || copysets.stream().mapToInt(List::size).sum() != nodeCount
+        || !IntStream.rangeClosed(1, nodeCount)
+            .allMatch(nodeId -> copysets.stream().anyMatch(copyset -> copyset.contains(nodeId)))) {
+      throw new IllegalArgumentException(
+          "copysets=%s must have each node ID from 1 to %d once, and at least replicaCount=%d in a set"
+              .formatted(copysets, nodeCount, replicaCount));
+    }
   }
 
   private static void checkRange(String name, int value, int maximum) {

@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
  * #advance} after every task.
  */
 final class ActiveReplica {
-  static final boolean LAZY = !Boolean.getBoolean("net.eager");
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveReplica.class);
 
   /** A leader without requests becomes idle after this many ticks. */
@@ -268,7 +267,7 @@ final class ActiveReplica {
       session.submitRequests();
     }
     raft.exchangeMessages();
-    if (supervisor != null || raft.hasApplyBatch() || !LAZY) {
+    if (supervisor != null || raft.hasApplyBatch()) {
       applyCommittedEntries(raft);
     }
     if (session != null) {

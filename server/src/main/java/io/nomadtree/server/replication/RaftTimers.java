@@ -120,20 +120,20 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long delayMillis = unit.toMillis(delay) / TIME_SCALE;
-    if (task instanceof HeartbeatTask) {
-      heartbeatTask = task;
-    } else if (task instanceof LeaderBackoffResetTask) {
-      backoffTask = task;
-    } else if (task instanceof LeaderElectionTimeoutTask) {
-      int exponent = Math.min(electionCount++, MAX_ELECTION_BACKOFF_EXPONENT);
-      replaceElectionTimer(onElectionTimeout, delayMillis << exponent);
-    } else if (task instanceof PreVoteTimeoutTask) {
-      // The other replicas of a new group start a moment later, and miss the first requests.
-      long ageMillis = environment.getMonotonicMillis() - startMillis;
-      replaceElectionTimer(
-          task, Math.min(delayMillis, MIN_PRE_VOTE_TIMEOUT_MILLIS + ageMillis / 4));
-    } else {
-      scheduleWithJitter(task, delayMillis);
+    switch (task) {
+      case HeartbeatTask _ -> heartbeatTask = task;
+      case LeaderBackoffResetTask _ -> backoffTask = task;
+      case LeaderElectionTimeoutTask _ -> {
+        int exponent = Math.min(electionCount++, MAX_ELECTION_BACKOFF_EXPONENT);
+        replaceElectionTimer(onElectionTimeout, delayMillis << exponent);
+      }
+      case PreVoteTimeoutTask _ -> {
+        // The other replicas of a new group start a moment later, and miss the first requests.
+        long ageMillis = environment.getMonotonicMillis() - startMillis;
+        replaceElectionTimer(
+            task, Math.min(delayMillis, MIN_PRE_VOTE_TIMEOUT_MILLIS + ageMillis / 4));
+      }
+      default -> scheduleWithJitter(task, delayMillis);
     }
   }
 

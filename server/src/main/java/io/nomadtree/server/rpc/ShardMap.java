@@ -2,6 +2,7 @@ package io.nomadtree.server.rpc;
 
 import io.nomadtree.core.Timestamps;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,16 +43,30 @@ public final class ShardMap {
 
   /** Divides the keys into equal ranges, and assigns replicas and leaders round-robin. */
   public static ShardMap createUniform(List<Integer> nodeIds, int shardCount, int replicaCount) {
+    return createInCopysets(List.of(nodeIds), shardCount, replicaCount);
+  }
+
+  /** As {@link #createUniform}, with all replicas of a shard in one of {@code copysets}. */
+  public static ShardMap createInCopysets(
+      List<List<Integer>> copysets, int shardCount, int replicaCount) {
+    // One placement for each node as the leader, with the sets taking turns.
+    List<List<Integer>> placements = new ArrayList<>();
+    int maxSize = copysets.stream().mapToInt(List::size).max().orElseThrow();
+    for (int leaderIndex = 0; leaderIndex < maxSize; leaderIndex++) {
+      for (List<Integer> copyset : copysets) {
+        if (leaderIndex < copyset.size()) {
+          List<Integer> rotated = new ArrayList<>(copyset);
+          Collections.rotate(rotated, -leaderIndex);
+          placements.add(rotated.stream().limit(replicaCount).toList());
+        }
+      }
+    }
     // A boundary has zero low bits, so that it never separates `near` partitions.
     IntToLongFunction getBoundary = index -> (((long) index << 32) / shardCount) << 32;
     List<Shard> shards = new ArrayList<>();
     for (int i = 0; i < shardCount; i++) {
-      List<Integer> replicas = new ArrayList<>();
-      for (int offset = 0; offset < Math.min(replicaCount, nodeIds.size()); offset++) {
-        replicas.add(nodeIds.get((i + offset) % nodeIds.size()));
-      }
       KeyRange range = new KeyRange(getBoundary.applyAsLong(i), getBoundary.applyAsLong(i + 1) - 1);
-      shards.add(new Shard(i + 1, range, List.copyOf(replicas), null));
+      shards.add(new Shard(i + 1, range, placements.get(i % placements.size()), null));
     }
     return new ShardMap(shards);
   }

@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkerPool {
   /** A shorter wait is cheaper than a wake-up. */
-  static final long SHORT_NANOS = Long.getLong("net.short", 300) * 1000;
+  static final long SHORT_NANOS = 300_000;
 
-  static final int BUSY = Integer.getInteger("net.busy", 4);
+  /** With this many busy workers, a task may wait that many times longer. */
+  private static final int MAX_WAIT_FACTOR = 4;
 
   static final long CHECK_PERIOD_NANOS = 10_000_000;
 
@@ -300,7 +301,8 @@ final class WorkerPool {
    */
   @SuppressWarnings("ReferenceEquality")
   private double estimateCapacity(@Nullable Worker submitter, long nowNanos) {
-    double soonNanos = (double) SHORT_NANOS * Math.clamp(activeWorkers.size() - 1, 1, BUSY);
+    double soonNanos =
+        (double) SHORT_NANOS * Math.clamp(activeWorkers.size() - 1, 1, MAX_WAIT_FACTOR);
     double capacity = 0;
     for (Worker worker : activeWorkers) {
       long elapsedNanos = nowNanos - worker.stepStartNanos;

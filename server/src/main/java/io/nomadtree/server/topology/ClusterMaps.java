@@ -38,13 +38,18 @@ public final class ClusterMaps {
 
   private ClusterMaps() {}
 
-  /** Returns version 0, which every node derives from its configuration. */
+  /** Returns version 0 for a cluster whose nodes are all in one copyset. */
   public static ClusterMap createFoundingMap(
       List<ClusterNode> nodes, int shardCount, int replicaCount) {
+    return createFoundingMap(
+        nodes, List.of(nodes.stream().map(ClusterNode::getId).toList()), shardCount, replicaCount);
+  }
+
+  /** Returns version 0, which every node derives from its configuration. */
+  public static ClusterMap createFoundingMap(
+      List<ClusterNode> nodes, List<List<Integer>> copysets, int shardCount, int replicaCount) {
     List<ShardMap.Shard> shards =
-        ShardMap.createUniform(
-                nodes.stream().map(ClusterNode::getId).toList(), shardCount, replicaCount)
-            .shards();
+        ShardMap.createInCopysets(copysets, shardCount, replicaCount).shards();
     List<Integer> firstNodeIds = shards.getFirst().nodeIds();
     ClusterMap.Builder map =
         ClusterMap.newBuilder()

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,8 +16,9 @@ import java.util.function.IntPredicate;
 /**
  * Chooses the target nodes of shards, in one pass over a map. In the order of priority, it replaces
  * replicas on dead and draining nodes, reaches the replica count, spreads each shard over zones,
- * evens out the replicas of nodes, and evens out their leaders. Every move lowers one of these
- * measures without raising an earlier one, so a cluster that does not change comes to rest.
+ * evens out the replicas of nodes, by {@link Copysets} where it can, and evens out their leaders.
+ * Every move lowers one of these measures without raising an earlier one, so a cluster that does
+ * not change comes to rest.
  */
 final class PlacementPlanner {
   /** How many snapshots one node receives at a time. */
@@ -65,7 +67,7 @@ final class PlacementPlanner {
     shards.forEach(this::adjustReplicaCount);
     if (map.getSettings().getBalances()) {
       shards.forEach(this::spreadOverZones);
-      balanceReplicas(shards);
+      balanceReplicas(shards, fillCopysets(shards));
       if (evensLeaderCounts && ClusterMaps.isSettled(map.build())) {
         new LeaderBalancer(map, usableNodeIds).balance();
       }
@@ -116,18 +118,113 @@ final class PlacementPlanner {
     }
   }
 
-  /** Each node in turn, the emptiest first, takes a replica from the fullest node that it can. */
-  private void balanceReplicas(List<ClusterShard.Builder> shards) {
+  /** Moves shards to the emptier copysets, and returns the nodes that await more such moves. */
+  private Set<Integer> fillCopysets(List<ClusterShard.Builder> shards) {
+    Set<Integer> fillingNodeIds = new HashSet<>();
     int maxCount = Arrays.stream(replicaCounts).max().orElse(0);
+    if (usableNodeIds.stream().allMatch(nodeId -> replicaCounts[nodeId] + 2 > maxCount)) {
+      return fillingNodeIds;
+    }
+    for (List<Integer> copyset : Copysets.findCopysets(map)) {
+      if (usableNodeIds.containsAll(copyset)) {
+        findShardFor(copyset, shards)
+            .ifPresent(
+                shard -> {
+                  fillingNodeIds.addAll(copyset);
+                  moveIfNodesAreReady(shard, copyset);
+                });
+      }
+    }
+    return fillingNodeIds;
+  }
+
+  /** Prefers the shard that needs the fewest new replicas, and then that of the fullest nodes. */
+  private Optional<ClusterShard.Builder> findShardFor(
+      List<Integer> copyset, List<ClusterShard.Builder> shards) {
+    return shards.stream()
+        .filter(
+            shard ->
+                shard.getId() != ClusterMaps.METADATA_GROUP_ID
+                    && shard.getTargetNodeIdsCount() == copyset.size()
+                    && computeSurplus(shard, copyset) >= 2
+                    && canRebalance(shard)
+                    && countZoneClashes(copyset) <= countZoneClashes(shard.getTargetNodeIdsList()))
+        .min(
+            Comparator.comparingInt(
+                    (ClusterShard.Builder shard) ->
+                        subtract(copyset, shard.getTargetNodeIdsList()).size())
+                .thenComparingInt(shard -> -computeSurplus(shard, copyset)));
+  }
+
+  /**
+   * Returns by how much each node that would lose the shard exceeds each that would gain it, or 0
+   * if one of them would move away from the mean.
+   */
+  private int computeSurplus(ClusterShard.Builder shard, List<Integer> copyset) {
+    List<Integer> targets = shard.getTargetNodeIdsList();
+    int sourceCount =
+        subtract(targets, copyset).stream().mapToInt(id -> replicaCounts[id]).min().orElse(0);
+    int destinationCount =
+        subtract(copyset, targets).stream().mapToInt(id -> replicaCounts[id]).max().orElse(0);
+    double meanCount = computeMeanCount();
+    return destinationCount < meanCount && meanCount < sourceCount
+        ? sourceCount - destinationCount
+        : 0;
+  }
+
+  private double computeMeanCount() {
+    return (map.getShardsCount() - 1.0)
+        * map.getSettings().getReplicaCount()
+        / usableNodeIds.size();
+  }
+
+  private void moveIfNodesAreReady(ClusterShard.Builder shard, List<Integer> copyset) {
+    List<Integer> destinations = subtract(copyset, shard.getTargetNodeIdsList());
+    if (destinations.stream().allMatch(nodeId -> canReceive(nodeId) && !isWarmingUp.test(nodeId))) {
+      List<Integer> targets = new ArrayList<>(shard.getTargetNodeIdsList());
+      targets.retainAll(copyset);
+      // The new nodes take turns as the preferred leader, unless that stays.
+      Collections.rotate(destinations, replicaCounts[destinations.getFirst()]);
+      targets.addAll(destinations);
+      setTargets(shard, targets);
+    }
+  }
+
+  private long countZoneClashes(List<Integer> nodeIds) {
+    List<String> zones =
+        nodeIds.stream()
+            .map(nodeId -> ClusterMaps.getNode(map, nodeId).getZone())
+            .filter(zone -> !zone.isEmpty())
+            .toList();
+    return zones.stream().mapToLong(zone -> Collections.frequency(zones, zone) - 1).sum();
+  }
+
+  private static List<Integer> subtract(List<Integer> nodeIds, List<Integer> excluded) {
+    List<Integer> result = new ArrayList<>(nodeIds);
+    result.removeAll(excluded);
+    return result;
+  }
+
+  /** Each node in turn, the emptiest first, takes a replica from the fullest node that it can. */
+  private void balanceReplicas(List<ClusterShard.Builder> shards, Set<Integer> excludedNodeIds) {
+    int maxCount = Arrays.stream(replicaCounts).max().orElse(0);
+    boolean isEmptierNodeFilling = false;
     for (int destination :
         usableNodeIds.stream()
             .sorted(Comparator.comparingInt(nodeId -> replicaCounts[nodeId]))
             .toList()) {
+      // A node that passed the mean before the others reach it would give replicas away again.
+      boolean isBelowMean = replicaCounts[destination] + 1 <= computeMeanCount();
+      if (!isBelowMean && isEmptierNodeFilling) {
+        return;
+      }
       if (replicaCounts[destination] + 2 <= maxCount
+          && !excludedNodeIds.contains(destination)
           && canReceive(destination)
           && !isWarmingUp.test(destination)) {
         takeReplica(shards, destination);
       }
+      isEmptierNodeFilling |= isBelowMean && incomingMoveCounts[destination] > 0;
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,20 @@ class DataDirectoryTest {
         .hasMessageContaining("cluster other");
     assertThatThrownBy(() -> openAndClose(new ClusterLayout(layout.id(), 7, 3, layout.nodes()), 1))
         .hasMessageContainingAll("6 shards", "7 shards");
+  }
+
+  @Test
+  void rejectsOtherCopysets() throws IOException {
+    ClusterLayout large = Ports.createLayout(Collections.nCopies(6, "a"), 7400, 6, 3);
+    openAndClose(large, 1);
+
+    assertThatThrownBy(() -> openAndClose(new ClusterLayout(large.id(), 6, 3, large.nodes()), 1))
+        .hasMessageContaining("in the copysets [[1, 2, 3], [4, 5, 6]]");
+    assertThatThrownBy(
+            () ->
+                new ClusterLayout(
+                    large.id(), 6, 3, large.nodes(), List.of(List.of(1, 2, 3), List.of(3, 4, 5))))
+        .hasMessageContaining("each node ID from 1 to 6 once");
   }
 
   @Test

@@ -43,12 +43,61 @@ class PlacementPlannerTest {
     assertThat(moveCount).isLessThanOrEqualTo((newCount - oldCount) * 3 * shardCount / newCount);
   }
 
-  @Test
-  void movesFollowersFirst() {
-    found(3, 6, _ -> "");
-    addNodes(3, _ -> "");
+  @ParameterizedTest
+  @CsvSource({"3, 6, 12", "3, 48, 192", "12, 24, 96", "48, 99, 600"})
+  void growsIntoCopysetsThatSpanTheZones(int oldCount, int newCount, int shardCount) {
+    foundInCopysets(oldCount, shardCount, nodeId -> "zone-" + 3 * (nodeId - 1) / oldCount);
+    runToRest();
+    assertThat(moveCount).isZero();
 
-    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5, 6), _ -> false).plan(true);
+    addNodes(newCount - oldCount, id -> "zone-" + 3 * (id - oldCount - 1) / (newCount - oldCount));
+    runToRest();
+
+    assertThat(listVoterSets()).hasSize(newCount / 3);
+    assertThat(listVoterSets())
+        .allSatisfy(
+            voters ->
+                assertThat(voters)
+                    .map(nodeId -> ClusterMaps.getNode(map, nodeId).getZone())
+                    .doesNotHaveDuplicates());
+    assertThat(getSpread(countByNode(ClusterShard::getVoterNodeIdsList))).isLessThanOrEqualTo(1);
+    assertThat(moveCount).isLessThanOrEqualTo((newCount - oldCount) * 3 * shardCount / newCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 2", "7, 28", "8, 8", "11, 44", "100, 400"})
+  void foundsCopysetsThatNeedNoMove(int nodeCount, int shardCount) {
+    foundInCopysets(nodeCount, shardCount, _ -> "");
+
+    runToRest();
+
+    assertThat(moveCount).isZero();
+  }
+
+  @Test
+  void refillsACopysetWithTheNodeThatReplacesADeadOne() {
+    foundInCopysets(12, 48, _ -> "");
+    silentNodeIds.add(5);
+    MapEdits.markDead(map.getNodesBuilder(4));
+    runToRest();
+    int repairMoveCount = moveCount;
+
+    addNodes(1, _ -> "");
+    runToRest();
+
+    assertThat(moveCount).isLessThanOrEqualTo(2 * repairMoveCount);
+    // The balancing during the repair leaves a few shards between the sets.
+    assertThat(ClusterMaps.listDataShards(map))
+        .filteredOn(shard -> Set.of(4, 6, 13).containsAll(shard.getVoterNodeIdsList()))
+        .hasSizeGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void movesFollowersFirstToNodesThatAreNoCopyset() {
+    found(3, 6, _ -> "");
+    addNodes(2, _ -> "");
+
+    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5), _ -> false).plan(true);
 
     assertThat(map.getShardsList())
         .anyMatch(ClusterMaps::isMoving)
@@ -129,6 +178,21 @@ class PlacementPlannerTest {
         ClusterMaps.createFoundingMap(nodes, shardCount, 3).toBuilder()
             .clearNodes()
             .addAllNodes(nodes);
+  }
+
+  private void foundInCopysets(int nodeCount, int shardCount, IntFunction<String> getZone) {
+    found(nodeCount, shardCount, getZone);
+    List<ClusterNode> nodes = List.copyOf(map.getNodesList());
+    map.clearShards()
+        .addAllShards(
+            ClusterMaps.createFoundingMap(nodes, Copysets.divideNodes(nodes, 3), shardCount, 3)
+                .getShardsList());
+  }
+
+  private Set<Set<Integer>> listVoterSets() {
+    return ClusterMaps.listDataShards(map).stream()
+        .map(shard -> Set.copyOf(shard.getVoterNodeIdsList()))
+        .collect(Collectors.toSet());
   }
 
   private void addNodes(int count, IntFunction<String> getZone) {

@@ -7,9 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Faults that leave every node running, and every shard with a leader and a majority. */
@@ -59,38 +57,19 @@ final class DegradedClusterTest extends FaultTestBase {
     load.awaitProgress();
   }
 
-  /** Adds 200 ms to each sync of the node's log, until the returned process ends. */
+  /** Adds 200 ms to each fdatasync of the node, on any thread, until the returned process ends. */
   private Process delayLogSyncs(int nodeId) throws IOException {
-    String threadId = findLogThreadId(cluster.getPid(nodeId).orElseThrow());
     try {
       return new ProcessBuilder(
               "strace",
-              "--attach=" + threadId,
+              "--follow-forks",
+              "--attach=" + cluster.getPid(nodeId).orElseThrow(),
               "--trace=fdatasync",
               "--inject=fdatasync:delay_enter=200000")
           .redirectError(directory.resolve("strace.log").toFile())
           .start();
     } catch (IOException commandNotFound) {
       return abort("install the package strace");
-    }
-  }
-
-  private static String findLogThreadId(long pid) throws IOException {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
-      for (Path thread : threads.toList()) {
-        if (readThreadName(thread).contains("raft-log")) {
-          return thread.getFileName().toString();
-        }
-      }
-    }
-    throw new IOException("pid=" + pid + " has no thread named raft-log");
-  }
-
-  private static String readThreadName(Path thread) {
-    try {
-      return Files.readString(thread.resolve("comm"));
-    } catch (IOException threadHasEnded) {
-      return "";
     }
   }
 }

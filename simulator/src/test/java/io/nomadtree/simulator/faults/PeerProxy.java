@@ -82,7 +82,8 @@ final class PeerProxy implements Closeable {
               : listenersByNodeId.get(member.id()).getLocalPort();
       members.add(new Member(member.id(), member.host(), member.apiPort(), peerPort, null));
     }
-    return new ClusterLayout(layout.id(), layout.shardCount(), layout.replicaCount(), members);
+    return new ClusterLayout(
+        layout.id(), layout.shardCount(), layout.replicaCount(), members, layout.copysets());
   }
 
   DropRule dropMessages(Predicate<PeerMessage> filter) {
