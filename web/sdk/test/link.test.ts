@@ -157,3 +157,23 @@ test("syncs although one node rejects the token", async () => {
 
   expect(await rep.sync({ timeoutMillis: 200_000 })).toMatchObject({ isComplete: true });
 });
+
+test("syncs at the leader of its home shard after a restart", async () => {
+  const { openRep } = await createTree();
+  const storage = new MemoryStorage();
+  await (await openRep({}, storage)).close();
+  const hosts = new Set<string>();
+  const recordHost: typeof fetch = (input, init) => {
+    hosts.add(new URL(input instanceof Request ? input.url : input).host);
+    return fetch(input, init);
+  };
+
+  // Without the hint, each device would start at a random node.
+  for (let count = 0; count < 12; count++) {
+    const rep = await openDevice({ fetch: recordHost }, storage);
+    await syncDevice(rep);
+    await rep.close();
+  }
+  expect(inject("cluster").urls.length).toBeGreaterThan(1);
+  expect(hosts.size).toBe(1);
+});

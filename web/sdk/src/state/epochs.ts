@@ -63,6 +63,7 @@ export function advanceState(
     cursor,
     scope,
     timeCorrections: end.timeCorrections,
+    homeAddress: end.homeAddress,
     resumeToken: new Uint8Array(),
     coveredSequence: outbox.getCoveredSequence(watermark),
     epochOrigins: [...state.epochOrigins, ...newOrigins],

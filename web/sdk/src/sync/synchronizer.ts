@@ -5,6 +5,7 @@ import type { LocalState } from "../state/local-state.js";
 import { SyncState } from "../state/sync-state.js";
 import type { Call } from "./connection.js";
 import { Failover, type Endpoint, type RequestOptions } from "./failover.js";
+import { HomeRouter } from "./home-router.js";
 import { SyncSession } from "./sync-session.js";
 
 export interface SyncOptions extends RequestOptions {
@@ -33,6 +34,7 @@ const SYNC_LOCK = "sync";
  * it. The lock is not held between requests, so a tab that waits out an outage blocks no other.
  */
 export class Synchronizer {
+  readonly #homeRouter = new HomeRouter();
   readonly #closing = new AbortController();
   readonly #runningSyncs = new Set<Promise<unknown>>();
 
@@ -52,6 +54,7 @@ export class Synchronizer {
   ): Promise<SyncResult> {
     this.closingSignal.throwIfAborted();
     const { local } = this;
+    this.#homeRouter.selectNode(local.store.state.homeAddress, this.endpoint);
     const failover = new Failover(this.endpoint, onOutage);
     const isUploadOnly = options.uploadOnly ?? false;
     const state = new SyncState(local);

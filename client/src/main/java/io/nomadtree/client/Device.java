@@ -2,6 +2,7 @@ package io.nomadtree.client;
 
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
+import io.nomadtree.client.connection.HomeRouter;
 import io.nomadtree.client.state.ChangeCause;
 import io.nomadtree.client.state.LocalState;
 import io.nomadtree.client.state.SavedTransaction;
@@ -49,12 +50,14 @@ public final class Device implements AutoCloseable {
   private final LocalState local;
   private final ClientOptions options;
   private final ServerClient server;
+  private final HomeRouter homeRouter;
   private final ReentrantLock syncLock = new ReentrantLock();
 
   private Device(LocalState local, ClientOptions options) {
     this.local = local;
     this.options = options;
     server = new ServerClient(options);
+    homeRouter = new HomeRouter(options);
   }
 
   /** Opens or creates a SQLite store in {@code directory}. */
@@ -260,6 +263,8 @@ public final class Device implements AutoCloseable {
   }
 
   private SyncSession createSyncSession(Failover failover, SyncSession.Mode mode) {
-    return new SyncSession(new SyncState(local), failover, mode);
+    SyncState state = new SyncState(local);
+    homeRouter.selectNode(state.getState().getHomeAddress(), failover);
+    return new SyncSession(state, failover, mode);
   }
 }

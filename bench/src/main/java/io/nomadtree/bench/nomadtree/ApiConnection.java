@@ -5,6 +5,7 @@ import static io.nomadtree.bench.workload.Checks.checkEqual;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import io.nomadtree.client.connection.HomeRouter;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -26,14 +27,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 
 /**
- * One keep-alive HTTP connection to one node. It resends a request after UNAVAILABLE or OVERLOADED,
- * as a device does, and throws on any other error. One thread uses it at a time.
+ * A client with one request in flight, and a keep-alive connection to each node that it uses. It
+ * resends a request after UNAVAILABLE or OVERLOADED, as a device does, and throws on any other
+ * error. One thread uses it at a time.
  */
 final class ApiConnection {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -46,11 +50,16 @@ final class ApiConnection {
     T decode(byte[] body) throws IOException;
   }
 
-  private final HttpConnection http;
+  private final List<String> urls;
+  private final List<HttpConnection> connections;
+  private final int defaultNodeIndex;
+  private final Map<String, Integer> nodeIndexesByAddress = new HashMap<>();
   private long retryCount;
 
-  private ApiConnection(String baseUrl, SocketFactory sockets) {
-    http = new HttpConnection(baseUrl, sockets, TIMEOUT);
+  private ApiConnection(List<String> urls, int defaultNodeIndex, SocketFactory sockets) {
+    this.urls = urls;
+    connections = urls.stream().map(url -> new HttpConnection(url, sockets, TIMEOUT)).toList();
+    this.defaultNodeIndex = defaultNodeIndex;
   }
 
   /** Returns {@code count} connections, assigned to the nodes round-robin. */
@@ -60,7 +69,7 @@ final class ApiConnection {
     SocketFactory sockets =
         caFile == null ? SocketFactory.getDefault() : AdminClient.createSocketFactory(caFile);
     return IntStream.range(0, count)
-        .mapToObj(i -> new ApiConnection(urls.get(i % urls.size()), sockets))
+        .mapToObj(i -> new ApiConnection(urls, i % urls.size(), sockets))
         .toList();
   }
 
@@ -69,7 +78,12 @@ final class ApiConnection {
   }
 
   RegisterResponse register(String token, RegisterRequest request) throws IOException {
-    return post("/v1/register", token, request.toByteArray(), RegisterResponse::parseFrom);
+    return post(
+        defaultNodeIndex,
+        "/v1/register",
+        token,
+        request.toByteArray(),
+        RegisterResponse::parseFrom);
   }
 
   SyncReply sync(String token, SyncRequest request) throws IOException {
@@ -77,7 +91,20 @@ final class ApiConnection {
   }
 
   SyncReply sync(String token, byte[] request, int transactionCount) throws IOException {
-    SyncReply reply = post("/v1/sync", token, request, ApiConnection::decodeFrames);
+    return sync(defaultNodeIndex, token, request, transactionCount);
+  }
+
+  /** Returns the node to which an SDK sends the store's next sync after {@code end}. */
+  int findHomeNodeIndex(SyncEnd end) {
+    int index =
+        nodeIndexesByAddress.computeIfAbsent(
+            end.getHomeAddress(), address -> HomeRouter.findUrlIndex(urls, address));
+    return index >= 0 ? index : defaultNodeIndex;
+  }
+
+  SyncReply sync(int nodeIndex, String token, byte[] request, int transactionCount)
+      throws IOException {
+    SyncReply reply = post(nodeIndex, "/v1/sync", token, request, ApiConnection::decodeFrames);
     checkEqual("verdict count", transactionCount, reply.verdicts.size());
     return reply;
   }
@@ -113,15 +140,20 @@ final class ApiConnection {
   }
 
   private ReadResponse read(String token, ReadRequest.Builder request) throws IOException {
-    return post("/v1/read", token, request.build().toByteArray(), ReadResponse::parseFrom);
+    return post(
+        defaultNodeIndex,
+        "/v1/read",
+        token,
+        request.build().toByteArray(),
+        ReadResponse::parseFrom);
   }
 
-  private <T> T post(String path, String token, byte[] request, Decoder<T> decoder)
+  private <T> T post(int nodeIndex, String path, String token, byte[] request, Decoder<T> decoder)
       throws IOException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       try {
-        HttpConnection.Reply reply = http.post(path, token, request);
+        HttpConnection.Reply reply = connections.get(nodeIndex).post(path, token, request);
         if (!reply.isSuccessful()) {
           throw toException(ErrorDetail.parseFrom(reply.body()));
         }

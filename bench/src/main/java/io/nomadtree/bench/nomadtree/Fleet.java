@@ -37,6 +37,10 @@ final class Fleet {
   private final String administratorToken;
   private final List<String> tokens;
   private final List<Object> locks;
+
+  /** Each element is guarded by the lock of its device. */
+  private final int[] homeNodeIndexes;
+
   private final TokenSigner signer;
   private final PriceHistory prices = new PriceHistory();
   private final LeafHistory leaves;
@@ -54,6 +58,8 @@ final class Fleet {
             .mapToObj(deviceId -> issueToken(cluster, layout, deviceId))
             .toList();
     locks = tokens.stream().map(_ -> new Object()).toList();
+    homeNodeIndexes =
+        registrations.devices().stream().mapToInt(Registrations.Device::homeNodeIndex).toArray();
     ClusterKey key = ClusterKey.read(ClusterDirectory.open(clusterDirectory).getKeyFile());
     signer = new TokenSigner(key.deriveKey("service").toByteArray());
   }
@@ -80,6 +86,19 @@ final class Fleet {
 
   String getToken(int deviceId) {
     return tokens.get(deviceId);
+  }
+
+  /** Sends a sync to the node that the device's last reply named. The caller holds its lock. */
+  ApiConnection.SyncReply syncAtHome(ApiConnection connection, int deviceId, byte[] request)
+      throws IOException {
+    ApiConnection.SyncReply reply =
+        connection.sync(
+            homeNodeIndexes[deviceId],
+            getToken(deviceId),
+            request,
+            Workload.TRANSACTIONS_PER_UPLOAD);
+    homeNodeIndexes[deviceId] = connection.findHomeNodeIndex(reply.end());
+    return reply;
   }
 
   Object getLock(int deviceId) {

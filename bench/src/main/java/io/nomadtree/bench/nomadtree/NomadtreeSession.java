@@ -29,15 +29,13 @@ record NomadtreeSession(ApiConnection connection, Fleet fleet, SyncLog log, bool
             upload,
             base,
             skipsPull ? SyncRequest.newBuilder() : fleet.createDownload(upload.deviceId(), base));
-    String token = fleet.getToken(upload.deviceId());
     ApiConnection.SyncReply reply;
     // A device runs one sync at a time. That matters only if the fleet is small.
     synchronized (fleet.getLock(upload.deviceId())) {
       reply =
           fleet
               .getLeaves()
-              .recordUpload(
-                  upload, () -> connection.sync(token, request, Workload.TRANSACTIONS_PER_UPLOAD));
+              .recordUpload(upload, () -> fleet.syncAtHome(connection, upload.deviceId(), request));
     }
     log.add(syncIndex, reply, System.nanoTime() - startNanos);
     long watermark = reply.end().getWatermark();

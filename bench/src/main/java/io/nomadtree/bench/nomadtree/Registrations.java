@@ -17,14 +17,14 @@ import java.util.List;
  * @param devices indexed by device ID
  */
 record Registrations(Snapshot initialSnapshot, List<Device> devices) {
-  record Device(long homeKey, ByteString cursor) {}
+  record Device(long homeKey, ByteString cursor, int homeNodeIndex) {}
 
   static Registrations read(Path file) throws IOException {
     CodedInputStream input = CodedInputStream.newInstance(Files.readAllBytes(file));
     Snapshot initialSnapshot = new Snapshot(input.readFixed64(), input.readUInt32());
     List<Device> devices = new ArrayList<>();
     while (!input.isAtEnd()) {
-      devices.add(new Device(input.readFixed64(), input.readBytes()));
+      devices.add(new Device(input.readFixed64(), input.readBytes(), input.readUInt32()));
     }
     return new Registrations(initialSnapshot, devices);
   }
@@ -37,6 +37,7 @@ record Registrations(Snapshot initialSnapshot, List<Device> devices) {
       for (Device device : devices) {
         output.writeFixed64NoTag(device.homeKey);
         output.writeBytesNoTag(device.cursor);
+        output.writeUInt32NoTag(device.homeNodeIndex);
       }
       output.flush();
     }

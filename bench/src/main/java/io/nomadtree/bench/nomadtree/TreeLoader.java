@@ -16,6 +16,7 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.RegisterRequest;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.cluster.LocalCluster;
@@ -76,8 +77,9 @@ final class TreeLoader {
                       RegisterRequest.newBuilder().addAllSubscriptions(subscriptions).build())
                   .getHomeKey();
           SyncRequest request = createRequest(homeKey).addAllSubscriptions(subscriptions).build();
+          SyncEnd end = connection.sync(token, request).end();
           devices[deviceId] =
-              new Registrations.Device(homeKey, connection.sync(token, request).end().getCursor());
+              new Registrations.Device(homeKey, end.getCursor(), connection.findHomeNodeIndex(end));
         });
     return new Registrations(
         connections.getFirst().readCurrentSnapshot(administratorToken), List.of(devices));

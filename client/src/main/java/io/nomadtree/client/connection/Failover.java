@@ -63,6 +63,11 @@ public final class Failover {
     deadlineMillis = options.clock().getMonotonicMillis() + timeoutMillis;
   }
 
+  /** Makes this and later operations of the client use the URL at {@code index} until it fails. */
+  void selectUrl(int index) {
+    urlIndex.set(index);
+  }
+
   public long getRemainingMillis() {
     return Math.max(0, deadlineMillis - options.clock().getMonotonicMillis());
   }

@@ -261,6 +261,7 @@ public final class SyncState {
         .clearScope()
         .addAllScope(end.getScopeList())
         .setTimeCorrections(end.getTimeCorrections())
+        .setHomeAddress(end.getHomeAddress())
         .clearResumeToken()
         .setCoveredSequence(outbox.getCoveredSequence(end.getWatermark()))
         .setServerEpoch(needsResend ? end.getEpoch() : state.getServerEpoch())
