@@ -283,8 +283,7 @@ final class Exchange {
   /** A queued sync holds only its undecoded body, which is much smaller than the message. */
   private CompletableFuture<SyncInput> admitSync(
       NodeService service, Upload upload, SyncInput input, SyncPermits permits) {
-    int homeShardId = service.getShardId(input.request().getHomeKey());
-    CompletableFuture<Void> wait = permits.beginUpload(input, homeShardId, upload.body.length);
+    CompletableFuture<Void> wait = permits.beginUpload(input, service, upload.body.length);
     return wait == null
         ? CompletableFuture.completedFuture(input)
         : wait.thenCompose(_ -> decodeSync(upload));

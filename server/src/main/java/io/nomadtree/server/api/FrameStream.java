@@ -47,8 +47,14 @@ final class FrameStream implements FrameSink {
     if (!frame.hasVerdicts()) {
       permits.releaseWorkPermit();
     }
-    CompletableFuture<Void> written = writeFrame(frame);
+    // A device uses chunks only with the resume token or the end that follows them.
+    CompletableFuture<Void> written = writeFrame(frame, frame.hasChunk() || frame.hasEnd());
     return frame.hasResumeToken() ? written.thenCompose(_ -> permits.beginPage()) : written;
+  }
+
+  @Override
+  public CompletableFuture<Void> sendWithNext(SyncFrame frame) {
+    return writeFrame(frame, /* mayWait= */ true);
   }
 
   private void sendQueueStatus(QueueStatus status) {
@@ -57,17 +63,16 @@ final class FrameStream implements FrameSink {
             SyncFrame.newBuilder()
                 .setVerdicts(VerdictBatch.getDefaultInstance())
                 .setQueued(status)
-                .build());
+                .build(),
+            /* mayWait= */ false);
   }
 
-  private synchronized CompletableFuture<Void> writeFrame(SyncFrame frame) {
+  private synchronized CompletableFuture<Void> writeFrame(SyncFrame frame, boolean mayWait) {
     if (isEnded) {
       return CompletableFuture.failedFuture(new IllegalStateException("the sync has ended"));
     }
     isStarted = true;
     meter.recordFrame(frame);
-    // A device uses chunks only with the resume token or the end that follows them.
-    boolean mayWait = frame.hasChunk() || frame.hasEnd();
     Supplier<CompletableFuture<Void>> write =
         () -> writer.writePart(format.encodeFrame(frame), mayWait);
     lastWrite =

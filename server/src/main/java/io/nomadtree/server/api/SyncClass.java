@@ -11,8 +11,10 @@ record SyncClass(Kind kind, int shardId) implements PermitQueue.WorkClass {
   static final SyncClass PAGE = new SyncClass(Kind.PAGE, 0);
   static final SyncClass FIRST_SYNC_PAGE = new SyncClass(Kind.FIRST_SYNC_PAGE, 0);
 
-  /** Twice the uploads that a node has in flight to one shard, so that this window stays full. */
   private static final int MAX_UPLOAD_COUNT = 16;
+
+  /** Most uploads of a shard arrive at its leader, which needs this many to fill its batches. */
+  private static final int MAX_LOCAL_UPLOAD_COUNT = 48;
 
   private static final int MAX_FIRST_SYNC_PIN_COUNT = 2;
   private static final int MAX_FIRST_SYNC_PAGE_COUNT =
@@ -20,6 +22,8 @@ record SyncClass(Kind kind, int shardId) implements PermitQueue.WorkClass {
 
   enum Kind {
     UPLOAD,
+    /** An upload whose home shard this node leads. */
+    LOCAL_UPLOAD,
     /** The upload phase of a first sync without transactions, which only writes the pin. */
     FIRST_SYNC_PIN,
     /** One page of a download from a cursor. */
@@ -35,6 +39,7 @@ record SyncClass(Kind kind, int shardId) implements PermitQueue.WorkClass {
   public int getMaxActiveCount() {
     return switch (kind) {
       case UPLOAD -> MAX_UPLOAD_COUNT;
+      case LOCAL_UPLOAD -> MAX_LOCAL_UPLOAD_COUNT;
       case FIRST_SYNC_PIN -> MAX_FIRST_SYNC_PIN_COUNT;
       case PAGE -> Integer.MAX_VALUE;
       case FIRST_SYNC_PAGE -> MAX_FIRST_SYNC_PAGE_COUNT;

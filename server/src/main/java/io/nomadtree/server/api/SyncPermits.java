@@ -5,6 +5,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.server.api.PermitQueue.Permit;
+import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -60,14 +61,16 @@ final class SyncPermits {
    * Returns null if the upload can start now. Otherwise the caller must drop {@code input}, since
    * only {@code bodyBytes} stay reserved, and the future completes when the upload can start.
    */
-  @Nullable CompletableFuture<Void> beginUpload(SyncInput input, int homeShardId, int bodyBytes) {
+  @Nullable CompletableFuture<Void> beginUpload(
+      SyncInput input, NodeService service, int bodyBytes) {
     SyncRequest request = input.request();
     boolean isFirstSync = request.getCursor().isEmpty() && !request.getSkipDownload();
     pageClass = isFirstSync ? SyncClass.FIRST_SYNC_PAGE : SyncClass.PAGE;
+    int homeShardId = service.getShardId(request.getHomeKey());
     SyncClass.Kind kind =
         isFirstSync && input.transactions().isEmpty()
             ? SyncClass.Kind.FIRST_SYNC_PIN
-            : SyncClass.Kind.UPLOAD;
+            : service.leadsShard(homeShardId) ? SyncClass.Kind.LOCAL_UPLOAD : SyncClass.Kind.UPLOAD;
     Permit permit = requestWorkPermit(new SyncClass(kind, homeShardId));
     if (permit.getGrant().isDone()) {
       return null;

@@ -53,6 +53,7 @@ public final class Coordinator {
   private final Participant participant;
   private final ShardRouter router;
   private final AncestorCache ancestors;
+  private final DecisionListeners listeners;
   private final DecisionFinisher finisher;
   private final AttemptBatcher batcher;
   private final Set<AttemptKey> runningAttempts = ConcurrentHashMap.newKeySet();
@@ -61,11 +62,16 @@ public final class Coordinator {
   private final AtomicLong nextSequence = new AtomicLong();
 
   public Coordinator(
-      Leadership leadership, Participant participant, ShardRouter router, AncestorCache ancestors) {
+      Leadership leadership,
+      Participant participant,
+      ShardRouter router,
+      AncestorCache ancestors,
+      DecisionListeners listeners) {
     this.leadership = leadership;
     this.participant = participant;
     this.router = router;
     this.ancestors = ancestors;
+    this.listeners = listeners;
     batcher = new AttemptBatcher(leadership, leadership.getEnvironment()::getMonotonicMillis);
     finisher = new DecisionFinisher(leadership, router);
     // A stored verdict is not acknowledged before its participants have applied it.
@@ -275,11 +281,13 @@ public final class Coordinator {
           CompletableFuture<Void> applied = finisher.finish(decision);
           runningAttempts.remove(decision.getAttempt());
           participant.releaseLocal(decision.getAttempt());
+          UploadResponse response = createResponse(upload, proposal);
+          listeners.notifyListener(upload.context().request(), response);
           batcher.remove(decision.getAttempt());
           Futures.onComplete(
-              applied.thenApply(_ -> createResponse(upload, proposal)),
+              applied,
               Runnable::run,
-              result::complete,
+              _ -> result.complete(response),
               result::completeExceptionally);
         });
   }

@@ -1,215 +1,126 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
-import io.nomadtree.server.proto.Anchor;
-import java.nio.ByteBuffer;
+import io.nomadtree.core.WireReader;
+import io.nomadtree.core.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes that the names in the paths of a download's subscriptions resolve to. The cursor keeps
- * them. With the first level, the next download does not need the root's shard. With the second,
- * such as a rep's accounts, it asks their shards in its first round, and checks in the same round
- * that the names still resolve to them. Deeper ancestors serve an {@link AncestorBypass}. For one
- * thread at a time.
+ * A scope, with the nodes that the names in its paths resolved to at a watermark. A cursor holds
+ * them, so that the next download neither parses subscriptions nor looks up names. Immutable.
+ *
+ * @param entries in pre-order, from the root down to the first nodes that carry fields
  */
-final class Anchors {
-  private final Scope scope;
-  private final Map<String, Anchor> topLevelByName = new TreeMap<>();
-  private final Map<ByteString, Map<String, ByteString>> childrenByParent = new HashMap<>();
-
-  /** The anchors whose children got tasks in advance, until a shard confirms them. */
-  private final Map<String, Anchor> assumedByName = new HashMap<>();
-
-  Anchors(Scope scope) {
-    this.scope = scope;
-  }
-
-  /** Returns an instance that has seen the reports of the download that ended with a cursor. */
-  static Anchors ofCursor(Scope scope, List<Anchor> known) {
-    Anchors anchors = new Anchors(scope);
-    Map<ByteString, Scope> scopesByNode = new HashMap<>(Map.of(ByteString.EMPTY, scope));
-    for (Anchor anchor : known) {
-      Scope parentScope = Objects.requireNonNull(scopesByNode.get(anchor.getParent()));
-      Scope anchorScope = Objects.requireNonNull(parentScope.getChild(anchor.getName()));
-      scopesByNode.put(anchor.getNode(), anchorScope);
-      anchors.addAll(List.of(anchor));
-      anchors.addChildren(anchor, anchorScope);
-    }
-    return anchors;
-  }
-
-  private void addChildren(Anchor anchor, Scope anchorScope) {
-    if (!anchor.getChildIds().isEmpty()) {
-      Map<String, ByteString> children = new HashMap<>();
-      splitIds(anchor, anchorScope).forEach((name, id) -> children.put(name, id.toBytes()));
-      childrenByParent.put(anchor.getNode(), children);
-    }
-  }
-
-  /** Returns the child for each name in the scope of an ancestor, or null if they are unknown. */
-  @Nullable Map<String, NodeId> findChildren(NodeId node, Scope nodeScope) {
-    Map<String, ByteString> ids =
-        node.isRoot() ? new HashMap<>() : childrenByParent.get(node.toBytes());
-    if (ids == null) {
-      return null;
-    }
-    if (node.isRoot()) {
-      topLevelByName.forEach((name, anchor) -> ids.put(name, anchor.getNode()));
-    }
-    Map<String, NodeId> children = new LinkedHashMap<>();
-    for (String name : nodeScope.namedChildren().keySet()) {
-      children.put(name, NodeId.of(ids.getOrDefault(name, NodeId.ROOT.toBytes())));
-    }
-    return children;
-  }
-
+record Anchors(List<Entry> entries, ByteString serialized) {
   /**
-   * Returns the first tasks of a download for a device that carries {@code previous}.
+   * One name in a path.
    *
-   * @param known the anchors in its cursor
-   * @param maxAssumedCount for how many of them the children may be assumed; 0 unless {@code
-   *     previous} is the present scope
+   * @param parentIndex -1 for the root
+   * @param node null if no child had the name
+   * @param scope null for an existing ancestor, whose scope consists of the entries below it
    */
-  List<ScanTask> createDeltaTasks(Scope previous, List<Anchor> known, int maxAssumedCount) {
-    if (previous.carriesFields() || scope.carriesFields()) {
-      return List.of(ScanTask.createDelta(NodeId.ROOT, previous, scope));
-    }
-    Set<String> names = new TreeSet<>(previous.namedChildren().keySet());
-    names.addAll(scope.namedChildren().keySet());
-    List<ScanTask> checks = new ArrayList<>();
-    List<ScanTask> tasks = new ArrayList<>();
-    for (Anchor anchor : known) {
-      Scope childScope = scope.getChild(anchor.getName());
-      if (!anchor.getParent().isEmpty() || childScope == null || !names.remove(anchor.getName())) {
-        continue;
-      }
-      NodeId node = NodeId.of(anchor.getNode());
-      if (checks.size() < maxAssumedCount && !anchor.getChildIds().isEmpty()) {
-        assumedByName.put(anchor.getName(), anchor);
-        checks.add(
-            new ScanTask(
-                ScanTask.Kind.ANCHOR_AND_CHILDREN, node, null, childScope, anchor.getNameBytes()));
-        addChildTasks(anchor, childScope, tasks);
-      } else {
-        tasks.add(
-            new ScanTask(
-                ScanTask.Kind.ANCHOR,
-                node,
-                previous.getChild(anchor.getName()),
-                childScope,
-                anchor.getNameBytes()));
+  record Entry(int parentIndex, ByteString name, @Nullable NodeId node, @Nullable Scope scope) {}
+
+  /** A name below a parent. */
+  record Position(NodeId parent, ByteString name) {}
+
+  // An entry is a sequence of these fields. The node comes last, and is empty if there is none.
+  private static final int PARENT_NUMBER_FIELD = 1;
+  private static final int NAME_FIELD = 2;
+  private static final int SCOPE_FIELD = 3;
+  private static final int NODE_FIELD = 4;
+
+  static Anchors parse(ByteString serialized) {
+    List<Entry> entries = new ArrayList<>(serialized.size() / NodeId.BYTE_COUNT);
+    int parentIndex = -1;
+    ByteString name = ByteString.EMPTY;
+    Scope scope = null;
+    for (WireReader input = WireReader.of(serialized); input.nextField(); ) {
+      switch (input.getNumber()) {
+        case PARENT_NUMBER_FIELD -> parentIndex = (int) input.getScalar() - 1;
+        case NAME_FIELD -> name = input.getBytes();
+        case SCOPE_FIELD -> scope = ScopeCodec.read(input);
+        default -> {
+          NodeId node = input.getLength() == 0 ? null : input.getNodeId();
+          entries.add(new Entry(parentIndex, name, node, scope));
+          scope = null;
+        }
       }
     }
-    for (String name : names) {
-      tasks.add(ScanTask.createRootWalk(name, previous.getChild(name), scope.getChild(name)));
+    return new Anchors(entries, serialized);
+  }
+
+  /** Returns the serialized anchors of {@code scope}. A name without a node counts as unused. */
+  static ByteString serialize(Scope scope, Map<Position, NodeId> nodesByPosition) {
+    WireWriter output = new WireWriter(256);
+    writeEntries(output, NodeId.ROOT, scope, 1, nodesByPosition);
+    return output.buildByteString();
+  }
+
+  /** Writes entry {@code number}, from 1, and those below it. Returns the last one's number. */
+  private static int writeEntries(
+      WireWriter output,
+      @Nullable NodeId node,
+      Scope scope,
+      int number,
+      Map<Position, NodeId> nodesByPosition) {
+    if (node == null || scope.carriesFields()) {
+      ScopeCodec.write(output, SCOPE_FIELD, scope);
+      output.addField(NODE_FIELD, node == null ? ByteString.EMPTY : node.toBytes());
+      return number;
     }
-    // The checks come first, so that they are part of the first round.
-    tasks.addAll(0, checks);
-    return tasks;
+    output.addField(NODE_FIELD, node);
+    int lastNumber = number;
+    for (Map.Entry<String, Scope> child : scope.namedChildren().entrySet()) {
+      ByteString name = ByteString.copyFromUtf8(child.getKey());
+      output.addVarint(PARENT_NUMBER_FIELD, number).addField(NAME_FIELD, name);
+      NodeId childNode = nodesByPosition.get(new Position(node, name));
+      lastNumber =
+          writeEntries(output, childNode, child.getValue(), lastNumber + 1, nodesByPosition);
+    }
+    return lastNumber;
   }
 
-  private static void addChildTasks(Anchor anchor, Scope anchorScope, List<ScanTask> tasks) {
-    splitIds(anchor, anchorScope)
-        .forEach(
-            (name, child) -> {
-              Scope childScope = Objects.requireNonNull(anchorScope.getChild(name));
-              tasks.add(ScanTask.createDelta(child, childScope, childScope));
-            });
+  /** Returns the position of the entry at {@code index}, which is not the root. */
+  Position getPosition(int index) {
+    Entry entry = entries.get(index);
+    return new Position(Objects.requireNonNull(entries.get(entry.parentIndex).node), entry.name);
   }
 
-  /** Returns the children that exist, in the order of their names. */
-  private static Map<String, NodeId> splitIds(Anchor anchor, Scope anchorScope) {
-    Map<String, NodeId> children = new LinkedHashMap<>();
-    ByteBuffer ids = anchor.getChildIds().asReadOnlyByteBuffer();
-    for (String name : anchorScope.namedChildren().keySet()) {
-      NodeId child = NodeId.read(ids);
-      if (!child.isRoot()) {
-        children.put(name, child);
+  /** Returns the nodes of all entries except those at {@code excludedIndexes}. */
+  Map<Position, NodeId> mapNodesByPosition(BitSet excludedIndexes) {
+    Map<Position, NodeId> nodesByPosition = new HashMap<>();
+    for (int i = 1; i < entries.size(); i++) {
+      NodeId node = entries.get(i).node;
+      if (node != null && !excludedIndexes.get(i)) {
+        nodesByPosition.put(getPosition(i), node);
       }
     }
-    return children;
+    return nodesByPosition;
   }
 
-  /** Adds what a scan or a resume token reports. */
-  void addAll(List<Anchor> reported) {
-    for (Anchor anchor : reported) {
-      if (anchor.getParent().isEmpty()) {
-        Anchor confirmed = assumedByName.remove(anchor.getName());
-        topLevelByName.put(anchor.getName(), confirmed != null ? confirmed : anchor);
-      } else {
-        childrenByParent
-            .computeIfAbsent(anchor.getParent(), _ -> new HashMap<>())
-            .put(anchor.getName(), anchor.getNode());
+  /** Returns the scope of the entry at {@code index}. That of index 0 is the whole scope. */
+  Scope buildScope(int index) {
+    Scope scope = entries.get(index).scope;
+    if (scope != null) {
+      return scope;
+    }
+    SortedMap<String, Scope> children = new TreeMap<>();
+    for (int i = index + 1; i < entries.size() && entries.get(i).parentIndex >= index; i++) {
+      if (entries.get(i).parentIndex == index) {
+        children.put(entries.get(i).name.toStringUtf8(), buildScope(i));
       }
     }
-  }
-
-  /** If that is true after the first round, its results are unusable. */
-  boolean hasUnconfirmedAssumption() {
-    return !assumedByName.isEmpty();
-  }
-
-  /**
-   * Returns the anchors for a cursor or resume token.
-   *
-   * @param hasSeenAllScans whether this instance has got the reports of the whole download
-   */
-  List<Anchor> encode(boolean hasSeenAllScans) {
-    List<Anchor> encoded = new ArrayList<>();
-    for (Anchor anchor : topLevelByName.values()) {
-      Scope anchorScope = scope.getChild(anchor.getName());
-      if (hasSeenAllScans && anchorScope != null) {
-        addWithDescendants(anchor, anchorScope, encoded);
-      } else {
-        encoded.add(anchor);
-      }
-    }
-    return encoded;
-  }
-
-  /** Adds {@code anchor}, and then the ancestors below it whose children are known. */
-  private void addWithDescendants(Anchor anchor, Scope anchorScope, List<Anchor> encoded) {
-    Map<String, ByteString> children = childrenByParent.get(anchor.getNode());
-    Anchor complete =
-        children == null
-            ? anchor
-            : anchor.toBuilder().setChildIds(joinIds(anchorScope, children)).build();
-    encoded.add(complete);
-    if (complete.getChildIds().isEmpty()) {
-      return;
-    }
-    splitIds(complete, anchorScope)
-        .forEach(
-            (name, child) -> {
-              Scope childScope = Objects.requireNonNull(anchorScope.getChild(name));
-              if (!childScope.carriesFields() && childrenByParent.containsKey(child.toBytes())) {
-                Anchor.Builder below =
-                    Anchor.newBuilder()
-                        .setParent(anchor.getNode())
-                        .setName(name)
-                        .setNode(child.toBytes());
-                addWithDescendants(below.build(), childScope, encoded);
-              }
-            });
-  }
-
-  private static ByteString joinIds(Scope anchorScope, Map<String, ByteString> idsByName) {
-    ByteBuffer ids = ByteBuffer.allocate(NodeId.BYTE_COUNT * anchorScope.namedChildren().size());
-    for (String name : anchorScope.namedChildren().keySet()) {
-      idsByName.getOrDefault(name, NodeId.ROOT.toBytes()).copyTo(ids);
-    }
-    return UnsafeByteOperations.unsafeWrap(ids.array());
+    return new Scope(false, 0, children);
   }
 }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +28,9 @@ import org.jspecify.annotations.Nullable;
  * shard has logged a commit or ceiling at or above it.
  */
 public final class ClusterClock {
-  private static final int MAX_COVERAGE_SCORE = 8;
-
   /** The probes of one shard. Callers that arrive during a probe share the next one. */
   private final class Prober {
     private final int shardId;
-
-    /** Positive if the uploads of most recent syncs made a probe unnecessary. */
-    private final AtomicInteger coverageScore = new AtomicInteger();
-
     private boolean isRunning;
     private @Nullable CompletableFuture<Long> next;
 
@@ -141,19 +134,6 @@ public final class ClusterClock {
    */
   public CompletableFuture<Long> probe(int shardId) {
     return getProber(shardId).probe();
-  }
-
-  /** Records whether a sync's upload made a probe of a shard in its scope unnecessary. */
-  void recordCoverage(int shardId, boolean isCovered) {
-    getProber(shardId)
-        .coverageScore
-        .updateAndGet(
-            score ->
-                Math.clamp(score + (isCovered ? 1 : -1), -MAX_COVERAGE_SCORE, MAX_COVERAGE_SCORE));
-  }
-
-  boolean isUsuallyCovered(int shardId) {
-    return getProber(shardId).coverageScore.get() > 0;
   }
 
   private Prober getProber(int shardId) {

@@ -3,11 +3,11 @@ package io.nomadtree.server.download;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
+import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.proto.StoredLink;
 import io.nomadtree.server.tree.ChangeFilter;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.EdgeReader;
-import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -45,45 +45,40 @@ final class DeltaScanner {
     this.output = output;
   }
 
-  void checkAnchor(ScanTask task) {
-    String name = Objects.requireNonNull(task.position()).toStringUtf8();
-    if (isStillAnchor(task.node(), name)) {
-
-      output.addAnchor(NodeId.ROOT, name, task.node());
-      output.addTask(task.continueAs(ScanTask.Kind.DELTA, null));
-    } else {
-      output.addTask(ScanTask.createRootWalk(name, task.previous(), task.scope()));
-    }
+  /** Returns whether the task yields nothing, which the filter alone can prove. */
+  static boolean isUnchanged(ScanTask task, ChangeFilter filter, long from) {
+    long placementKey = task.node().placementKey();
+    return switch (task.kind()) {
+      case HEADER_CHECK, EDGE_CHECK -> filter.getChangeBound(placementKey) <= from;
+      // The task of a mere ancestor has to report its children as anchors.
+      case DELTA, CHECKED_DELTA ->
+          filter.getChangeBound(placementKey) <= from
+              && !filter.mayHaveLinks(placementKey)
+              && task.scope().carriesFields()
+              && task.scope().equals(task.previous());
+      case WALK, LOG, STRUCTURE, INSERTS, FIELDS, LINKS -> false;
+    };
   }
 
-  /** Reports the anchor only if the names in its scope resolve as they did at {@code from}. */
-  void checkAnchorAndChildren(ScanTask task) {
-    String name = Objects.requireNonNull(task.position()).toStringUtf8();
-    if (isStillAnchor(task.node(), name) && !hasChangedNamedChild(task)) {
-      output.addAnchor(NodeId.ROOT, name, task.node());
+  /** Returns whether the node has the header that it had at {@code from}, or else reports it. */
+  boolean checkHeader(NodeId node) {
+    if (filter.getChangeBound(node.placementKey()) <= from
+        || Objects.requireNonNull(reader.getHistory(node).getAt(to)).writer().timestamp() <= from) {
+      return true;
     }
+    output.addChangedAnchor(Anchor.newBuilder().setNode(node.toBytes()));
+    return false;
   }
 
-  private boolean isStillAnchor(NodeId node, String name) {
-    Header header = reader.getLiveHeader(node, to);
-    return header != null
-        && header.parent().isRoot()
-        && header.name().equals(name)
-        && header.creator().timestamp() <= from;
-  }
-
-  private boolean hasChangedNamedChild(ScanTask task) {
-    if (filter.getChangeBound(task.node().placementKey()) <= from) {
-      return false;
-    }
-    for (String name : task.scope().namedChildren().keySet()) {
-      for (Edge edge : reader.getEdges().find(task.node(), name, from, to)) {
-        if (!edge.wasPresent() || !edge.isPresent() || edge.timestamp() > from) {
-          return true;
-        }
+  void checkEdge(ScanTask task) {
+    ByteString name = Objects.requireNonNull(task.position());
+    for (Edge edge : reader.getEdges().find(task.node(), name.toStringUtf8(), from, to)) {
+      if (edge.wasPresent() != edge.isPresent() || (edge.isPresent() && edge.timestamp() > from)) {
+        output.addChangedAnchor(
+            Anchor.newBuilder().setParent(task.node().toBytes()).setNameBytes(name));
+        return;
       }
     }
-    return false;
   }
 
   void plan(ScanTask task, StepCache cache) {

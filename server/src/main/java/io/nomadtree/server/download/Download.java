@@ -8,11 +8,9 @@ import io.nomadtree.core.Scope;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
-import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.ResumeState;
@@ -23,16 +21,12 @@ import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,87 +35,71 @@ import org.jspecify.annotations.Nullable;
  * the shards in scope in rounds, and forwards their chunks without decoding them. The pending tasks
  * go to the device as a resume token, so any node can continue. Its steps run one after another.
  *
- * <p>The watermark has to cover the acknowledged commits of every shard in scope, but only the
- * download reveals those shards. So it probes the shards of the previous download first, and starts
- * again if it reaches another one that is ahead. If a shard does not answer, it tries an {@link
- * AncestorBypass}.
+ * <p>The watermark has to cover the acknowledged commits in scope. After an upload it is the last
+ * verdict's timestamp, which covers the shards of that commit. Any other shard confirms its
+ * leadership during its scan, and objects if a scanned partition has a later commit. The download
+ * then starts again with a higher watermark. That is impossible once a page has been sent, so a
+ * download without such a recent timestamp, or with several pages, first probes the shards that it
+ * expects to read.
  */
 public final class Download {
-  private static final int DEFAULT_PAGE_BYTES = 256 << 10;
-  private static final int MIN_PAGE_BYTES = 2 << 10;
-  private static final int MAX_TASKS_PER_ROUND = 2048;
-  private static final int MAX_SHARDS_PER_ROUND = 8;
+  /**
+   * What the upload has established.
+   *
+   * @param coveredShardIds the shards for which {@code minimumWatermark} covers every commit that
+   *     they had acknowledged when the sync began
+   */
+  public record Start(Epochs epochs, long minimumWatermark, Set<Integer> coveredShardIds) {}
+
+  /** A first round that was sent before {@link #run}. */
+  private record Prefetch(Start start, CompletableFuture<ScanRound> round) {}
+
   private static final ByteString CLEAR_REPLICA =
       Chunks.compress(Changes.newBuilder().addRemoved(NodeId.ROOT.toBytes()).build().toByteArray());
 
   private final ReadServices services;
-  private final String subject;
-  private final long homeKey;
-  private final int pageBytes;
-  private final @Nullable ResumeState resumed;
-  private final List<Subscription> subscriptions;
-  private final Scope scope;
-  private final boolean isScopeUnchanged;
-  private final long registration;
-  private final Map<Integer, NomadtreeException> probeErrors = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> probedTimestamps = new ConcurrentHashMap<>();
-  private final Map<Integer, CompletableFuture<Long>> earlyProbes = new HashMap<>();
-  private final Deque<ScanTask> tasks = new ArrayDeque<>();
+  private final DownloadRequest request;
+  private final ShardClocks clocks;
+  private final PathResolution paths;
 
-  private final Set<Integer> shardIds = new TreeSet<>();
-  private final List<SyncFrame> unsentFrames = new ArrayList<>();
+  /** The first tasks for an unchanged scope, or none. Nobody modifies the list. */
+  private final List<ScanTask> initialTasks;
+
+  private final Deque<ScanTask> tasks;
+  private final BitSet readShardIds = new BitSet();
+  private final List<SyncFrame> unsentFrames = new ArrayList<>(4);
+  private volatile @Nullable Prefetch prefetch;
+  private @Nullable CompletableFuture<ScanRound> prefetchedRound;
+  private @Nullable CompletableFuture<?> probes;
   private @Nullable CursorState cursor;
   private Epochs epochs = Epochs.INITIAL;
-  private Anchors anchors;
-  private @Nullable AncestorBypass bypass;
-  private boolean needsPathCheck;
   private long from;
   private long watermark;
   private long unsentByteCount;
-  private boolean isUploading;
   private boolean canRestart;
-  private boolean mayAssumeChildren;
+  private boolean needsRestart;
+  private boolean hasScanned;
 
-  /** Validates the request, and throws if its subscriptions, cursor or token are unusable. */
-  public Download(ReadServices services, Principal principal, SyncRequest request) {
+  /**
+   * Validates the request, and throws if its subscriptions or its resume token are unusable.
+   *
+   * @param grants the serialized grants of {@code principal}
+   * @param cursor the result of {@link #verifyCursor}
+   */
+  public Download(
+      ReadServices services,
+      Principal principal,
+      ByteString grants,
+      SyncRequest syncRequest,
+      @Nullable CursorState cursor) {
     this.services = services;
-    subject = principal.subject();
-    homeKey = request.getHomeKey();
-    registration =
-        Grants.hashRegistration(subject, homeKey, Grants.toGrantSet(principal).toByteString());
-    int requestedBytes = request.getPageBytes();
-    // Powers of two, so that devices share cached pages.
-    pageBytes =
-        requestedBytes <= 0
-            ? DEFAULT_PAGE_BYTES
-            : Integer.highestOneBit(Math.clamp(requestedBytes, MIN_PAGE_BYTES, DEFAULT_PAGE_BYTES));
-    cursor = verifyCursor(services, request);
-    resumed =
-        request.getResumeToken().isEmpty()
-            ? null
-            : services
-                .signer()
-                .verify(
-                    TokenSigner.Purpose.RESUME_TOKEN,
-                    request.getResumeToken(),
-                    ResumeState.parser());
-    List<Subscription> requested =
-        resumed == null ? request.getSubscriptionsList() : resumed.getTarget().getScopeList();
-    Scope requestedScope = Scope.of(requested);
-    Grants grants = Grants.of(principal);
-    subscriptions = new ArrayList<>(requested.size());
-    for (Subscription subscription : requested) {
-      subscriptions.addAll(grants.narrow(subscription));
-    }
-    if (resumed != null && !subscriptions.equals(requested)) {
-      throw new NomadtreeException(
-          ErrorCode.CURSOR_INVALID, "the resume token covers more than the current grants");
-    }
-    scope = subscriptions.equals(requested) ? requestedScope : Scope.of(subscriptions);
-    isScopeUnchanged = cursor != null && cursor.getScopeList().equals(subscriptions);
-    // With a small page, a round reaches only one shard.
-    mayAssumeChildren = isScopeUnchanged && pageBytes == DEFAULT_PAGE_BYTES;
-    anchors = new Anchors(scope);
+    this.cursor = cursor;
+    request = new DownloadRequest(services.signer(), principal, grants, syncRequest, cursor);
+    clocks = new ShardClocks(services.clock());
+    paths = new PathResolution(request);
+    ResumeState resumed = request.resumed;
+    initialTasks = resumed == null && request.anchors != null ? planDelta() : List.of();
+    tasks = new ArrayDeque<>(initialTasks.size());
     services
         .clock()
         .observe(
@@ -139,293 +117,274 @@ public final class Download {
             .verify(TokenSigner.Purpose.CURSOR, request.getCursor(), CursorState.parser());
   }
 
-  /** Returns the result of {@link #verifyCursor}. */
-  public @Nullable CursorState getRequestCursor() {
-    return cursor;
-  }
-
   /** Returns whether the cursor proves that the home shard has recorded the pin and the grants. */
   public boolean isRegistered() {
-    return (cursor != null && cursor.getRegistration() == registration)
-        || (resumed != null && resumed.getTarget().getRegistration() == registration);
+    return (cursor != null && cursor.getRegistration() == request.registration)
+        || (request.resumed != null
+            && request.resumed.getTarget().getRegistration() == request.registration);
+  }
+
+  /** Returns whether the download of a sync with transactions can start with {@link #prefetch}. */
+  public boolean canPrefetch() {
+    return !initialTasks.isEmpty() && request.pageBytes == DownloadRequest.MAX_PAGE_BYTES;
+  }
+
+  /** Starts the probes for an unchanged scope, so that they run alongside the upload. */
+  public void startProbes() {
+    if (!initialTasks.isEmpty()) {
+      var _ = probeExpectedShards();
+    }
   }
 
   /**
-   * Starts the probes that the upload is unlikely to replace, so that they run alongside it. Call
-   * it at most once, before {@link #run}.
+   * Sends the first round, which {@link #run} uses if it gets an equal {@code start}. The shards
+   * need not have applied the upload yet. Any thread can call it, also during {@link #run}.
    */
-  public Download startProbes(boolean hasTransactions) {
-    isUploading = hasTransactions;
-    for (int shardId : listLikelyShardIds()) {
-      if (!hasTransactions || !services.clock().isUsuallyCovered(shardId)) {
-        earlyProbes.put(shardId, services.clock().probe(shardId));
-      }
+  public void prefetch(Start start) {
+    CursorState known = request.cursor;
+    if (known != null && known.getEpoch() == start.epochs.getCurrent()) {
+      long to = Math.max(start.minimumWatermark, known.getWatermark());
+      prefetch =
+          new Prefetch(
+              start,
+              new ScanRound(services.router().getShardMap(), initialTasks, request.pageBytes)
+                  .send(
+                      services,
+                      createScan(known.getWatermark(), to),
+                      shardId -> !start.coveredShardIds.contains(shardId)));
     }
-    return this;
   }
 
-  private List<Integer> listLikelyShardIds() {
-    List<Integer> ids = new ArrayList<>();
-    ShardMap shardMap = services.router().getShardMap();
-    if (resumed == null && cursor != null && isScopeUnchanged) {
-      ids.addAll(cursor.getShardIdsList());
-      ids.removeIf(id -> !shardMap.containsShard(id));
-    } else if (resumed == null) {
-      shardMap.shards().forEach(shard -> ids.add(shard.id()));
-    }
-    return ids;
-  }
-
-  private CompletableFuture<?> probeLikelyShards() {
-    List<Integer> ids = listLikelyShardIds();
-    if (isUploading) {
-      ids.forEach(id -> services.clock().recordCoverage(id, probedTimestamps.containsKey(id)));
-    }
-    ids.removeIf(probedTimestamps::containsKey);
-    // A shard that does not answer matters only if the download reaches it.
-    return probe(ids).whenComplete((_, _) -> probeErrors.clear()).exceptionally(_ -> null);
-  }
-
-  /** Adds each shard to {@link #probedTimestamps} or to {@link #probeErrors}. */
-  private CompletableFuture<?> probe(Collection<Integer> ids) {
-    List<CompletableFuture<Void>> probes = new ArrayList<>();
-    for (int id : ids) {
-      CompletableFuture<Long> early = earlyProbes.remove(id);
-      probes.add(
-          (early != null ? early : services.clock().probe(id))
-              .handle(
-                  (timestamp, error) -> {
-                    if (error == null) {
-                      probedTimestamps.merge(id, timestamp, Math::max);
-                      return null;
-                    }
-                    NomadtreeException cause = Futures.toError(error);
-                    if (!Futures.isShardUnavailable(cause)) {
-                      throw cause;
-                    }
-                    probeErrors.put(id, cause);
-                    return null;
-                  }));
-    }
-    return Futures.collect(probes);
-  }
-
-  /**
-   * Sends the chunks, resume tokens and the end frame.
-   *
-   * @param coveredShardIds the shards that need no probe, since {@code minimumWatermark} covers
-   *     every commit that they had acknowledged when the sync began
-   */
+  /** Sends the chunks, the resume tokens and the end frame, to which it adds its fields. */
   public CompletableFuture<Void> run(
-      Epochs currentEpochs,
-      long minimumWatermark,
-      Set<Integer> coveredShardIds,
-      Function<SyncFrame, CompletableFuture<Void>> sink) {
-    epochs = currentEpochs;
+      Start start, SyncEnd.Builder end, Function<SyncFrame, CompletableFuture<Void>> sink) {
+    epochs = start.epochs;
     if (cursor != null) {
       epochs.checkCursor(cursor);
     }
-    if (resumed != null) {
-      epochs.checkCursor(resumed.getTarget());
-    }
-    coveredShardIds.forEach(id -> probedTimestamps.put(id, minimumWatermark));
-    return probeLikelyShards()
-        .thenComposeAsync(_ -> runRounds(minimumWatermark, sink), services.executor());
+    // A round ends on the executor or after a page, and the next one only has to send its calls.
+    return begin(start).thenCompose(_ -> Futures.repeat(Runnable::run, () -> runStep(end, sink)));
   }
 
-  private CompletableFuture<Void> runRounds(
-      long minimumWatermark, Function<SyncFrame, CompletableFuture<Void>> sink) {
-    if (resumed == null) {
-      watermark = Math.max(minimumWatermark, cursor == null ? 1 : cursor.getWatermark());
-      restart();
-    } else {
+  private CompletableFuture<Void> begin(Start start) {
+    ResumeState resumed = request.resumed;
+    if (resumed != null) {
+      epochs.checkCursor(resumed.getTarget());
       from = resumed.getFrom();
       watermark = resumed.getTarget().getWatermark();
       tasks.addAll(ScanTask.decode(resumed.getTasks()));
-      anchors.addAll(resumed.getTarget().getAnchorsList());
-      shardIds.addAll(resumed.getTarget().getShardIdsList());
-    }
-    // A round ends on the executor or after a page, and the next one only has to send its calls.
-    return Futures.repeat(
-        Runnable::run,
-        () ->
-            tasks.isEmpty()
-                ? logWatermark().thenCompose(_ -> sendEnd(sink)).thenApply(_ -> false)
-                : services.router().route(map -> runRound(map, sink)).thenApply(_ -> true));
-  }
-
-  private void restart() {
-    canRestart = true;
-    for (long timestamp : probedTimestamps.values()) {
-      watermark = Math.max(watermark, timestamp);
-    }
-    tasks.clear();
-    anchors = new Anchors(scope);
-    shardIds.clear();
-    unsentFrames.clear();
-    unsentByteCount = 0;
-    needsPathCheck = bypass != null;
-    if (cursor == null) {
-      from = 0;
-      unsentFrames.add(SyncFrame.newBuilder().setChunk(CLEAR_REPLICA).build());
-      tasks.add(ScanTask.createFullWalk(NodeId.ROOT, scope));
-    } else if (bypass != null) {
-      anchors = Anchors.ofCursor(scope, cursor.getAnchorsList());
-      tasks.addAll(bypass.getTasks());
-    } else {
-      from = cursor.getWatermark();
-      tasks.addAll(
-          anchors.createDeltaTasks(
-              isScopeUnchanged ? scope : Scope.of(cursor.getScopeList()),
-              cursor.getAnchorsList(),
-              mayAssumeChildren ? MAX_SHARDS_PER_ROUND : 0));
-    }
-  }
-
-  private CompletableFuture<Void> runRound(
-      ShardMap shardMap, Function<SyncFrame, CompletableFuture<Void>> sink) {
-    Map<Integer, List<ScanTask>> tasksByShard = peekRound(shardMap);
-    AncestorBypass unchecked = needsPathCheck ? bypass : null;
-    List<Integer> unprobedIds =
-        new ArrayList<>(unchecked != null ? unchecked.getWitnessShardIds() : tasksByShard.keySet());
-    unprobedIds.removeIf(id -> resumed != null || probedTimestamps.containsKey(id));
-    for (int id : unprobedIds) {
-      NomadtreeException error = probeErrors.get(id);
-      if (error != null) {
-        return startBypass(shardMap, error);
-      }
-    }
-    if (!unprobedIds.isEmpty()) {
-      return probe(unprobedIds)
-          .thenCompose(
-              _ ->
-                  unprobedIds.stream()
-                          .anyMatch(id -> probedTimestamps.getOrDefault(id, 0L) > watermark)
-                      ? raiseWatermark(sink)
-                      : CompletableFuture.completedFuture(null));
-    }
-    if (unchecked != null) {
-      return checkPaths(unchecked);
-    }
-    List<CompletableFuture<ScanResponse>> responses = new ArrayList<>();
-    tasksByShard.forEach(
-        (shardId, shardTasks) -> {
-          ScanRequest.Builder scan =
-              ScanRequest.newBuilder()
-                  .setFrom(from)
-                  .setTo(watermark)
-                  .setTasks(ScanTask.encode(shardTasks))
-                  .setPageBytes(pageBytes)
-                  .setSubject(subject);
-          responses.add(new ScanClient(services, shardMap.getShard(shardId), scan.build()).scan());
-        });
-    return Futures.collect(responses)
-        .thenComposeAsync(
-            received -> {
-              shardIds.addAll(tasksByShard.keySet());
-              tasksByShard.values().forEach(sent -> sent.forEach(_ -> tasks.removeFirst()));
-              return addResponses(received, sink);
-            },
-            services.executor())
-        .exceptionallyCompose(this::recover);
-  }
-
-  /** Starts again without the shards whose probes have failed, or else fails with {@code error}. */
-  private CompletableFuture<Void> startBypass(ShardMap shardMap, NomadtreeException error) {
-    if (!canRestart
-        || cursor == null
-        || !isScopeUnchanged
-        || (bypass != null && bypass.avoidsAll(probeErrors.keySet()))) {
-      return CompletableFuture.failedFuture(error);
-    }
-    bypass = new AncestorBypass(scope, cursor.getAnchorsList(), shardMap, probeErrors.keySet());
-    if (!bypass.isPossible()) {
-      return CompletableFuture.failedFuture(error);
-    }
-    restart();
-    return CompletableFuture.completedFuture(null);
-  }
-
-  private CompletableFuture<Void> checkPaths(AncestorBypass plan) {
-    return plan.checkPaths(services.router(), from, watermark)
-        .handle(
-            (isUnchanged, error) -> {
-              if (error != null || !isUnchanged) {
-                throw Futures.createUnavailable(
-                    "the paths of the subscriptions need the shards " + probeErrors.keySet());
-              }
-              shardIds.addAll(plan.getWitnessShardIds());
-              needsPathCheck = false;
-              return null;
-            });
-  }
-
-  /** Groups the first pending tasks by shard. A small page goes to one shard at a time. */
-  private Map<Integer, List<ScanTask>> peekRound(ShardMap shardMap) {
-    int maxShardCount = pageBytes < DEFAULT_PAGE_BYTES ? 1 : MAX_SHARDS_PER_ROUND;
-    Map<Integer, List<ScanTask>> tasksByShard = new TreeMap<>();
-    int taskCount = 0;
-    for (ScanTask task : tasks) {
-      int shardId = shardMap.getShardId(task.node().placementKey());
-      if (taskCount++ == MAX_TASKS_PER_ROUND
-          || (tasksByShard.size() == maxShardCount && !tasksByShard.containsKey(shardId))) {
-        break;
-      }
-      tasksByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(task);
-    }
-    return tasksByShard;
-  }
-
-  private CompletableFuture<Void> raiseWatermark(
-      Function<SyncFrame, CompletableFuture<Void>> sink) {
-    if (canRestart) {
-      restart();
+      resumed.getTarget().getShardIdsList().forEach(readShardIds::set);
       return CompletableFuture.completedFuture(null);
     }
-    // A device syncs once more after a resumed download, and that sync probes the new shard.
-    return sendPage(sink)
-        .thenCompose(
-            _ ->
-                CompletableFuture.failedFuture(
-                    Futures.createUnavailable(
-                        "the scope reached another shard; resume the download")));
-  }
-
-  private CompletableFuture<Void> recover(Throwable error) {
-    if (!canRestart
-        || cursor == null
-        || Futures.toError(error).getCode() != ErrorCode.HISTORY_PRUNED) {
-      return CompletableFuture.failedFuture(error);
+    // A new store starts at the present, also on the shards that it does not read.
+    watermark =
+        Math.max(
+            start.minimumWatermark,
+            cursor == null ? Math.max(1, services.clock().getKnownPast()) : cursor.getWatermark());
+    start.coveredShardIds.forEach(id -> clocks.addTimestamp(id, start.minimumWatermark));
+    if (cursor == null || probes != null || !canPrefetch() || start.coveredShardIds.isEmpty()) {
+      return probeExpectedShards().thenRunAsync(this::restart, services.executor());
     }
-    cursor = null;
-    bypass = null;
-    restart();
+    canRestart = true;
+    from = cursor.getWatermark();
+    tasks.addAll(initialTasks);
+    Prefetch sent = prefetch;
+    if (sent != null
+        && sent.start.minimumWatermark == start.minimumWatermark
+        && sent.start.coveredShardIds.equals(start.coveredShardIds)) {
+      prefetchedRound = sent.round;
+    }
     return CompletableFuture.completedFuture(null);
   }
 
-  private CompletableFuture<Void> addResponses(
-      List<ScanResponse> responses, Function<SyncFrame, CompletableFuture<Void>> sink) {
-    for (ScanResponse scan : responses) {
-      scan.getChunksList()
-          .forEach(chunk -> unsentFrames.add(SyncFrame.newBuilder().setChunk(chunk).build()));
-      anchors.addAll(scan.getAnchorsList());
+  private CompletableFuture<?> probeExpectedShards() {
+    if (probes == null) {
+      probes =
+          cursor != null && request.anchors != null
+              ? clocks.probe(listKnownShardIds(cursor))
+              : ShardDiscovery.findShardIds(services, request.subject, request.buildScope())
+                  .thenCompose(clocks::probe);
+    }
+    return probes;
+  }
+
+  private Set<Integer> listKnownShardIds(CursorState known) {
+    ShardMap shardMap = services.router().getShardMap();
+    Set<Integer> shardIds = new TreeSet<>(known.getShardIdsList());
+    shardIds.removeIf(id -> !shardMap.containsShard(id));
+    initialTasks.forEach(task -> shardIds.add(shardMap.getShardId(task.node().placementKey())));
+    return shardIds;
+  }
+
+  private List<ScanTask> planDelta() {
+    return paths.planDelta(services.router().getShardMap(), clocks.getUnavailableShardIds());
+  }
+
+  /** Drops all results, and starts again with what has been learned about shards and paths. */
+  private void restart() {
+    canRestart = true;
+    watermark = Math.max(watermark, clocks.getHighestTimestamp());
+    tasks.clear();
+    readShardIds.clear();
+    hasScanned = false;
+    unsentFrames.clear();
+    unsentByteCount = 0;
+    from = cursor == null ? 0 : cursor.getWatermark();
+    if (cursor != null && request.anchors != null) {
+      tasks.addAll(planDelta());
+      if (request.pageBytes < DownloadRequest.MAX_PAGE_BYTES) {
+        moveChecksToFront();
+      }
+      return;
+    }
+    paths.clear();
+    Scope scope = request.buildScope();
+    if (cursor == null) {
+      unsentFrames.add(SyncFrame.newBuilder().setChunk(CLEAR_REPLICA).build());
+      tasks.add(ScanTask.createFullWalk(NodeId.ROOT, scope));
+    } else {
+      tasks.add(ScanTask.createDelta(NodeId.ROOT, DownloadRequest.buildScope(cursor), scope));
+    }
+  }
+
+  /** Completes with whether another step follows. */
+  private CompletableFuture<Boolean> runStep(
+      SyncEnd.Builder end, Function<SyncFrame, CompletableFuture<Void>> sink) {
+    if (tasks.isEmpty()) {
+      return logWatermark().thenCompose(_ -> sendEnd(end, sink)).thenApply(_ -> false);
+    }
+    if (unsentByteCount >= request.pageBytes) {
+      // Before the first page, everything that could cause a restart has to be known.
+      if (canRestart && probes == null) {
+        return probeExpectedShards().thenApplyAsync(_ -> true, services.executor());
+      }
+      if (canRestart && clocks.getHighestTimestamp() > watermark) {
+        restart();
+      } else if (!canRestart || !moveChecksToFront()) {
+        return sendPage(sink).thenApply(_ -> true);
+      }
+    }
+    return services
+        .router()
+        .route(
+            shardMap ->
+                sendRound(shardMap)
+                    .thenComposeAsync(round -> receiveRound(round, sink), services.executor()))
+        .thenApply(_ -> true);
+  }
+
+  /** Separates the pending checks from their deltas, and returns whether there are any. */
+  private boolean moveChecksToFront() {
+    List<ScanTask> checks = new ArrayList<>();
+    for (int count = tasks.size(); count > 0; count--) {
+      ScanTask task = tasks.removeFirst();
+      if (task.kind() == ScanTask.Kind.CHECKED_DELTA) {
+        checks.add(ScanTask.createHeaderCheck(task.node()));
+        tasks.add(task.continueAs(ScanTask.Kind.DELTA, null));
+      } else {
+        (task.hasCheck() ? checks : tasks).add(task);
+      }
+    }
+    checks.reversed().forEach(tasks::addFirst);
+    return !checks.isEmpty();
+  }
+
+  private CompletableFuture<ScanRound> sendRound(ShardMap shardMap) {
+    CompletableFuture<ScanRound> sent = prefetchedRound;
+    if (sent != null) {
+      prefetchedRound = null;
+      return sent;
+    }
+    ScanRound round = new ScanRound(shardMap, tasks, request.pageBytes);
+    round.getTasksByShard().keySet().forEach(clocks::checkAvailable);
+    return round.send(
+        services,
+        createScan(from, watermark),
+        shardId -> request.resumed == null && !clocks.isCovered(shardId, watermark));
+  }
+
+  private ScanRequest createScan(long scanFrom, long to) {
+    return ScanRequest.newBuilder().setFrom(scanFrom).setTo(to).setSubject(request.subject).build();
+  }
+
+  private CompletableFuture<Void> receiveRound(
+      ScanRound round, Function<SyncFrame, CompletableFuture<Void>> sink) {
+    needsRestart = false;
+    round.forEachOutcome(this::inspectResponse, this::recover);
+    if (!needsRestart) {
+      addResponses(round);
+    } else if (canRestart) {
+      restart();
+    } else {
+      // A device syncs once more after a resumed download, and that sync probes the new shard.
+      return sendPage(sink)
+          .thenCompose(
+              _ ->
+                  CompletableFuture.failedFuture(
+                      Futures.createUnavailable(
+                          "the scope reached another shard; resume the download")));
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void inspectResponse(int shardId, ScanResponse response) {
+    if (response.hasClock()) {
+      clocks.addTimestamp(shardId, response.getClock());
+      services.clock().observe(response.getClock());
+    }
+    paths.markChanged(response.getChangedAnchorsList());
+    needsRestart |= response.getHasLaterCommit() || response.getChangedAnchorsCount() > 0;
+  }
+
+  /** Prepares a restart that avoids {@code error}, or else throws it. */
+  private void recover(int shardId, NomadtreeException error) {
+    if (!canRestart || request.cursor == null || from == 0) {
+      throw error;
+    }
+    if (error.getCode() == ErrorCode.HISTORY_PRUNED) {
+      cursor = null;
+    } else if (request.anchors != null && Futures.isShardUnavailable(error)) {
+      clocks.addError(shardId, error);
+    } else {
+      throw error;
+    }
+    needsRestart = true;
+  }
+
+  private void addResponses(ScanRound round) {
+    List<ByteString> uncompressed = new ArrayList<>(4);
+    for (ScanResponse scan : round.takeResponses(tasks)) {
+      scan.getChunksList().forEach(this::addChunk);
+      if (!scan.getUncompressedChanges().isEmpty()) {
+        uncompressed.add(scan.getUncompressedChanges());
+      }
+      paths.addResolved(scan.getAnchorsList());
       ScanTask.decode(scan.getRemainingTasks()).reversed().forEach(tasks::addFirst);
       unsentByteCount += scan.getByteCount();
     }
-    if (anchors.hasUnconfirmedAssumption()) {
-      mayAssumeChildren = false;
-      restart();
+    if (!uncompressed.isEmpty()) {
+      addChunk(ChunkEncoder.compress(uncompressed));
     }
-    return unsentByteCount >= pageBytes && !tasks.isEmpty()
-        ? sendPage(sink)
-        : CompletableFuture.completedFuture(null);
+    hasScanned = true;
+    round
+        .getTasksByShard()
+        .forEach(
+            (shardId, sent) -> {
+              for (int i = 0; i < sent.size() && !readShardIds.get(shardId); i++) {
+                readShardIds.set(shardId, sent.get(i).scope().carriesFields());
+              }
+            });
+  }
+
+  private void addChunk(ByteString chunk) {
+    unsentFrames.add(SyncFrame.newBuilder().setChunk(chunk).build());
   }
 
   private CompletableFuture<Void> sendPage(Function<SyncFrame, CompletableFuture<Void>> sink) {
     ResumeState state =
         ResumeState.newBuilder()
             .setFrom(from)
-            .setTarget(createCursor())
+            .setTarget(createCursor().clearScope().addAllScope(request.subscriptions))
             .setTasks(ScanTask.encode(tasks))
             .build();
     return flush(
@@ -436,18 +395,16 @@ public final class Download {
 
   /** A scan logs a ceiling above the watermark, but an empty scope has no scan. */
   private CompletableFuture<?> logWatermark() {
-    return shardIds.isEmpty() && (cursor == null || watermark > cursor.getWatermark())
-        ? services.clock().logCeiling(watermark, homeKey)
+    return !hasScanned && (cursor == null || watermark > cursor.getWatermark())
+        ? services.clock().logCeiling(watermark, request.homeKey)
         : CompletableFuture.completedFuture(null);
   }
 
-  private CompletableFuture<Void> sendEnd(Function<SyncFrame, CompletableFuture<Void>> sink) {
-    SyncEnd.Builder end =
-        epochs
-            .createSyncEnd()
-            .setWatermark(watermark)
-            .setCursor(services.signer().sign(TokenSigner.Purpose.CURSOR, createCursor()))
-            .addAllScope(subscriptions);
+  private CompletableFuture<Void> sendEnd(
+      SyncEnd.Builder end, Function<SyncFrame, CompletableFuture<Void>> sink) {
+    end.setWatermark(watermark)
+        .setCursor(services.signer().sign(TokenSigner.Purpose.CURSOR, createCursor().build()))
+        .addAllScope(request.subscriptions);
     Timeline timeline = services.clock().getTime().getTimeline();
     if (timeline.getVersion() > 0) {
       end.setTimeCorrections(timeline.toMessage());
@@ -455,15 +412,17 @@ public final class Download {
     return flush(SyncFrame.newBuilder().setEnd(end), sink);
   }
 
-  private CursorState createCursor() {
-    return CursorState.newBuilder()
-        .setEpoch(epochs.getCurrent())
-        .setRegistration(registration)
-        .setWatermark(watermark)
-        .addAllScope(subscriptions)
-        .addAllAnchors(anchors.encode(resumed == null && tasks.isEmpty()))
-        .addAllShardIds(shardIds)
-        .build();
+  private CursorState.Builder createCursor() {
+    CursorState.Builder next =
+        request
+            .createCursor()
+            .setEpoch(epochs.getCurrent())
+            .setWatermark(watermark)
+            .setAnchors(paths.serialize());
+    for (int id = readShardIds.nextSetBit(0); id >= 0; id = readShardIds.nextSetBit(id + 1)) {
+      next.addShardIds(id);
+    }
+    return next;
   }
 
   private CompletableFuture<Void> flush(

@@ -6,15 +6,14 @@ import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.tree.ChangeFilter;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +24,9 @@ final class Scan {
   /** Below the page size divided by this, a chunk costs less than the call that may fetch it. */
   private static final int MIN_NAMED_BYTES_DIVISOR = 32;
 
+  /** Smaller results are compressed by the caller, together with those of other shards. */
+  private static final int MIN_COMPRESSED_BYTES = 16 << 10;
+
   private final ScanRequest request;
   private final ShardState state;
   private final StepCache cache;
@@ -34,6 +36,11 @@ final class Scan {
   private final List<ScanTask> foreignTasks = new ArrayList<>();
   private final ScanResponse.Builder response = ScanResponse.newBuilder();
   private final List<ByteString> uncompressedPieces = new ArrayList<>();
+
+  /** Whether a commit above the watermark can have been acknowledged before the sync began. */
+  private final boolean mayHaveLaterCommits;
+
+  private long uncompressedByteCount;
   private long byteCount;
 
   /** The partition whose permit this scan holds, or will hold once {@link #permit} completes. */
@@ -53,6 +60,46 @@ final class Scan {
     this.limiter = limiter;
     this.isOnThisShard = isOnThisShard;
     tasks = new ArrayDeque<>(ScanTask.decode(request.getTasks()));
+    long clock = state.getCounters().getClock();
+    mayHaveLaterCommits = request.getNeedsClock() && clock > request.getTo();
+    if (request.getNeedsClock()) {
+      response.setClock(clock);
+    }
+  }
+
+  /** Returns the partitions of the pending tasks. */
+  long[] listPartitions() {
+    long[] partitions = new long[tasks.size()];
+    int index = 0;
+    for (ScanTask task : tasks) {
+      partitions[index++] = task.node().placementKey();
+    }
+    return partitions;
+  }
+
+  /**
+   * Removes the tasks that need no read, and returns whether any remain. The read gate must have
+   * admitted {@link #listPartitions}.
+   */
+  boolean removeUnchangedTasks() {
+    checkAccess();
+    ChangeFilter filter = state.getTree().getChangeFilter();
+    tasks.removeIf(
+        task ->
+            isOnThisShard.test(task.node().placementKey())
+                && DeltaScanner.isUnchanged(task, filter, request.getFrom()));
+    return !tasks.isEmpty();
+  }
+
+  private void checkAccess() {
+    if (state.isRevoked(request.getSubject())) {
+      throw ScanService.createRevokedError(request.getSubject());
+    }
+    long oldestTimestamp = request.getFrom() == 0 ? request.getTo() : request.getFrom();
+    // The tree at timestamp 0 is empty, and needs no history.
+    if (oldestTimestamp > 0) {
+      state.checkRetained(oldestTimestamp);
+    }
   }
 
   /** Why {@link #run} has returned. */
@@ -60,8 +107,8 @@ final class Scan {
 
   record Finished() implements Outcome {}
 
-  /** Commits in {@code partitions} are in doubt. */
-  record Blocked(Set<Long> partitions) implements Outcome {}
+  /** Commits in the partitions of the pending tasks are in doubt. */
+  record Blocked() implements Outcome {}
 
   /** The caller must run the scan again after {@code permit}, because that is then held. */
   record Queued(CompletableFuture<Void> permit) implements Outcome {}
@@ -80,53 +127,43 @@ final class Scan {
   }
 
   private Outcome runTasks(ReadGate.Admission admission) {
-    if (state.isRevoked(request.getSubject())) {
-      throw ScanService.createRevokedError(request.getSubject());
-    }
-    List<ScanTask> deferredTasks = new ArrayList<>();
+    List<ScanTask> deferredTasks = new ArrayList<>(0);
     boolean isQueued = false;
+    ChangeFilter filter = state.getTree().getChangeFilter();
     try (TreeReader reader = state.getTree().openReader()) {
-      long oldestTimestamp = request.getFrom() == 0 ? request.getTo() : request.getFrom();
-      // The tree at timestamp 0 is empty, and needs no history.
-      if (oldestTimestamp > 0) {
-        state.checkRetained(oldestTimestamp);
-      }
+      checkAccess();
       StepRunner runner = new StepRunner(request, state, reader, cache);
       while (!tasks.isEmpty()
           && !isQueued
           && !isFull()
           && !(isSnapshotRead() && foreignTasks.size() + deferredTasks.size() > 0)) {
         ScanTask task = tasks.removeFirst();
-        if (!isOnThisShard.test(task.node().placementKey())) {
+        long placementKey = task.node().placementKey();
+        if (!isOnThisShard.test(placementKey)) {
           foreignTasks.add(task);
-        } else if (!admission.allows(task.node().placementKey())) {
+        } else if (!admission.allows(placementKey)) {
           deferredTasks.add(task);
-        } else if (!isUnchanged(task) && !requestPermit(task.node().placementKey())) {
-          tasks.addFirst(task);
-          isQueued = true;
-        } else if (isSnapshotRead()) {
-          runSnapshotStep(reader, task, admission);
-        } else {
-          runDownloadStep(runner, task);
+        } else if (mayHaveLaterCommits && filter.getChangeBound(placementKey) > request.getTo()) {
+          response.setHasLaterCommit(true);
+        } else if (!DeltaScanner.isUnchanged(task, filter, request.getFrom())) {
+          isQueued = !requestPermit(placementKey);
+          if (isQueued) {
+            tasks.addFirst(task);
+          } else if (isSnapshotRead()) {
+            runSnapshotStep(reader, task, admission);
+          } else {
+            runDownloadStep(runner, task);
+          }
         }
       }
     }
+    // Pruning can have passed the range during the reads.
+    checkAccess();
     deferredTasks.reversed().forEach(tasks::addFirst);
     if (isQueued) {
       return new Queued(permit);
     }
-    return isFull() || deferredTasks.isEmpty()
-        ? new Finished()
-        : new Blocked(
-            deferredTasks.stream()
-                .map(task -> task.node().placementKey())
-                .collect(Collectors.toSet()));
-  }
-
-  private boolean isUnchanged(ScanTask task) {
-    return task.kind() == ScanTask.Kind.DELTA
-        && state.getTree().getChangeFilter().getChangeBound(task.node().placementKey())
-            <= request.getFrom();
+    return isFull() || deferredTasks.isEmpty() ? new Finished() : new Blocked();
   }
 
   /** Returns whether the scan already holds the permit. */
@@ -147,7 +184,11 @@ final class Scan {
   }
 
   ScanResponse finish() {
-    flushChunk();
+    if (request.getAcceptsUncompressed() && uncompressedByteCount < MIN_COMPRESSED_BYTES) {
+      response.setUncompressedChanges(ChunkEncoder.join(uncompressedPieces));
+    } else {
+      flushChunk();
+    }
     foreignTasks.addAll(tasks);
     return response
         .setRemainingTasks(ScanTask.encode(foreignTasks))
@@ -161,6 +202,7 @@ final class Scan {
 
   private boolean isFull() {
     return byteCount >= request.getPageBytes()
+        || response.getHasLaterCommit()
         || (isSnapshotRead() && response.getNodesCount() >= request.getMaxNodeCount());
   }
 
@@ -181,7 +223,11 @@ final class Scan {
   private void runDownloadStep(StepRunner runner, ScanTask task) {
     switch (runner.run(task)) {
       case StepRunner.Private(StepOutput output) -> {
-        uncompressedPieces.addAll(output.serialize());
+        for (ByteString piece : output.serialize()) {
+          uncompressedPieces.add(piece);
+          uncompressedByteCount += piece.size();
+        }
+        response.addAllChangedAnchors(output.changedAnchors);
         addResult(output.getByteCount(), output.nextTasks, output.anchors);
       }
       case StepRunner.Shared(StepCache.Entry entry, boolean isNew) -> {
@@ -224,7 +270,8 @@ final class Scan {
 
   private void flushChunk() {
     if (!uncompressedPieces.isEmpty()) {
-      response.addChunks(StepOutput.compress(uncompressedPieces));
+      response.addChunks(ChunkEncoder.compress(uncompressedPieces));
+      uncompressedByteCount = 0;
       uncompressedPieces.clear();
     }
   }

@@ -19,10 +19,10 @@ import java.util.concurrent.CompletableFuture;
 record ScanClient(ReadServices services, ShardMap.Shard shard, ScanRequest request) {
   /** Completes with a response that holds all of its chunks. */
   CompletableFuture<ScanResponse> scan() {
-    return call(request.toBuilder().setAcceptsPageDigests(true)).thenCompose(this::loadPages);
+    return call(request).thenCompose(this::loadPages);
   }
 
-  private CompletableFuture<ScanResponse> call(ScanRequest.Builder scan) {
+  private CompletableFuture<ScanResponse> call(ScanRequest scan) {
     return services
         .router()
         .call(shard, ShardRequest.newBuilder().setScan(scan))
@@ -41,7 +41,7 @@ record ScanClient(ReadServices services, ShardMap.Shard shard, ScanRequest reque
         .thenCompose(
             chunks ->
                 chunks.contains(ByteString.EMPTY)
-                    ? call(request.toBuilder())
+                    ? call(request.toBuilder().clearAcceptsPageDigests().build())
                     : CompletableFuture.completedFuture(insertChunks(response, chunks.iterator())));
   }
 

@@ -18,10 +18,10 @@ import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -56,7 +56,12 @@ public final class ScanService {
     }
     Scan scan =
         new Scan(request, leadership.getState(), cache, limiter, leadership.getRange()::contains);
-    return continueScan(scan, request.getTo(), Set.of());
+    // The scan has read the shard's clock, which is current if the leadership is confirmed later.
+    return request.getNeedsClock()
+        ? leadership
+            .confirm()
+            .thenCombine(continueScan(scan, request.getTo()), (_, response) -> response)
+        : continueScan(scan, request.getTo());
   }
 
   /** Returns the chunk of a page that a scan has named, or an empty string. */
@@ -64,19 +69,21 @@ public final class ScanService {
     return cache.pages.find(digest);
   }
 
-  private CompletableFuture<ScanResponse> continueScan(
-      Scan scan, long timestamp, Set<Long> awaitedPartitions) {
-    return gate.admit(timestamp, awaitedPartitions)
-        .thenComposeAsync(admission -> runScan(scan, timestamp, admission), getBulkPool());
+  private CompletableFuture<ScanResponse> continueScan(Scan scan, long timestamp) {
+    return gate.admit(timestamp, scan.listPartitions())
+        .thenCompose(
+            admission ->
+                scan.removeUnchangedTasks()
+                    ? Futures.composeOn(getBulkPool(), () -> runScan(scan, timestamp, admission))
+                    : CompletableFuture.completedFuture(scan.finish()));
   }
 
   private CompletableFuture<ScanResponse> runScan(
       Scan scan, long timestamp, ReadGate.Admission admission) {
     return switch (scan.run(admission)) {
       case Scan.Finished _ -> CompletableFuture.completedFuture(scan.finish());
-      case Scan.Blocked(Set<Long> partitions) ->
-          Futures.composeOn(
-              leadership.getExecutor(), () -> continueScan(scan, timestamp, partitions));
+      case Scan.Blocked _ ->
+          Futures.composeOn(leadership.getExecutor(), () -> continueScan(scan, timestamp));
       case Scan.Queued(CompletableFuture<Void> permit) ->
           permit.thenComposeAsync(_ -> runScan(scan, timestamp, admission), getBulkPool());
     };
@@ -88,15 +95,15 @@ public final class ScanService {
 
   public CompletableFuture<HeadersResponse> readHeaders(HeadersRequest request) {
     List<NodeId> nodes = request.getNodesList().stream().map(NodeId::of).toList();
-    List<Long> partitions = nodes.stream().map(NodeId::placementKey).toList();
+    long[] partitions = nodes.stream().mapToLong(NodeId::placementKey).toArray();
     long preferred = Math.max(request.getMinimumTimestamp(), request.getPreferredTimestamp());
     return gate.admit(request.getMinimumTimestamp(), partitions)
-        .thenCompose(_ -> gate.admit(preferred, List.of()))
+        .thenCompose(_ -> gate.admit(preferred))
         .thenApplyAsync(
             admission -> {
               long finalThrough =
-                  partitions.stream()
-                      .mapToLong(key -> admission.getLowestPendingTimestamp(key) - 1)
+                  Arrays.stream(partitions)
+                      .map(key -> admission.getLowestPendingTimestamp(key) - 1)
                       .reduce(preferred, Math::min);
               Map<NodeId, NodeHistory> histories = new LinkedHashMap<>();
               try (TreeReader reader = leadership.getState().getTree().openReader()) {
@@ -112,7 +119,7 @@ public final class ScanService {
 
   public CompletableFuture<PathResponse> resolvePath(PathRequest request) {
     NodeId start = NodeId.of(request.getNode());
-    return gate.admit(request.getTimestamp(), List.of(start.placementKey()))
+    return gate.admit(request.getTimestamp(), start.placementKey())
         .thenApplyAsync(_ -> followNames(start, request), getBulkPool());
   }
 

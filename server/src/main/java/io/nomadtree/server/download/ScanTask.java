@@ -3,19 +3,16 @@ package io.nomadtree.server.download;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.WireReader;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.server.proto.ChangePosition;
-import io.nomadtree.server.proto.EncodedScanTask;
-import io.nomadtree.server.proto.EncodedScanTasks;
-import io.nomadtree.server.proto.EncodedScope;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Ancestry;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +42,22 @@ record ScanTask(
     FIELDS,
     /** Follows the edges that leave the partition. */
     LINKS,
-    /** Checks that a child of the root still has the name in {@code position}. */
-    ANCHOR,
-    /** As {@code ANCHOR}, and that its children in scope are unchanged. It yields no tasks. */
-    ANCHOR_AND_CHILDREN
+    /** Reports the node if it was moved, renamed, ended or reopened. */
+    HEADER_CHECK,
+    /** Reports the name in {@code position} if its holder among the node's children changed. */
+    EDGE_CHECK,
+    /** A {@code HEADER_CHECK}, and if that reports nothing a {@code DELTA}. */
+    CHECKED_DELTA
   }
+
+  // A task is a sequence of these fields, and ends with its node. The kind and the scopes are
+  // omitted if they are those of the task before it.
+  private static final int KIND_FIELD = 1;
+  private static final int SCOPE_FIELD = 2;
+  private static final int PREVIOUS_SCOPE_FIELD = 3;
+  private static final int HAS_SAME_PREVIOUS_SCOPE_FIELD = 4;
+  private static final int POSITION_FIELD = 5;
+  private static final int NODE_FIELD = 6;
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
@@ -66,13 +74,24 @@ record ScanTask(
     return new ScanTask(Kind.DELTA, node, previous, scope, null);
   }
 
-  /** Returns a walk of the root that visits only the child called {@code name}. */
-  static ScanTask createRootWalk(String name, @Nullable Scope previous, @Nullable Scope scope) {
-    return new ScanTask(Kind.WALK, NodeId.ROOT, wrap(name, previous), wrap(name, scope), null);
+  /** Returns a walk that visits only the child at {@code position}, whose scope is unchanged. */
+  static ScanTask createChildWalk(Anchors.Position position, Scope childScope) {
+    Scope scope =
+        new Scope(false, 0, new TreeMap<>(Map.of(position.name().toStringUtf8(), childScope)));
+    return new ScanTask(Kind.WALK, position.parent(), scope, scope, null);
   }
 
-  private static Scope wrap(String name, @Nullable Scope child) {
-    return child == null ? Scope.STUB : new Scope(false, 0, new TreeMap<>(Map.of(name, child)));
+  static ScanTask createHeaderCheck(NodeId node) {
+    return new ScanTask(Kind.HEADER_CHECK, node, null, Scope.STUB, null);
+  }
+
+  static ScanTask createEdgeCheck(Anchors.Position position) {
+    return new ScanTask(Kind.EDGE_CHECK, position.parent(), null, Scope.STUB, position.name());
+  }
+
+  /** Returns whether the task verifies an anchor. No page may be sent before it has run. */
+  boolean hasCheck() {
+    return kind == Kind.HEADER_CHECK || kind == Kind.EDGE_CHECK || kind == Kind.CHECKED_DELTA;
   }
 
   ScanTask continueAs(Kind nextKind, @Nullable ByteString nextPosition) {
@@ -90,62 +109,54 @@ record ScanTask(
     return Messages.parse(ChangePosition.parser(), Objects.requireNonNull(position));
   }
 
-  static EncodedScanTasks encode(Collection<ScanTask> tasks) {
-    EncodedScanTasks.Builder encoded = EncodedScanTasks.newBuilder();
-    Map<Scope, Integer> scopeNumbers = new HashMap<>();
+  static ByteString encode(Collection<ScanTask> tasks) {
+    WireWriter output = new WireWriter((NodeId.BYTE_COUNT + 8) * tasks.size());
+    ScanTask last = null;
     for (ScanTask task : tasks) {
-      int scopeNumber = encodeScope(task.scope, scopeNumbers, encoded);
-      EncodedScanTask.Builder entry =
-          EncodedScanTask.newBuilder()
-              .setKind(KINDS.indexOf(task.kind))
-              .setNode(task.node.toBytes())
-              .setScope(scopeNumber);
-      if (task.previous != null) {
-        entry.setPreviousScope(
-            task.previous.equals(task.scope)
-                ? scopeNumber
-                : encodeScope(task.previous, scopeNumbers, encoded));
+      if (last == null || task.kind != last.kind) {
+        output.addVarint(KIND_FIELD, KINDS.indexOf(task.kind));
       }
-      encoded.addTasks(task.position == null ? entry : entry.setPosition(task.position));
+      if (last == null
+          || !task.scope.equals(last.scope)
+          || !Objects.equals(task.previous, last.previous)) {
+        ScopeCodec.write(output, SCOPE_FIELD, task.scope);
+        if (task.scope.equals(task.previous)) {
+          output.addVarint(HAS_SAME_PREVIOUS_SCOPE_FIELD, 1);
+        } else if (task.previous != null) {
+          ScopeCodec.write(output, PREVIOUS_SCOPE_FIELD, task.previous);
+        }
+      }
+      if (task.position != null) {
+        output.addField(POSITION_FIELD, task.position);
+      }
+      output.addField(NODE_FIELD, task.node);
+      last = task;
     }
-    return encoded.build();
+    return output.buildByteString();
   }
 
-  private static int encodeScope(
-      Scope scope, Map<Scope, Integer> numbers, EncodedScanTasks.Builder encoded) {
-    Integer number = numbers.get(scope);
-    if (number == null) {
-      EncodedScope.Builder entry =
-          EncodedScope.newBuilder().setCarriesFields(scope.carriesFields()).setDepth(scope.depth());
-      scope
-          .namedChildren()
-          .forEach(
-              (name, child) ->
-                  entry.addChildNames(name).addChildScopes(encodeScope(child, numbers, encoded)));
-      number = encoded.addScopes(entry).getScopesCount();
-      numbers.put(scope, number);
-    }
-    return number;
-  }
-
-  static List<ScanTask> decode(EncodedScanTasks encoded) {
-    List<Scope> scopes = new ArrayList<>();
-    for (EncodedScope entry : encoded.getScopesList()) {
-      SortedMap<String, Scope> children = new TreeMap<>();
-      for (int i = 0; i < entry.getChildNamesCount(); i++) {
-        children.put(entry.getChildNames(i), scopes.get(entry.getChildScopes(i) - 1));
+  static List<ScanTask> decode(ByteString encoded) {
+    List<ScanTask> tasks = new ArrayList<>(encoded.size() / NodeId.BYTE_COUNT);
+    Kind kind = Kind.WALK;
+    Scope scope = Scope.STUB;
+    Scope previous = null;
+    ByteString position = null;
+    for (WireReader input = WireReader.of(encoded); input.nextField(); ) {
+      switch (input.getNumber()) {
+        case KIND_FIELD -> kind = KINDS.get((int) input.getScalar());
+        case SCOPE_FIELD -> {
+          scope = ScopeCodec.read(input);
+          previous = null;
+        }
+        case PREVIOUS_SCOPE_FIELD -> previous = ScopeCodec.read(input);
+        case HAS_SAME_PREVIOUS_SCOPE_FIELD -> previous = scope;
+        // A copy, because a cache can keep the task.
+        case POSITION_FIELD -> position = ByteString.copyFrom(input.getBytes().toByteArray());
+        default -> {
+          tasks.add(new ScanTask(kind, input.getNodeId(), previous, scope, position));
+          position = null;
+        }
       }
-      scopes.add(new Scope(entry.getCarriesFields(), entry.getDepth(), children));
-    }
-    List<ScanTask> tasks = new ArrayList<>(encoded.getTasksCount());
-    for (EncodedScanTask entry : encoded.getTasksList()) {
-      tasks.add(
-          new ScanTask(
-              KINDS.get(entry.getKind()),
-              NodeId.of(entry.getNode()),
-              entry.getPreviousScope() == 0 ? null : scopes.get(entry.getPreviousScope() - 1),
-              scopes.get(entry.getScope() - 1),
-              entry.hasPosition() ? entry.getPosition() : null));
     }
     return tasks;
   }

@@ -1,14 +1,12 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.tree.NodeHistory;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +26,7 @@ final class StepOutput {
   private final List<ByteString> encodedChanges = new ArrayList<>(0);
   final List<ScanTask> nextTasks = new ArrayList<>(0);
   final List<Anchor> anchors = new ArrayList<>(0);
+  final List<Anchor> changedAnchors = new ArrayList<>(0);
   private final int maxBytes;
   private final int maxNodeCount;
   private long byteCount;
@@ -77,10 +76,14 @@ final class StepOutput {
   void addAnchor(NodeId parent, String name, NodeId node) {
     anchors.add(
         Anchor.newBuilder()
-            .setParent(parent.isRoot() ? ByteString.EMPTY : parent.toBytes())
+            .setParent(parent.toBytes())
             .setName(name)
             .setNode(node.toBytes())
             .build());
+  }
+
+  void addChangedAnchor(Anchor.Builder anchor) {
+    changedAnchors.add(anchor.build());
   }
 
   void addWork(long bytes) {
@@ -124,16 +127,5 @@ final class StepOutput {
       pieces.add(changes.build().toByteString());
     }
     return pieces;
-  }
-
-  /** Returns the chunk for results of {@link #serialize}. */
-  static ByteString compress(List<ByteString> pieces) {
-    int size = 0;
-    for (ByteString piece : pieces) {
-      size += piece.size();
-    }
-    ByteBuffer joined = ByteBuffer.allocate(size);
-    pieces.forEach(piece -> piece.copyTo(joined));
-    return Chunks.compress(joined.array());
   }
 }

@@ -63,7 +63,7 @@ final class StepRunner {
       case LOG, STRUCTURE, FIELDS ->
           new StepCache.Key(task, 0, findEquivalentWatermark(task), pageBytes);
       case INSERTS -> createKeyForAnyWatermark(task);
-      case DELTA, LINKS, ANCHOR, ANCHOR_AND_CHILDREN -> null;
+      case DELTA, LINKS, HEADER_CHECK, EDGE_CHECK, CHECKED_DELTA -> null;
     };
   }
 
@@ -127,7 +127,7 @@ final class StepRunner {
       return List.of();
     }
     cache.pages.countEvent(PageCache.Event.ENCODED);
-    return List.of(Page.of(StepOutput.compress(pieces)));
+    return List.of(Page.of(ChunkEncoder.compress(pieces)));
   }
 
   /** A change of a price costs a first sync only the page that holds it. */
@@ -214,8 +214,13 @@ final class StepRunner {
       case INSERTS -> createChangeScanner(task, output).readInserts();
       case FIELDS -> throw new IllegalArgumentException("a FIELDS task needs a cache key");
       case LINKS -> delta.readLinks(task);
-      case ANCHOR -> delta.checkAnchor(task);
-      case ANCHOR_AND_CHILDREN -> delta.checkAnchorAndChildren(task);
+      case HEADER_CHECK -> delta.checkHeader(task.node());
+      case EDGE_CHECK -> delta.checkEdge(task);
+      case CHECKED_DELTA -> {
+        if (delta.checkHeader(task.node())) {
+          delta.plan(task, cache);
+        }
+      }
     }
     return output;
   }

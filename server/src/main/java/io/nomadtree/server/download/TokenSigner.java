@@ -23,8 +23,8 @@ public final class TokenSigner {
   /** The signature covers the purpose, which includes the version of the content's format. */
   public enum Purpose {
     CURSOR("cursor/1"),
-    RESUME_TOKEN("resume token/1"),
-    PAGE_TOKEN("page token/1");
+    RESUME_TOKEN("resume token/2"),
+    PAGE_TOKEN("page token/2");
 
     private final String label;
 

@@ -13,7 +13,6 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.VerdictCursor;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,7 +40,7 @@ final class FeedReader {
   }
 
   CompletableFuture<FeedPage> readPage(FeedQuery query) {
-    return gate.admit(query.getThrough(), List.of())
+    return gate.admit(query.getThrough())
         .thenComposeAsync(
             _ -> {
               CompletableFuture<Void> ended = new CompletableFuture<>();

@@ -163,7 +163,7 @@ public final class InspectionService {
       long timestamp, List<ByteString> nodes, Function<VersionReader, T> read) {
     Set<Long> partitions = new HashSet<>();
     nodes.forEach(node -> partitions.add(NodeId.of(node).placementKey()));
-    return gate.admit(timestamp, partitions)
+    return gate.admit(timestamp, partitions.stream().mapToLong(Long::longValue).toArray())
         .thenApplyAsync(
             _ -> {
               try (TreeReader reader = leadership.getState().getTree().openReader()) {

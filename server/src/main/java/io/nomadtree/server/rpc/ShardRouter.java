@@ -153,6 +153,11 @@ public final class ShardRouter {
     return shardMap.getShardId(node.placementKey());
   }
 
+  /** Returns the node that last led the shard, as far as this router knows, or 0. */
+  public synchronized int findLeaderNodeId(int shardId) {
+    return getRoute(shardId).leaderNodeId;
+  }
+
   /** Returns a scheduler for short timers that belong to no shard. */
   public Scheduler getScheduler() {
     return scheduler;

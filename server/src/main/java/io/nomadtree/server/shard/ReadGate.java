@@ -8,7 +8,7 @@ import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -41,15 +41,19 @@ public final class ReadGate {
 
   /** The permission to read at one timestamp. Immutable and thread-safe. */
   public static final class Admission {
+    private final long[] sortedPartitions;
     private final List<Blocker> blockers;
 
-    private Admission(List<Blocker> blockers) {
+    private Admission(long[] sortedPartitions, List<Blocker> blockers) {
+      this.sortedPartitions = sortedPartitions;
       this.blockers = blockers;
     }
 
     /** Returns whether a reader that is opened from now on sees the partition's final snapshot. */
     public boolean allows(long placementKey) {
-      return getLowestPendingTimestamp(placementKey) == NodeHistory.LATEST;
+      // An attempt that has locked one of those since the read arrived has a higher proposal.
+      return Arrays.binarySearch(sortedPartitions, placementKey) >= 0
+          || getLowestPendingTimestamp(placementKey) == NodeHistory.LATEST;
     }
 
     /** Returns the lowest timestamp that can still commit in the partition, or LATEST. */
@@ -82,17 +86,19 @@ public final class ReadGate {
    * Completes on the scheduler once {@code partitions} can be read at {@code timestamp}, which the
    * caller has confirmed to be in the past. Other partitions may or may not be allowed.
    */
-  public CompletableFuture<Admission> admit(long timestamp, Collection<Long> partitions) {
-    long[] keys = partitions.stream().mapToLong(Long::longValue).toArray();
-    return admit(timestamp, holder -> holder.writtenPartitions.containsAny(keys));
+  public CompletableFuture<Admission> admit(long timestamp, long... partitions) {
+    long[] sorted = partitions.clone();
+    Arrays.sort(sorted);
+    return admit(timestamp, sorted, holder -> holder.writtenPartitions.containsAny(sorted));
   }
 
   /** As {@link #admit}, but waits for every attempt that could commit at or below the timestamp. */
   public CompletableFuture<Admission> admitAll(long timestamp) {
-    return admit(timestamp, _ -> true);
+    return admit(timestamp, new long[0], _ -> true);
   }
 
-  private CompletableFuture<Admission> admit(long timestamp, Predicate<LockHolder> overlapsRead) {
+  private CompletableFuture<Admission> admit(
+      long timestamp, long[] sortedPartitions, Predicate<LockHolder> overlapsRead) {
     leadership.observe(timestamp);
     List<CompletableFuture<Void>> conditions = new ArrayList<>(0);
     long lead = getCeilingLead(timestamp);
@@ -118,7 +124,8 @@ public final class ReadGate {
       }
     }
     if (conditions.isEmpty()) {
-      return CompletableFuture.completedFuture(new Admission(getBlockers(timestamp)));
+      return CompletableFuture.completedFuture(
+          new Admission(sortedPartitions, getBlockers(timestamp)));
     }
     CompletableFuture<Admission> result = new CompletableFuture<>();
     String message =
@@ -134,7 +141,7 @@ public final class ReadGate {
         CompletableFuture.allOf(conditions.toArray(CompletableFuture<?>[]::new)),
         () -> {
           timer.cancel();
-          result.complete(new Admission(getBlockers(timestamp)));
+          result.complete(new Admission(sortedPartitions, getBlockers(timestamp)));
         });
     return result;
   }

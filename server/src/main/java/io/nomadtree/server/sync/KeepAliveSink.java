@@ -46,6 +46,13 @@ final class KeepAliveSink implements NodeService.FrameSink {
     return lastSend;
   }
 
+  /** If the download stalls, the next frame is an empty one. */
+  @Override
+  public synchronized CompletableFuture<Void> sendWithNext(SyncFrame frame) {
+    lastSend = lastSend.thenCompose(_ -> sink.sendWithNext(frame));
+    return lastSend;
+  }
+
   /** Sends nothing during this wait, because the sink then reports the sync's queue position. */
   @Override
   public synchronized CompletableFuture<Void> beginDownload() {

@@ -24,6 +24,7 @@ import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.commit.AncestorCache;
+import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.PageCache;
@@ -44,7 +45,6 @@ import io.nomadtree.server.topology.ClusterMaps;
 import io.nomadtree.server.topology.NodeResources;
 import io.nomadtree.server.topology.Topology;
 import io.nomadtree.server.tree.TreeCaches;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -65,14 +65,13 @@ public final class NodeCore implements NodeService {
   private final ShardRouter router;
   private final ReadServices services;
   private final Topology topology;
-  private final Duration maxWatermarkAge;
+  private final Sync.Resources syncResources;
   private final ClusterTime time;
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
     nodeId = node.getId();
     environment = node.environment();
-    maxWatermarkAge = settings.retention().getMaxWatermarkAge();
     topology = new Topology(node);
     router = topology.getRouter();
     time = new ClusterTime(environment);
@@ -89,11 +88,16 @@ public final class NodeCore implements NodeService {
             new TokenSigner(clusterKey),
             pages,
             environment.getCommitPool());
+    DecisionListeners listeners = new DecisionListeners(environment.nextRandomLong());
+    syncResources =
+        new Sync.Resources(
+            services, listeners, settings.retention().getMaxWatermarkAge(), this::findHomeAddress);
     ShardLeader.Shared shared =
         new ShardLeader.Shared(
             router,
             time,
             new AncestorCache(router),
+            listeners,
             new StepCache(downloadCacheBytes / 2, pages),
             new TreeCaches(settings.cacheBytes() - downloadCacheBytes),
             settings.retention(),
@@ -113,6 +117,16 @@ public final class NodeCore implements NodeService {
                 })
         .map(ClusterNode::getId)
         .toList();
+  }
+
+  private String findHomeAddress(long homeKey) {
+    int leaderNodeId = router.findLeaderNodeId(getShardId(homeKey));
+    List<ClusterNode> nodes = topology.getMap().getNodesList();
+    if (leaderNodeId == 0 || leaderNodeId > nodes.size()) {
+      return "";
+    }
+    ClusterNode leader = nodes.get(leaderNodeId - 1);
+    return leader.getHost() + ":" + leader.getApiPort();
   }
 
   public ClusterTime getTime() {
@@ -159,8 +173,13 @@ public final class NodeCore implements NodeService {
   }
 
   @Override
+  public boolean leadsShard(int shardId) {
+    return router.findLeaderNodeId(shardId) == nodeId;
+  }
+
+  @Override
   public CompletableFuture<Void> sync(Principal principal, SyncInput input, FrameSink sink) {
-    return start(() -> Sync.run(services, maxWatermarkAge, principal, input, sink));
+    return start(() -> Sync.run(syncResources, principal, input, sink));
   }
 
   @Override

@@ -25,6 +25,11 @@ public interface NodeService {
     /** Completes when the sink can take another frame, and fails if the device is gone. */
     CompletableFuture<Void> send(SyncFrame frame);
 
+    /** As {@link #send}, but the frame can wait for the next one, so that they share a write. */
+    default CompletableFuture<Void> sendWithNext(SyncFrame frame) {
+      return send(frame);
+    }
+
     /** Call it after the last verdict. It completes once the download is admitted. */
     default CompletableFuture<Void> beginDownload() {
       return CompletableFuture.completedFuture(null);
@@ -33,6 +38,9 @@ public interface NodeService {
 
   /** Returns the shard that owns {@code placementKey} in this node's cluster map. */
   int getShardId(long placementKey);
+
+  /** Returns whether this node believes that it leads the shard. */
+  boolean leadsShard(int shardId);
 
   CompletableFuture<RegisterResponse> register(Principal principal, RegisterRequest request);
 

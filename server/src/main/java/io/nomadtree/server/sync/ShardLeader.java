@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
+import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
@@ -39,6 +40,7 @@ final class ShardLeader {
       ShardRouter router,
       ClusterTime time,
       AncestorCache ancestors,
+      DecisionListeners listeners,
       StepCache stepCache,
       TreeCaches treeCaches,
       RetentionPolicy retention,
@@ -59,7 +61,8 @@ final class ShardLeader {
     this.leadership = leadership;
     ShardRouter router = shared.router;
     participant = new Participant(leadership, router);
-    coordinator = new Coordinator(leadership, participant, router, shared.ancestors);
+    coordinator =
+        new Coordinator(leadership, participant, router, shared.ancestors, shared.listeners);
     ReadGate gate = new ReadGate(leadership, participant);
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate);

@@ -5,12 +5,14 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.Download;
 import io.nomadtree.server.download.ReadServices;
@@ -28,52 +30,63 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One sync request on the node that accepted it: the upload goes to the home shard in bounded
- * chunks, each chunk's verdicts go to the device at once, and then the download runs. A transient
- * error ends the request, and the device retries. Its steps run one after another.
+ * chunks, each chunk's verdicts go to the device, and then the download runs. A transient error
+ * ends the request, and the device retries. Its steps run one after another.
  */
 final class Sync {
   private static final int MAX_CHUNK_OPERATIONS = 4096;
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
+  /**
+   * What the syncs of a node share.
+   *
+   * @param homeLocator returns the {@code home_address} for a home key
+   */
+  record Resources(
+      ReadServices services,
+      DecisionListeners listeners,
+      Duration maxWatermarkAge,
+      LongFunction<String> homeLocator) {}
+
+  private final Resources resources;
   private final ReadServices services;
-  private final Duration maxWatermarkAge;
   private final Principal principal;
+  private final ByteString grants;
   private final SyncRequest request;
   private final List<SyncInput.SerializedTransaction> transactions;
   private final NodeService.FrameSink sink;
-  private final Set<Integer> coveredShardIds = new HashSet<>();
-  private Epochs epochs = Epochs.INITIAL;
+
+  /** What the responses so far have established. */
+  private Download.Start start = new Download.Start(Epochs.INITIAL, 0, Set.of());
+
   private long knownPast;
-  private long minimumWatermark;
   private CursorState cursor = CursorState.getDefaultInstance();
+  private @Nullable Download download;
+
+  /** An unusable cursor or subscription fails the download only, after the verdicts. */
+  private @Nullable NomadtreeException downloadError;
+
   private int decidedCount;
   private boolean isRevoked;
 
   private Sync(
-      ReadServices services,
-      Duration maxWatermarkAge,
-      Principal principal,
-      SyncInput input,
-      NodeService.FrameSink sink) {
-    this.services = services;
-    this.maxWatermarkAge = maxWatermarkAge;
+      Resources resources, Principal principal, SyncInput input, NodeService.FrameSink sink) {
+    this.resources = resources;
+    services = resources.services;
     this.principal = principal;
+    grants = Grants.toGrantSet(principal).toByteString();
     request = input.request();
     transactions = input.transactions();
     this.sink = sink;
   }
 
   static CompletableFuture<Void> run(
-      ReadServices services,
-      Duration maxWatermarkAge,
-      Principal principal,
-      SyncInput input,
-      NodeService.FrameSink sink) {
+      Resources resources, Principal principal, SyncInput input, NodeService.FrameSink sink) {
     SyncRequest request = input.request();
     if (request.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
       throw new NomadtreeException(
@@ -92,58 +105,44 @@ final class Sync {
           "epoch_origins has %d entries; the limit is %d"
               .formatted(request.getEpochOriginsCount(), Limits.MAX_EPOCH_ORIGINS));
     }
-    KeepAliveSink keepAlive = new KeepAliveSink(sink, services.router().getScheduler());
-    CompletableFuture<Void> done =
-        new Sync(services, maxWatermarkAge, principal, input, keepAlive).start();
+    KeepAliveSink keepAlive = new KeepAliveSink(sink, resources.services.router().getScheduler());
+    CompletableFuture<Void> done = new Sync(resources, principal, input, keepAlive).runSteps();
     keepAlive.start();
     return done.whenComplete((_, _) -> keepAlive.close());
   }
 
-  private CompletableFuture<Void> start() {
-    // An unusable cursor or subscription fails the download only, after the verdicts.
-    CompletableFuture<Download> download =
-        request.getSkipDownload()
-            ? new CompletableFuture<>()
-            : CompletableFuture.completedFuture(request)
-                .thenApply(_ -> new Download(services, principal, request))
-                .thenApply(created -> created.startProbes(!transactions.isEmpty()));
-    cursor = Objects.requireNonNullElse(findCursor(download), cursor);
+  private CompletableFuture<Void> runSteps() {
+    prepareDownload();
     long highestTimestamp = Math.max(request.getMinimumWatermark(), request.getOldestBase());
     for (SyncInput.SerializedTransaction transaction : transactions) {
       highestTimestamp = Math.max(highestTimestamp, transaction.base());
     }
-
     return services
         .clock()
         .confirmPast(highestTimestamp)
         .thenCompose(
             past -> {
               knownPast = past;
-              minimumWatermark = Math.min(request.getMinimumWatermark(), past);
+              long minimumWatermark = Math.min(request.getMinimumWatermark(), past);
+              start = new Download.Start(Epochs.INITIAL, minimumWatermark, Set.of());
               return Futures.repeat(Runnable::run, this::uploadNextChunk)
-                  .exceptionallyCompose(error -> skipHomeShard(download, Futures.toError(error)));
+                  .exceptionallyCompose(error -> skipHomeShard(Futures.toError(error)));
             })
-        .thenCompose(
-            _ -> {
-              if (isRevoked) {
-                throw ScanService.createRevokedError(principal.subject());
-              }
-              if (request.getSkipDownload()) {
-                return sink.send(SyncFrame.newBuilder().setEnd(epochs.createSyncEnd()).build());
-              }
-              ClusterClock.checkPast(request.getMinimumWatermark(), knownPast);
-              return download.thenCompose(this::runDownload);
-            });
+        .thenCompose(_ -> runDownload());
   }
 
-  /** Returns null if the request has no valid cursor. */
-  private @Nullable CursorState findCursor(CompletableFuture<Download> download) {
+  private void prepareDownload() {
     try {
-      return download.state() == Future.State.SUCCESS
-          ? download.resultNow().getRequestCursor()
-          : Download.verifyCursor(services, request);
-    } catch (NomadtreeException _) {
-      return null;
+      CursorState verified = Download.verifyCursor(services, request);
+      cursor = Objects.requireNonNullElse(verified, cursor);
+      if (!request.getSkipDownload()) {
+        download = new Download(services, principal, grants, request, verified);
+        if (transactions.isEmpty()) {
+          download.startProbes();
+        }
+      }
+    } catch (NomadtreeException e) {
+      downloadError = e;
     }
   }
 
@@ -151,12 +150,11 @@ final class Sync {
    * Goes on without the home shard if the device has nothing to upload, and the shard already has
    * its pin, which also holds the history above any later watermark.
    */
-  private CompletableFuture<Void> skipHomeShard(
-      CompletableFuture<Download> download, NomadtreeException error) {
+  private CompletableFuture<Void> skipHomeShard(NomadtreeException error) {
     if (!Futures.isShardUnavailable(error)
         || !transactions.isEmpty()
-        || download.state() != Future.State.SUCCESS
-        || !download.resultNow().isRegistered()) {
+        || download == null
+        || !download.isRegistered()) {
       return CompletableFuture.failedFuture(error);
     }
     return services
@@ -165,19 +163,42 @@ final class Sync {
         .thenAccept(
             current -> {
               current.checkSyncEpoch(request.getEpoch());
-              epochs = current;
+              start = new Download.Start(current, start.minimumWatermark(), Set.of());
             });
   }
 
-  /** A download that had to wait is admitted on the HTTP layer's thread, and must leave it. */
-  private CompletableFuture<Void> runDownload(Download download) {
-    // An empty or idle scope has no newer commit, but its store's pin must still advance.
-    long oldestWatermark = knownPast - Timestamps.fromDurationMillis(maxWatermarkAge.toMillis());
-    minimumWatermark = Math.max(minimumWatermark, oldestWatermark);
+  private CompletableFuture<Void> runDownload() {
+    if (isRevoked) {
+      throw ScanService.createRevokedError(principal.subject());
+    }
+    SyncEnd.Builder end =
+        start
+            .epochs()
+            .createSyncEnd()
+            .setHomeAddress(resources.homeLocator.apply(request.getHomeKey()));
+    if (request.getSkipDownload()) {
+      return sink.send(SyncFrame.newBuilder().setEnd(end).build());
+    }
+    ClusterClock.checkPast(request.getMinimumWatermark(), knownPast);
+    Download prepared = download;
+    if (prepared == null) {
+      throw Objects.requireNonNull(downloadError);
+    }
+    // A download that had to wait is admitted on the HTTP layer's thread, and must leave it.
     CompletableFuture<Void> admitted = sink.beginDownload();
     return admitted.thenComposeAsync(
-        _ -> download.run(epochs, minimumWatermark, coveredShardIds, sink::send),
+        _ -> prepared.run(limitWatermarkAge(start), end, sink::send),
         admitted.isDone() ? Runnable::run : services.executor());
+  }
+
+  /** An empty or idle scope has no newer commit, but its store's pin must still advance. */
+  private Download.Start limitWatermarkAge(Download.Start known) {
+    long oldestWatermark =
+        knownPast - Timestamps.fromDurationMillis(resources.maxWatermarkAge.toMillis());
+    return new Download.Start(
+        known.epochs(),
+        Math.max(known.minimumWatermark(), oldestWatermark),
+        known.coveredShardIds());
   }
 
   private CompletableFuture<Boolean> uploadNextChunk() {
@@ -185,27 +206,59 @@ final class Sync {
         UploadRequest.newBuilder()
             .setHomeKey(request.getHomeKey())
             .setSubject(principal.subject())
-            .setGrants(Grants.toGrantSet(principal).toByteString())
+            .setGrants(grants)
             .setKnownPast(knownPast)
             .setCursorRegistration(cursor.getRegistration())
             .setCursorWatermark(cursor.getWatermark())
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getEpochOriginsList())
             .addAllFailedNonces(request.getFailedNoncesList())
-            .setMinimumWatermark(minimumWatermark)
+            .setMinimumWatermark(start.minimumWatermark())
             .addAllTransactions(getNextChunk());
     if (decidedCount + upload.getTransactionsCount() == transactions.size()) {
       upload
           .setOldestBase(Math.clamp(request.getOldestBase(), 0, knownPast))
           .setNeedsPin(!request.getSkipDownload())
           .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
-          .addAllUnresolvedNonces(request.getFailedNoncesList());
+          .addAllUnresolvedNonces(request.getFailedNoncesList())
+          .setListenerId(addPrefetchListener(upload.getTransactionsCount()));
     }
-
+    long listenerId = upload.getListenerId();
     return services
         .router()
         .callOwner(request.getHomeKey(), ShardRequest.newBuilder().setUpload(upload))
+        .whenComplete((_, _) -> resources.listeners.removeListener(listenerId))
         .thenCompose(response -> sendVerdicts(response.getUpload()));
+  }
+
+  /**
+   * If this node leads the home shard, the download starts once the last {@code transactionCount}
+   * transactions are decided. Returns the listener's ID, or 0.
+   */
+  private long addPrefetchListener(int transactionCount) {
+    Download prepared = download;
+    if (transactionCount == 0 || prepared == null || !prepared.canPrefetch()) {
+      return 0;
+    }
+    Download.Start before = start;
+    return resources.listeners.addListener(
+        response -> {
+          if (response.getBatch().getVerdictsCount() == transactionCount
+              && !response.getIsRevoked()) {
+            prepared.prefetch(limitWatermarkAge(addResponse(before, response)));
+          }
+        });
+  }
+
+  private static Download.Start addResponse(Download.Start before, UploadResponse response) {
+    long minimumWatermark = Math.max(before.minimumWatermark(), response.getMinimumWatermark());
+    for (Verdict verdict : response.getBatch().getVerdictsList()) {
+      minimumWatermark = Math.max(minimumWatermark, verdict.getTimestamp());
+    }
+    Set<Integer> coveredShardIds = new HashSet<>(before.coveredShardIds());
+    coveredShardIds.addAll(response.getCoveredShardIdsList());
+    return new Download.Start(
+        new Epochs(response.getEpochState()), minimumWatermark, coveredShardIds);
   }
 
   private List<ByteString> getNextChunk() {
@@ -231,17 +284,13 @@ final class Sync {
     VerdictBatch batch = response.getBatch();
     decidedCount += batch.getVerdictsCount();
     isRevoked = response.getIsRevoked();
-    epochs = new Epochs(response.getEpochState());
-    coveredShardIds.addAll(response.getCoveredShardIdsList());
-    minimumWatermark = Math.max(minimumWatermark, response.getMinimumWatermark());
-    for (Verdict verdict : batch.getVerdictsList()) {
-      minimumWatermark = Math.max(minimumWatermark, verdict.getTimestamp());
-    }
-
-    services.clock().observe(minimumWatermark);
+    start = addResponse(start, response);
+    services.clock().observe(start.minimumWatermark());
     boolean hasMore = decidedCount < transactions.size();
-    return batch.getVerdictsCount() + batch.getResolutionsCount() == 0
-        ? CompletableFuture.completedFuture(hasMore)
-        : sink.send(SyncFrame.newBuilder().setVerdicts(batch).build()).thenApply(_ -> hasMore);
+    if (batch.getVerdictsCount() + batch.getResolutionsCount() == 0) {
+      return CompletableFuture.completedFuture(hasMore);
+    }
+    SyncFrame frame = SyncFrame.newBuilder().setVerdicts(batch).build();
+    return (hasMore ? sink.send(frame) : sink.sendWithNext(frame)).thenApply(_ -> hasMore);
   }
 }

@@ -36,6 +36,11 @@ final class FakeNodeService implements NodeService {
   }
 
   @Override
+  public boolean leadsShard(int shardId) {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<Void> sync(Principal principal, SyncInput input, FrameSink sink) {
     SyncCall call = new SyncCall(principal, input, sink, new CompletableFuture<>());
     syncCalls.add(call);

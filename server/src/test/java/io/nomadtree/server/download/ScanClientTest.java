@@ -46,7 +46,10 @@ final class ScanClientTest {
                       new PageCache(1 << 20),
                       Runnable::run);
               client =
-                  new ScanClient(services, shardMap.getShard(1), ScanRequest.getDefaultInstance());
+                  new ScanClient(
+                      services,
+                      shardMap.getShard(1),
+                      ScanRequest.newBuilder().setAcceptsPageDigests(true).build());
             })
         .start();
     simulation.runFor(1);

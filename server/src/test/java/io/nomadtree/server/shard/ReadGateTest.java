@@ -80,7 +80,7 @@ final class ReadGateTest {
   }
 
   private CompletableFuture<ReadGate.Admission> startRead(long timestamp) {
-    return gate.admit(timestamp, List.of(NodeId.ROOT.placementKey()));
+    return gate.admit(timestamp, NodeId.ROOT.placementKey());
   }
 
   /** Acknowledges every entry at once, and applies none. */

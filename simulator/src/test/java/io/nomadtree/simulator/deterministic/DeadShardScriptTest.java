@@ -80,22 +80,18 @@ class DeadShardScriptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1, /territories",
-    "2, /territories",
-    "2, /territories/west",
-    "3, /territories/west/acme"
-  })
+  @CsvSource({"1, /territories", "2, /territories/west", "3, /territories/west/acme"})
   void waitsForShardOfAncestorIfPathHasChanged(int shardId, String renamedPath) {
     commit(office, tx -> tx.rename(tx.resolve(renamedPath), "former"));
     removeMajority(shardId);
     assertDownloadStalls();
   }
 
-  @Test
-  void removesAncestorWithoutItsShardIfItsParentReportsTheChange() {
-    commit(office, tx -> tx.rename(tx.resolve("/territories/west"), "former"));
-    removeMajority(3);
+  @ParameterizedTest
+  @CsvSource({"2, /territories", "3, /territories/west", "4, /territories/west/acme"})
+  void removesNodeWithoutItsShardIfItsParentReportsTheChange(int shardId, String renamedPath) {
+    commit(office, tx -> tx.rename(tx.resolve(renamedPath), "former"));
+    removeMajority(shardId);
     fleet.drain(List.of(reader));
     assertThat(reader.getDevice().<Boolean>read(tree -> tree.findNode(account) == null)).isTrue();
   }

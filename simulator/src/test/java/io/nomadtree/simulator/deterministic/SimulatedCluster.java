@@ -15,6 +15,7 @@ import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.replication.ReplicationOptions;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.SimulatedProcess;
 import io.nomadtree.server.simulation.Simulation;
@@ -51,6 +52,7 @@ final class SimulatedCluster {
   private final Set<Integer> brokenNodeIds = new TreeSet<>();
   private final Set<String> revocableSubjects = new TreeSet<>();
   private final Coverage coverage = new Coverage();
+  private final TrafficRecorder traffic = new TrafficRecorder();
   private final Map<Integer, Program> programsByNodeId = new TreeMap<>();
 
   SimulatedCluster(
@@ -83,7 +85,7 @@ final class SimulatedCluster {
     if (brokenNodeIds.contains(nodeId)) {
       return;
     }
-    RelayTransport transport = RelayTransport.start(nodeId, process, process);
+    Transport transport = traffic.wrap(nodeId, RelayTransport.start(nodeId, process, process));
     RaftReplication replication =
         new RaftReplication(
             nodeId, process, transport, process.getStorage(), process.getMarker(), options);
@@ -205,6 +207,10 @@ final class SimulatedCluster {
 
   Coverage getCoverage() {
     return coverage;
+  }
+
+  TrafficRecorder getTraffic() {
+    return traffic;
   }
 
   List<String> getUrls() {

@@ -61,6 +61,7 @@ final class SimulatedDevice {
   private SyncSession.Mode mode;
   private SimulatedLink link;
   private boolean isUpToDate;
+  private String pinnedUrl;
 
   SimulatedDevice(
       Simulation simulation,
@@ -77,13 +78,18 @@ final class SimulatedDevice {
     this.store = store;
     options =
         new ClientOptions(
-            () -> this.cluster.getUrls(),
+            () -> pinnedUrl == null ? this.cluster.getUrls() : List.of(pinnedUrl),
             () -> "token",
             new UnusedConnection(),
             new SimulatedClock(),
             new Random(simulation.getRandom().nextLong()));
     views = new ViewRecorder(recorder, store, options);
     openDevice();
+  }
+
+  /** Sends all later requests to one node, and with the SDK's own page size. */
+  void pinToNode(int nodeId) {
+    pinnedUrl = cluster.getUrls().get(nodeId - 1);
   }
 
   private void openDevice() {
@@ -261,7 +267,8 @@ final class SimulatedDevice {
               }
             });
     SimulatedLink opened = link;
-    Runnable send = () -> opened.open(cluster.findNode(request.call().url()), principal);
+    Runnable send =
+        () -> opened.open(cluster.findNode(request.call().url()), principal, pinnedUrl == null);
     if (nextRequestDelayMillis == 0) {
       send.run();
     } else {

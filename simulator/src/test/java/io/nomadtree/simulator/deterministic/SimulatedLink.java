@@ -57,7 +57,7 @@ final class SimulatedLink {
   }
 
   /** {@code node} is null if nothing listens at the request's URL. */
-  void open(NodeCore node, Principal principal) {
+  void open(NodeCore node, Principal principal, boolean mayReducePages) {
     if (node == null) {
       deliver(() -> end(() -> session.onFailure(new ConnectException("refused"))));
       return;
@@ -68,7 +68,9 @@ final class SimulatedLink {
       monitor.onRequest(sync);
       // Small pages reach the resume paths with a small tree.
       SyncRequest sent =
-          simulation.getRandom().nextBoolean() ? sync : sync.toBuilder().setPageBytes(1).build();
+          simulation.getRandom().nextBoolean() || !mayReducePages
+              ? sync
+              : sync.toBuilder().setPageBytes(1).build();
       await(node.sync(principal, toInput(sent), this::sendFrame), _ -> {});
     } else {
       await(node.register(principal, (RegisterRequest) request.message()), session::onRegistered);

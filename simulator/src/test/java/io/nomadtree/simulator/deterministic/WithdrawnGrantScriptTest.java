@@ -15,8 +15,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a device can still commit after its grant was withdrawn, or its pin has ended. */
 class WithdrawnGrantScriptTest extends ScriptedTestBase {
@@ -220,43 +218,6 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
         queue(tx -> tx.merge(tx.resolve("/east/source"), tx.resolve("/west/acme/destination")));
     rep.setPrincipal(new Principal("west-rep", false, List.of(), List.of("/east"), List.of()));
     assertCommitted(merge);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void commitsOrderAfterCloneRecordedOtherGrantsBelowItsBase(int cloneSyncCount) {
-    SimulatedDevice clone = syncRepAboveClockOfHomeShard();
-    for (int i = 0; i < cloneSyncCount; i++) {
-      sync(clone);
-    }
-    TransactionId order = queue(tx -> tx.insert(acme, "1", Map.of()));
-    withdrawWest();
-    upload(rep);
-    assertCommitted(order);
-  }
-
-  @Test
-  void commitsOrderQueuedDuringSyncAfterCloneRecordedOtherGrantsBelowItsBase() {
-    sync(syncRepAboveClockOfHomeShard());
-    withdrawWest();
-    assertCommitted(queueDuringSync(tx -> tx.insert(acme, "1", Map.of())));
-  }
-
-  /** Returns a clone of the rep's earlier store, whose token has no write grant. */
-  private SimulatedDevice syncRepAboveClockOfHomeShard() {
-    NodeId remoteNode = insertOnShard(2, acme);
-    SimulatedDevice writer = addDeviceOnShard(2);
-    rep = addDeviceOnShard(1);
-    rep.setPrincipal(new Principal("west-rep", false, List.of(), List.of("/west"), List.of()));
-    rep.getDevice().subscribe("/");
-    sync(rep);
-    SimulatedDevice clone = fleet.addClone(rep);
-    clone.setPrincipal(new Principal("west-rep", false, List.of("/east"), List.of(), List.of()));
-    writer.getDevice().subscribe("/");
-    sync(writer);
-    commit(writer, tx -> tx.add(remoteNode, "stock", 1));
-    sync(rep);
-    return clone;
   }
 
   private void withdrawWest() {

@@ -1,0 +1,47 @@
+package io.nomadtree.simulator.deterministic;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
+import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.storage.Messages;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records the messages between nodes, while a test asks for it. */
+final class TrafficRecorder {
+  /** {@code rpc} is the default instance on the channels that carry no calls. */
+  record Message(int senderNodeId, Transport.Channel channel, RpcMessage rpc) {}
+
+  private List<Message> messages;
+
+  /** Returns the messages that the nodes send while {@code action} runs, in order. */
+  List<Message> record(Runnable action) {
+    List<Message> recorded = new ArrayList<>();
+    messages = recorded;
+    action.run();
+    messages = null;
+    return recorded;
+  }
+
+  Transport wrap(int nodeId, Transport transport) {
+    return new Transport() {
+      @Override
+      public void send(int targetNodeId, Channel channel, ByteString message) {
+        if (messages != null) {
+          RpcMessage rpc =
+              channel == Channel.COMMIT || channel == Channel.BULK
+                  ? Messages.parse(RpcMessage.parser(), message)
+                  : RpcMessage.getDefaultInstance();
+          messages.add(new Message(nodeId, channel, rpc));
+        }
+        transport.send(targetNodeId, channel, message);
+      }
+
+      @Override
+      public void setReceiver(Channel channel, Receiver receiver) {
+        transport.setReceiver(channel, receiver);
+      }
+    };
+  }
+}
