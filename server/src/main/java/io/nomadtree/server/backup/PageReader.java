@@ -76,7 +76,6 @@ final class PageReader {
     }
   }
 
-  /** Returns the spans in key order. */
   private List<Span> listSpans(BackupSection section) {
     return switch (section) {
       case DEVICES -> List.of(Span.ofPrefix(ShardKeys.getDevicePrefix(), this::copyDevice));
@@ -111,17 +110,33 @@ final class PageReader {
 
   /** Returns the next position, or an empty one at the end of {@code spans}. */
   private ByteString readSpans(List<Span> spans, byte[] position) {
-    for (Span span : spans) {
-      cursor.seek(Arrays.compareUnsigned(position, span.start) > 0 ? position : span.start);
-      for (; cursor.isBefore(span.end); cursor.next()) {
+    // The spans are not in key order, but each has a first byte of its own.
+    List<Span> remaining =
+        spans.stream()
+            .dropWhile(span -> position.length > 0 && span.start[0] != position[0])
+            .toList();
+    if (remaining.isEmpty()) {
+      throw new NomadtreeException(ErrorCode.MALFORMED, "the position is not one of the section");
+    }
+    byte[] lastKey = null;
+    for (Span span : remaining) {
+      boolean isResumed =
+          position.length > 0
+              && span.start[0] == position[0]
+              && Arrays.compareUnsigned(position, span.start) > 0;
+      for (cursor.seek(isResumed ? position : span.start);
+          cursor.isBefore(span.end);
+          cursor.next()) {
         byte[] key = cursor.getKey();
         byte[] value = cursor.getValue();
         // A larger record gets its own page, which then still fits in a request.
-        if (visitedBytes > 0 && visitedBytes + value.length > MAX_VISITED_BYTES) {
-          return ByteString.copyFrom(key);
+        if (lastKey != null && visitedBytes + value.length > MAX_VISITED_BYTES) {
+          // Pruning can add a pack between these two keys.
+          return ByteString.copyFrom(new KeyBuilder(lastKey).addByte(0).build());
         }
         visitedBytes += key.length + value.length;
         span.copier.accept(key, value);
+        lastKey = key;
       }
     }
     return ByteString.EMPTY;

@@ -166,8 +166,16 @@ public final class InspectionService {
     return gate.admit(timestamp, partitions.stream().mapToLong(Long::longValue).toArray())
         .thenApplyAsync(
             _ -> {
-              try (TreeReader reader = leadership.getState().getTree().openReader()) {
-                return read.apply(new VersionReader(leadership.getState(), reader));
+              ShardState state = leadership.getState();
+              while (true) {
+                long horizon = state.getCounters().getHorizon();
+                try (TreeReader reader = state.getTree().openReader()) {
+                  T result = read.apply(new VersionReader(state, reader));
+                  // Otherwise pruning can have overtaken the read.
+                  if (state.getCounters().getHorizon() == horizon) {
+                    return result;
+                  }
+                }
               }
             },
             leadership.getEnvironment().getBulkPool());

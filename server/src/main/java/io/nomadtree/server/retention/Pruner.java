@@ -14,10 +14,7 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
-import io.nomadtree.server.tree.TreeGarbage;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +68,8 @@ public final class Pruner {
             () -> collectGarbage(horizon), leadership.getEnvironment().getBulkPool()),
         leadership.getExecutor(),
         writes -> {
-          if (writes.getDeletedKeysCount() + writes.getPutKeysCount() > 0) {
+          if (writes.getDeletedKeysCount() + writes.getPutKeysCount() + writes.getLogUpdatesCount()
+              > 0) {
             leadership.whenDone(
                 leadership.append(ShardEntry.newBuilder().setWrites(writes)),
                 () -> continuePass(horizon));
@@ -88,12 +86,7 @@ public final class Pruner {
   private ShardWrites.Builder collectGarbage(long horizon) {
     ShardWrites.Builder writes = ShardWrites.newBuilder();
     if (position != null) {
-      List<byte[]> garbage = new ArrayList<>();
-      try (RangeCursor cursor = new RangeCursor(state.getStore())) {
-        position =
-            TreeGarbage.collectGarbage(cursor, horizon, position, MAX_STEPS_PER_ENTRY, garbage);
-      }
-      garbage.forEach(key -> ShardState.addDelete(writes, key));
+      position = state.getTree().collectGarbage(horizon, position, MAX_STEPS_PER_ENTRY, writes);
     }
     removePayloads(horizon, writes);
     return writes;

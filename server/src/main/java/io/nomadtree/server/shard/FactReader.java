@@ -90,8 +90,12 @@ final class FactReader {
     if (query.base() != NodeHistory.LATEST
         && !versions.isEmpty()
         && FieldVersion.readTimestamp(versions.getFirst()) > query.base()) {
-      readField(new FieldQuery(cell, query.timestamp(), CONTESTED_VERSION_COUNT));
-      return;
+      versions =
+          reader.readVersionsSince(cell, query.timestamp(), CONTESTED_VERSION_COUNT, query.base());
+      boolean reachesBase = FieldVersion.readTimestamp(versions.getLast()) <= query.base();
+      query =
+          new FieldQuery(
+              cell, query.timestamp(), reachesBase ? versions.size() : CONTESTED_VERSION_COUNT);
     }
     FieldFact.write(
         fields,

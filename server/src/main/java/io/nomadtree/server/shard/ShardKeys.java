@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
- * The keys of a shard's state outside the tree, which uses the prefixes 1 to 3.
+ * The keys of a shard's state outside the tree, which uses the prefixes 1 to 3 and 16 to 18.
  *
  * <pre>
  *  4                            ShardCounters
@@ -66,11 +66,14 @@ public final class ShardKeys {
   }
 
   /**
-   * Returns whether {@code key} is that of a transaction or a block, which each commit proves to be
-   * absent. Stores keep hashes of these keys, so a change of the rule is a change of the format.
+   * Returns whether {@code key} is that of a transaction, a block or a checkpoint, which are often
+   * absent when they are read. Stores keep hashes of these keys, so a change of the rule is a
+   * change of the format.
    */
   public static boolean isIdKey(byte[] key) {
-    return (key.length > 0 && key[0] == TRANSACTIONS) || TreeKeys.isBlockKey(key);
+    return (key.length > 0 && key[0] == TRANSACTIONS)
+        || TreeKeys.isBlockKey(key)
+        || TreeKeys.isCheckpointKey(key);
   }
 
   static byte[] getCountersKey() {

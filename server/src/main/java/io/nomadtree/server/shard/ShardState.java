@@ -33,7 +33,7 @@ import java.util.Map;
  */
 public final class ShardState {
   private final KeyValueStore store;
-  private final TreeCaches caches;
+
   private final Revocations revocations;
   private final TokenEndings tokenEndings;
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
@@ -44,7 +44,7 @@ public final class ShardState {
 
   public ShardState(KeyValueStore store, TreeCaches caches) {
     this.store = store;
-    this.caches = caches;
+
     revocations = new Revocations(store);
     tokenEndings = new TokenEndings(store);
     EpochState epochState = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
@@ -98,7 +98,7 @@ public final class ShardState {
     return tokenEndings;
   }
 
-  /** Throws unless a reader that is already open sees all history above {@code timestamp}. */
+  /** Throws unless the reads that have ended saw all history above {@code timestamp}. */
   public void checkRetained(long timestamp) {
     long horizon = counters.getHorizon();
     if (timestamp < horizon) {
@@ -155,7 +155,7 @@ public final class ShardState {
   private void applyEpochState(EpochState epochState, WriteBatch batch) {
     if (epochs.getState().getIsRestoring() && !epochState.getIsRestoring()) {
       // The restore wrote the tree's records directly, so its filters do not know them.
-      tree = new TreeStore(store, counters.getClock(), caches);
+      tree = tree.reopen(counters.getClock());
     }
     epochs = new Epochs(epochState);
     batch.put(ShardKeys.getEpochKey(), epochState.toByteArray());
@@ -187,10 +187,11 @@ public final class ShardState {
     for (DeletedRange range : writes.getDeletedRangesList()) {
       store.deleteRange(range.getFirstKey().toByteArray(), range.getEndKey().toByteArray());
     }
-    tree.apply(writes.getPartitionWritesList(), batch);
+    tree.apply(writes, batch);
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
       byte[] key = writes.getPutKeys(i).toByteArray();
       batch.put(key, writes.getPutValues(i));
+      tree.recordPut(key, batch);
       revocations.recordWrite(key, true);
       tokenEndings.recordPut(key);
     }

@@ -30,7 +30,7 @@ public final class RangeCursor implements AutoCloseable {
     this(store.openCursor(), 0);
   }
 
-  private RangeCursor(KeyValueStore.Cursor cursor, int scopeBytes) {
+  RangeCursor(KeyValueStore.Cursor cursor, int scopeBytes) {
     this.cursor = cursor;
     this.scopeBytes = scopeBytes;
   }

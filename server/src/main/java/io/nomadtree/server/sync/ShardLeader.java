@@ -16,6 +16,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.DeviceRegistry;
 import io.nomadtree.server.retention.HorizonPlanner;
+import io.nomadtree.server.retention.LogMaintainer;
 import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
@@ -52,6 +53,7 @@ final class ShardLeader {
   private final ScanService scans;
   private final DeviceRegistry devices;
   private final Pruner pruner;
+  private final LogMaintainer logMaintainer;
   private final InspectionService inspection;
   private final BackupService backups;
   private final ShardMeter meter;
@@ -67,6 +69,7 @@ final class ShardLeader {
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate);
     pruner = new Pruner(leadership);
+    logMaintainer = new LogMaintainer(leadership, gate);
     backups = new BackupService(leadership, gate, shared.isRestoreTarget);
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
@@ -80,6 +83,7 @@ final class ShardLeader {
 
   void close() {
     leadership.close();
+    logMaintainer.close();
   }
 
   /** The future can complete on any thread, and need not complete once the term has ended. */

@@ -1,7 +1,10 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireReader;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.OperationKind;
@@ -9,157 +12,225 @@ import io.nomadtree.server.proto.StoredBlock;
 import io.nomadtree.server.proto.StoredHeader;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The insert records, header versions and cached newest field versions of 32 consecutive node IDs.
- * Nodes stay serialized: decoding one from a single array costs less than the cache misses on its
- * objects. Thread-safe; the field versions change under this object's monitor.
+ * A view of the inserts and header versions of 32 consecutive node IDs. They stay serialized:
+ * decoding a node from a single array costs less than the cache misses on its objects. For one
+ * thread at a time.
+ *
+ * <pre>
+ * int    the length of the writer
+ * int    the length of the nodes
+ * byte   the number of node starts
+ * int[]  for each offset, one more than the index of its node among the nodes, or 0
+ *        the StoredWriter; the nodes, from a NodePacker
+ *        for each header version: its node's offset in one byte, its length, the StoredHeader
+ * </pre>
  */
 final class Block {
-  private static final int FIXED_HEAP_BYTES = 640;
-  private static final int HEAP_BYTES_PER_HEADER = 240;
-  private static final int ARRAY_HEAP_BYTES = 16;
+  private static final int WRITER_LENGTH = 0;
+  private static final int NODES_LENGTH = 4;
+  private static final int START_COUNT = 8;
+  private static final int NODE_STARTS = 9;
+  private static final int HEADER_HEAD_BYTES = 1 + Integer.BYTES;
+  private static final byte[] EMPTY = new byte[NODE_STARTS];
 
   private final NodeId firstId;
+  private final byte[] bytes;
+  private final int start;
+  private final int nodesStart;
+  private final int headersStart;
+  private final int end;
+  private @Nullable Writer inserter;
 
-  /**
-   * For each offset, one more than the index of its inserted node in {@link #packedNodes}, or 0.
-   */
-  private final int[] nodeStarts = new int[TreeKeys.BLOCK_SIZE];
-
-  private final AtomicReferenceArray<byte @Nullable []> newestVersions =
-      new AtomicReferenceArray<>(TreeKeys.BLOCK_SIZE);
-
-  /** The histories that are more than an insert. Null if there are none. */
+  /** The decoded histories that are more than an insert. */
   private @Nullable NodeHistory @Nullable [] histories;
 
-  private Writer inserter = Writer.NONE;
-
-  /** From a {@link NodePacker}. */
-  private byte[] packedNodes = new byte[0];
-
-  private int headerCount;
-  private long sequence;
-  private volatile int versionBytes;
-  private volatile int estimatedVersionBytes;
-
-  /** Reads the block that begins with {@code firstId}. */
-  Block(RangeCursor cursor, NodeId firstId) {
+  /** Views the result of {@link #getEncoded}. */
+  Block(NodeId firstId, byte[] bytes, int start, int length) {
     this.firstId = firstId;
-    if (firstId.isRoot()) {
-      setHistory(0, NodeHistory.ROOT);
-    }
-    byte[] recordKey = TreeKeys.createBlockKey(firstId);
-    cursor.seek(recordKey);
-    if (cursor.isWithin(recordKey)) {
-      indexInsertedNodes(cursor.parseValue(StoredBlock.parser()));
-      cursor.next();
-    }
-    byte[] headersPrefix =
-        TreeKeys.createBlockPrefix(firstId).addByte(TreeKeys.BLOCK_HEADERS).build();
-    while (cursor.isWithin(headersPrefix)) {
-      int offset = cursor.getKey()[headersPrefix.length];
-      byte[] nodePrefix = TreeKeys.removeVersion(cursor.getKey());
-      List<StoredHeader> versions = new ArrayList<>();
-      for (; cursor.isWithin(nodePrefix); cursor.next()) {
-        versions.add(cursor.parseValue(StoredHeader.parser()));
-      }
-      NodeId node = new NodeId(firstId.placementKey(), firstId.group(), firstId.ordinal() + offset);
-      setHistory(offset, getHistory(offset).appendStored(node, versions.reversed()));
-    }
+    this.bytes = bytes;
+    this.start = start;
+    nodesStart = getWriterStart() + BigEndian.getInt(bytes, start + WRITER_LENGTH);
+    headersStart = nodesStart + BigEndian.getInt(bytes, start + NODES_LENGTH);
+    end = start + length;
   }
 
-  private void setHistory(int offset, NodeHistory history) {
-    if (histories == null) {
-      histories = new NodeHistory[TreeKeys.BLOCK_SIZE];
-    }
-    histories[offset] = history;
-    headerCount += history.headers().size() + history.forwardings().size();
+  static Block createEmpty(NodeId firstId) {
+    return new Block(firstId, EMPTY, 0, EMPTY.length);
   }
 
-  private void indexInsertedNodes(StoredBlock stored) {
-    inserter = Writer.of(stored.getWriter());
-    packedNodes =
-        stored.getNodes().isEmpty()
-            ? stored.getPackedNodes().toByteArray()
-            : NodePacker.repack(stored.getNodes());
-    for (var node = new PackedNodeReader(packedNodes, firstId, 0); node.nextNode(); ) {
+  /** {@code writer} is a serialized {@link StoredWriter}. */
+  static Block create(NodeId firstId, ByteString writer, ByteString packedNodes) {
+    int[] nodeStarts = new int[TreeKeys.BLOCK_SIZE];
+    int startCount = 0;
+    for (var node = new PackedNodeReader(packedNodes, firstId); node.nextNode(); ) {
       nodeStarts[node.getOffset()] = node.getNodeStart() + 1;
+      startCount = Math.max(startCount, node.getOffset() + 1);
     }
+    ByteBuffer output =
+        ByteBuffer.allocate(
+                NODE_STARTS + Integer.BYTES * startCount + writer.size() + packedNodes.size())
+            .putInt(writer.size())
+            .putInt(packedNodes.size())
+            .put((byte) startCount);
+    for (int offset = 0; offset < startCount; offset++) {
+      output.putInt(nodeStarts[offset]);
+    }
+    writer.copyTo(output);
+    packedNodes.copyTo(output);
+    return new Block(firstId, output.array(), 0, output.capacity());
+  }
+
+  /** Reads the block from a partition's index, and leaves the cursor behind its headers. */
+  static Block read(RangeCursor index, NodeId firstId) {
+    Block inserted = createEmpty(firstId);
+    byte[] recordKey = TreeKeys.createBlockKey(firstId);
+    index.seek(recordKey);
+    if (index.isWithin(recordKey)) {
+      inserted = decodeStored(firstId, index.getValue());
+      index.next();
+    }
+    byte[] prefix = TreeKeys.createBlockPrefix(firstId).addByte(TreeKeys.BLOCK_HEADERS).build();
+    if (!index.isWithin(prefix)) {
+      return inserted;
+    }
+    WireWriter output = new WireWriter(2 * inserted.end).addContent(inserted.getEncoded());
+    for (; index.isWithin(prefix); index.next()) {
+      addHeader(
+          output, index.getKey()[prefix.length], UnsafeByteOperations.unsafeWrap(index.getValue()));
+    }
+    return new Block(firstId, output.build(), 0, output.getSize());
+  }
+
+  private static Block decodeStored(NodeId firstId, byte[] stored) {
+    ByteString writer = ByteString.EMPTY;
+    ByteString nodes = ByteString.EMPTY;
+    for (WireReader input = new WireReader(stored, 0, stored.length); input.nextField(); ) {
+      switch (input.getNumber()) {
+        case StoredBlock.WRITER_FIELD_NUMBER -> writer = input.getBytes();
+        case StoredBlock.PACKED_NODES_FIELD_NUMBER -> nodes = input.getBytes();
+        case StoredBlock.NODES_FIELD_NUMBER -> nodes = NodePacker.repack(input.getBytes());
+        default -> {}
+      }
+    }
+    return create(firstId, writer, nodes);
+  }
+
+  private static void addHeader(WireWriter output, int offset, ByteString header) {
+    byte[] head =
+        ByteBuffer.allocate(HEADER_HEAD_BYTES).put((byte) offset).putInt(header.size()).array();
+    output.addContent(head, 0, head.length).addContent(header);
+  }
+
+  ByteString getEncoded() {
+    return UnsafeByteOperations.unsafeWrap(bytes, start, end - start);
+  }
+
+  /** Returns the encoding of this block with one more serialized {@link StoredHeader}. */
+  ByteString encodeWithHeader(NodeId node, ByteString header) {
+    WireWriter output =
+        new WireWriter(end - start + HEADER_HEAD_BYTES + header.size()).addContent(getEncoded());
+    addHeader(output, TreeKeys.getBlockOffset(node), header);
+    return output.buildByteString();
   }
 
   NodeId getFirstId() {
     return firstId;
   }
 
-  /** Returns the block's position in the order in which blocks were cached. */
-  long getSequence() {
-    return sequence;
-  }
-
-  /** Call it before the block is shared. */
-  void setSequence(long sequence) {
-    this.sequence = sequence;
+  boolean contains(NodeId node) {
+    return TreeKeys.areInSameBlock(firstId, node);
   }
 
   /** Returns whether none of the nodes has ever existed. */
   boolean isEmpty() {
-    return packedNodes.length == 0 && histories == null;
+    return nodesStart == end && !firstId.isRoot();
   }
 
-  /** Leaves room for more field versions, so that the estimate seldom has to be renewed. */
-  int estimateHeapBytes() {
-    estimatedVersionBytes = FIXED_HEAP_BYTES / 2 + versionBytes * 3 / 2;
-    return FIXED_HEAP_BYTES
-        + packedNodes.length
-        + HEAP_BYTES_PER_HEADER * headerCount
-        + estimatedVersionBytes;
-  }
-
-  boolean hasOutgrownEstimate() {
-    return versionBytes > estimatedVersionBytes;
+  boolean hasHeaders() {
+    return headersStart < end;
   }
 
   NodeHistory getHistory(NodeId node) {
-    return getHistory(TreeKeys.getBlockOffset(node));
+    int offset = TreeKeys.getBlockOffset(node);
+    if (!hasHeaders()) {
+      return getInitialHistory(node, offset);
+    }
+    if (histories == null) {
+      histories = new NodeHistory[TreeKeys.BLOCK_SIZE];
+    }
+    NodeHistory history = histories[offset];
+    if (history == null) {
+      List<StoredHeader> versions = parseHeaders(offset);
+      history = getInitialHistory(node, offset);
+      history = versions.isEmpty() ? history : history.appendStored(node, versions);
+      histories[offset] = history;
+    }
+    return history;
   }
 
-  private NodeHistory getHistory(int offset) {
-    NodeHistory history = histories == null ? null : histories[offset];
-    if (history != null || nodeStarts[offset] == 0) {
-      return history != null ? history : NodeHistory.EMPTY;
+  private NodeHistory getInitialHistory(NodeId node, int offset) {
+    PackedNodeReader packed = findNode(offset);
+    if (packed == null) {
+      return node.isRoot() ? NodeHistory.ROOT : NodeHistory.EMPTY;
     }
-    PackedNodeReader node = findNode(offset);
-    Writer creator = inserter.withOperation(firstId.ordinal() + offset, OperationKind.INSERT);
-    return new NodeHistory(List.of(Header.createLive(creator, node.getParent(), node.getName())));
+    Writer creator = getInserter().withOperation(node.ordinal(), OperationKind.INSERT);
+    return new NodeHistory(
+        List.of(Header.createLive(creator, packed.getParent(), packed.getName())));
+  }
+
+  /** Returns a node's versions in commit order. Of two by one operation, the later one counts. */
+  private List<StoredHeader> parseHeaders(int offset) {
+    NavigableMap<Writer, StoredHeader> versions = new TreeMap<>(Writer.ORDER);
+    for (int position = headersStart, length; position < end; position += length) {
+      boolean isMatch = bytes[position] == offset;
+      length = BigEndian.getInt(bytes, position + 1);
+      position += HEADER_HEAD_BYTES;
+      if (isMatch) {
+        StoredHeader header =
+            Messages.parse(
+                StoredHeader.parser(), UnsafeByteOperations.unsafeWrap(bytes, position, length));
+        versions.put(Writer.of(header.getWriter()), header);
+      }
+    }
+    return List.copyOf(versions.values());
+  }
+
+  private Writer getInserter() {
+    if (inserter == null) {
+      inserter = Writer.read(new WireReader(bytes, getWriterStart(), nodesStart));
+    }
+    return inserter;
+  }
+
+  private int getWriterStart() {
+    return start + NODE_STARTS + Integer.BYTES * bytes[start + START_COUNT];
   }
 
   /** Returns the node as it was inserted, or null for the root and for an ensured node. */
   @Nullable Node getInsertedNode(NodeId node) {
-    int offset = TreeKeys.getBlockOffset(node);
-    if (nodeStarts[offset] == 0) {
+    PackedNodeReader packed = findNode(TreeKeys.getBlockOffset(node));
+    if (packed == null) {
       return null;
     }
-    PackedNodeReader packed = findNode(offset);
     WireWriter output =
-        packed.writeNode(new WireWriter(packed.computeNodeSize()), inserter.timestamp());
+        packed.writeNode(new WireWriter(packed.computeNodeSize()), getInserter().timestamp());
     return Messages.parse(Node.parser(), output.build());
   }
 
   /** Returns the serialized {@link Value} that the node's insert gave a field. Empty is absent. */
   ByteString getInitialValue(Cell cell) {
-    int offset = TreeKeys.getBlockOffset(cell.node());
-    if (nodeStarts[offset] == 0) {
-      return ByteString.EMPTY;
-    }
+    PackedNodeReader node = findNode(TreeKeys.getBlockOffset(cell.node()));
     byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
-    for (PackedNodeReader node = findNode(offset); node.nextField(); ) {
+    while (node != null && node.nextField()) {
       if (node.hasFieldName(name)) {
         return node.getValue();
       }
@@ -167,54 +238,30 @@ final class Block {
     return ByteString.EMPTY;
   }
 
-  /** Returns a reader that is positioned on an inserted node. */
-  private PackedNodeReader findNode(int offset) {
-    PackedNodeReader node = new PackedNodeReader(packedNodes, firstId, nodeStarts[offset] - 1);
+  /** Returns a reader that is positioned on an inserted node, or null if there is none. */
+  private @Nullable PackedNodeReader findNode(int offset) {
+    int nodeStart =
+        offset < bytes[start + START_COUNT]
+            ? BigEndian.getInt(bytes, start + NODE_STARTS + Integer.BYTES * offset)
+            : 0;
+    if (nodeStart == 0) {
+      return null;
+    }
+    var node = new PackedNodeReader(bytes, nodesStart, headersStart, firstId, nodeStart - 1);
     node.nextNode();
     return node;
   }
 
-  /** Returns the nodes that were inserted under {@code parent}. Those edges have no own record. */
+  /** Returns the nodes that were inserted under {@code parent}. Those edges have no own entry. */
   List<NodeId> getInsertedChildren(NodeId parent) {
     List<NodeId> children = new ArrayList<>(0);
-    for (int offset = TreeKeys.getBlockOffset(parent) + 1; offset < nodeStarts.length; offset++) {
-      if (nodeStarts[offset] != 0) {
-        PackedNodeReader node = findNode(offset);
-        if (node.getParent().equals(parent)) {
-          children.add(node.getId());
-        }
+    int startCount = bytes[start + START_COUNT];
+    for (int offset = TreeKeys.getBlockOffset(parent) + 1; offset < startCount; offset++) {
+      PackedNodeReader node = findNode(offset);
+      if (node != null && node.getParent().equals(parent)) {
+        children.add(node.getId());
       }
     }
     return children;
-  }
-
-  /** Returns a node's {@link NewestVersions}, or null if nothing has been cached for it. */
-  byte @Nullable [] getNewestVersions(int offset) {
-    return newestVersions.get(offset);
-  }
-
-  /** Replaces the versions of consecutive nodes. */
-  synchronized void setNewestVersions(int firstOffset, List<byte[]> versionsByNode) {
-    int addedBytes = 0;
-    for (int i = 0; i < versionsByNode.size(); i++) {
-      byte[] versions = versionsByNode.get(i);
-      addedBytes += getHeapBytes(versions) - getHeapBytes(newestVersions.get(firstOffset + i));
-      newestVersions.setRelease(firstOffset + i, versions);
-    }
-    if (addedBytes != 0) {
-      versionBytes = versionBytes + addedBytes;
-    }
-  }
-
-  synchronized void putNewestVersion(Cell cell, byte[] version) {
-    int offset = TreeKeys.getBlockOffset(cell.node());
-    byte[] versions =
-        Objects.requireNonNullElse(newestVersions.get(offset), NewestVersions.UNKNOWN);
-    byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
-    setNewestVersions(offset, List.of(NewestVersions.put(versions, name, version)));
-  }
-
-  private static int getHeapBytes(byte @Nullable [] versions) {
-    return versions == null || versions.length == 1 ? 0 : ARRAY_HEAP_BYTES + versions.length;
   }
 }

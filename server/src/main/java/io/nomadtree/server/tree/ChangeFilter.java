@@ -3,7 +3,6 @@ package io.nomadtree.server.tree;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
-import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -31,17 +30,8 @@ public final class ChangeFilter {
     this.sizeShift = sizeShift;
     lastChanges = new AtomicLongArray(1 << (SLOT_BITS - sizeShift));
     linkBits = new AtomicLongArray((1 << (LINK_BITS - sizeShift)) / Long.SIZE);
-    byte[] prefix = TreeKeys.createLinkPrefix().build();
     try (RangeCursor cursor = new RangeCursor(store)) {
-      cursor.seek(prefix);
-      while (cursor.isWithin(prefix)) {
-        long placementKey = ByteBuffer.wrap(cursor.getKey()).getLong(prefix.length);
-        addLink(placementKey);
-        if (placementKey == -1) {
-          break;
-        }
-        cursor.advanceTo(TreeKeys.createLinkPrefix().addLong(placementKey + 1).build());
-      }
+      TreeKeys.forEachPartition(cursor, TreeKeys.createLinkPrefix().build(), this::addLink);
     }
   }
 

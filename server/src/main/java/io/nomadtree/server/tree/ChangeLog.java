@@ -1,22 +1,27 @@
 package io.nomadtree.server.tree;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the change index, from {@link ChangeTail} where those are complete. */
+/** Reads the records that change the tree, from the {@link ChangeTail} if that has them all. */
 public final class ChangeLog {
   /** The key of a record within its partition. */
-  public record Position(long timestamp, int partIndex) {}
+  public record Position(long timestamp, int partIndex) {
+    static final Comparator<Position> ORDER =
+        Comparator.comparingLong(Position::timestamp).thenComparingInt(Position::partIndex);
+  }
 
   /**
    * Consecutive writes to one partition.
@@ -25,12 +30,21 @@ public final class ChangeLog {
    */
   public record Page(List<EncodedWrite> writes, long byteCount, @Nullable Position next) {}
 
-  private final RangeCursor cursor;
+  /** A seek is cheaper than more gets. */
+  private static final int MAX_GET_COUNT = 16;
+
+  private final PartitionReader reader;
   private final ChangeTail changeTail;
 
-  ChangeLog(RangeCursor cursor, ChangeTail changeTail) {
-    this.changeTail = changeTail;
-    this.cursor = cursor;
+  ChangeLog(PartitionReader reader) {
+    this.reader = reader;
+    changeTail = reader.getHotState().changeTail;
+  }
+
+  static @Nullable EncodedWrite loadRecord(
+      KeyValueStore store, long placementKey, Position position) {
+    byte[] value = store.get(createKey(placementKey, position.timestamp, position.partIndex));
+    return value == null ? null : new EncodedWrite(UnsafeByteOperations.unsafeWrap(value));
   }
 
   static byte[] createKey(long placementKey, long timestamp, int partIndex) {
@@ -51,10 +65,13 @@ public final class ChangeLog {
     if (recent != null) {
       return recent.isEmpty() ? NodeHistory.LATEST : recent.getFirst().timestamp();
     }
-    cursor.seek(createKey(placementKey, from + 1, 0));
-    return cursor.isWithin(getPrefix(placementKey))
-        ? getTimestamp(cursor.getKey())
-        : NodeHistory.LATEST;
+    List<Position> positions = listPositions(placementKey, from, NodeHistory.LATEST);
+    if (positions != null) {
+      return positions.isEmpty() ? NodeHistory.LATEST : positions.getFirst().timestamp;
+    }
+    EncodedWrite first =
+        scanStored(placementKey, new Position(from + 1, 0), NodeHistory.LATEST).get();
+    return first == null ? NodeHistory.LATEST : first.getTimestamp();
   }
 
   /**
@@ -63,21 +80,18 @@ public final class ChangeLog {
    */
   public Page read(
       long placementKey, Position start, long to, int maxBytes, LongPredicate isBoundary) {
-    List<ChangeTail.Change> recent = changeTail.list(placementKey, start.timestamp - 1, to);
-    Iterator<ChangeTail.Change> changes =
-        recent != null ? recent.iterator() : iterateStored(placementKey, start, to);
+    Supplier<@Nullable EncodedWrite> records = scan(placementKey, start, to);
     List<EncodedWrite> writes = new ArrayList<>();
     long byteCount = 0;
-    while (changes.hasNext()) {
-      ChangeTail.Change change = changes.next();
-      if (change.timestamp() == start.timestamp && change.partIndex() < start.partIndex) {
+    for (EncodedWrite record; (record = records.get()) != null; ) {
+      if (record.getTimestamp() == start.timestamp && record.getPartIndex() < start.partIndex) {
         continue;
       }
-      if (byteCount >= maxBytes || (byteCount > 0 && isBoundary.test(change.timestamp()))) {
-        return new Page(writes, byteCount, new Position(change.timestamp(), change.partIndex()));
+      if (byteCount >= maxBytes || (byteCount > 0 && isBoundary.test(record.getTimestamp()))) {
+        return new Page(writes, byteCount, record.getPosition());
       }
-      writes.add(new EncodedWrite(change.write()));
-      byteCount += change.write().size() + writes.getLast().getUnpackingBytes();
+      writes.add(record);
+      byteCount += record.getSerialized().size() + record.getUnpackingBytes();
     }
     return new Page(writes, byteCount, null);
   }
@@ -97,27 +111,45 @@ public final class ChangeLog {
     return nodes;
   }
 
-  private Iterator<ChangeTail.Change> iterateStored(long placementKey, Position start, long to) {
-    byte[] prefix = getPrefix(placementKey);
-    cursor.seek(createKey(placementKey, start.timestamp, start.partIndex));
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return cursor.isWithin(prefix) && getTimestamp(cursor.getKey()) <= to;
+  /** Returns a source of the records from the commit of {@code start} on, which ends with null. */
+  private Supplier<@Nullable EncodedWrite> scan(long placementKey, Position start, long to) {
+    List<ChangeTail.Change> recent = changeTail.list(placementKey, start.timestamp - 1, to);
+    if (recent != null) {
+      Iterator<ChangeTail.Change> changes = recent.iterator();
+      return () -> changes.hasNext() ? new EncodedWrite(changes.next().write()) : null;
+    }
+    List<Position> listed = listPositions(placementKey, start.timestamp - 1, to);
+    if (listed == null || listed.size() > MAX_GET_COUNT) {
+      return scanStored(placementKey, start, to);
+    }
+    Iterator<Position> positions = listed.iterator();
+    return () -> {
+      EncodedWrite record = null;
+      while (record == null && positions.hasNext()) {
+        record = reader.loadRecord(positions.next());
       }
-
-      @Override
-      public ChangeTail.Change next() {
-        byte[] key = cursor.getKey();
-        ByteString write = UnsafeByteOperations.unsafeWrap(cursor.getValue());
-        cursor.next();
-        int partIndex = ByteBuffer.wrap(key).getInt(key.length - Integer.BYTES);
-        return new ChangeTail.Change(getTimestamp(key), partIndex, write);
-      }
+      return record;
     };
   }
 
-  private static byte[] getPrefix(long placementKey) {
-    return TreeKeys.createChangePrefix().addLong(placementKey).build();
+  private @Nullable List<Position> listPositions(long placementKey, long from, long to) {
+    PartitionLog log = reader.getLog(placementKey);
+    return log == null ? null : log.queryRecords(recent -> recent.listChanges(from, to));
+  }
+
+  private Supplier<@Nullable EncodedWrite> scanStored(long placementKey, Position start, long to) {
+    byte[] prefix = TreeKeys.createChangePrefix().addLong(placementKey).build();
+    RangeCursor cursor = reader.getStoreCursor();
+    cursor.seek(createKey(placementKey, start.timestamp, start.partIndex));
+    return () -> {
+      while (cursor.isWithin(prefix) && getTimestamp(cursor.getKey()) <= to) {
+        EncodedWrite record = new EncodedWrite(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
+        cursor.next();
+        if (record.changesTree()) {
+          return record;
+        }
+      }
+      return null;
+    };
   }
 }

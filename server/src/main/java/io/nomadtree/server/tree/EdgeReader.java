@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Lists children, through the cursor of a {@link TreeReader}. */
+/** Lists children, for a {@link TreeReader}. */
 public final class EdgeReader {
   /** The position before the first child. */
   public static final byte[] START = new byte[0];
@@ -33,14 +33,10 @@ public final class EdgeReader {
    */
   public record Link(NodeId child, @Nullable StoredLink before, @Nullable StoredLink after) {}
 
-  private final TreeReader reader;
-  private final RangeCursor cursor;
-  private final HotState hotState;
+  private final PartitionReader reader;
 
-  EdgeReader(TreeReader reader, RangeCursor cursor, HotState hotState) {
-    this.hotState = hotState;
+  EdgeReader(PartitionReader reader) {
     this.reader = reader;
-    this.cursor = cursor;
   }
 
   /**
@@ -86,20 +82,21 @@ public final class EdgeReader {
   /** Returns the children that have {@code name} at {@code from} or at {@code to}. */
   public List<Edge> find(NodeId parent, String name, long from, long to) {
     // The edges of an ensured parent can end without a write, so they are not cached.
-    Edge holder = parent.isEnsured() ? null : findCachedHolder(parent, name);
+    Edge holder = parent.isEnsured() || name.isEmpty() ? null : findCachedHolder(parent, name);
     return holder != null && holder.timestamp() <= from
         ? List.of(holder)
         : list(parent, name, from, to, START, Integer.MAX_VALUE, false);
   }
 
   private @Nullable Edge findCachedHolder(NodeId parent, String name) {
-    Edge holder = hotState.findNameHolder(parent, name);
+    Cell slot = new Cell(parent, name);
+    Edge holder = reader.findHolder(slot);
     if (holder == null) {
       holder = findLastHolder(parent, name);
       if (holder == null || !holder.isPresent()) {
         return null;
       }
-      hotState.addNameHolder(parent, holder, reader.getBatchNumber());
+      reader.addHolder(slot, holder);
     }
     return holder;
   }
@@ -131,19 +128,23 @@ public final class EdgeReader {
     byte[] prefix =
         name == null ? parentPrefix : new KeyBuilder(parentPrefix).addText(name).build();
     NavigableMap<byte[], Edge> edges = new TreeMap<>(Arrays::compareUnsigned);
+    RangeCursor cursor =
+        name == null
+            ? reader.getIndexForTraversal(parent.placementKey())
+            : reader.getIndexOfName(new Cell(parent, name));
     cursor.seek(
         position.length == 0
             ? prefix
             : TreeKeys.getEndOfVersions(new KeyBuilder(prefix).addBytes(position).build()));
     while (cursor.isWithin(prefix) && edges.size() < limit) {
       byte[] edgePrefix = TreeKeys.removeVersion(cursor.getKey());
-      boolean isPresent = isPresentAt(edgePrefix, to, after);
+      boolean isPresent = isPresentAt(cursor, edgePrefix, to, after);
       long timestamp = cursor.isWithin(edgePrefix) ? TreeKeys.getTimestamp(cursor.getKey()) : 0;
       int operationIndex = timestamp == 0 ? 0 : TreeKeys.getOperationIndex(cursor.getKey());
       boolean wasPresent =
           (timestamp <= from && Objects.equals(before, after))
               ? isPresent
-              : isPresentAt(edgePrefix, from, before);
+              : isPresentAt(cursor, edgePrefix, from, before);
       cursor.advanceTo(TreeKeys.getEndOfVersions(edgePrefix));
       if (isPresent || wasPresent || includeAbsent) {
         int childOffset = edgePrefix.length - NodeId.BYTE_COUNT;
@@ -174,7 +175,8 @@ public final class EdgeReader {
     return new ArrayList<>(edges.values());
   }
 
-  private boolean isPresentAt(byte[] edgePrefix, long timestamp, @Nullable Header parent) {
+  private static boolean isPresentAt(
+      RangeCursor cursor, byte[] edgePrefix, long timestamp, @Nullable Header parent) {
     cursor.advanceTo(TreeKeys.getVersionBound(edgePrefix, timestamp));
     return parent != null
         && cursor.isWithin(edgePrefix)
@@ -206,6 +208,7 @@ public final class EdgeReader {
   public List<Link> listLinks(long placementKey, long from, long to, byte[] position, int limit) {
     byte[] prefix = TreeKeys.createLinkPrefix().addLong(placementKey).build();
     List<Link> links = new ArrayList<>();
+    RangeCursor cursor = reader.getStoreCursor();
     cursor.seek(
         position.length == 0
             ? prefix
@@ -213,8 +216,8 @@ public final class EdgeReader {
     while (cursor.isWithin(prefix) && links.size() < limit) {
       byte[] linkPrefix = TreeKeys.removeVersion(cursor.getKey());
       boolean isUnchanged = TreeKeys.getTimestamp(cursor.getKey()) <= from;
-      StoredLink after = readLink(linkPrefix, to);
-      StoredLink before = isUnchanged ? after : readLink(linkPrefix, from);
+      StoredLink after = readLink(cursor, linkPrefix, to);
+      StoredLink before = isUnchanged ? after : readLink(cursor, linkPrefix, from);
       cursor.advanceTo(TreeKeys.getEndOfVersions(linkPrefix));
       if (before != null || after != null) {
         links.add(
@@ -229,12 +232,14 @@ public final class EdgeReader {
   public Link getLink(long placementKey, NodeId child, long from, long to) {
     byte[] prefix =
         TreeKeys.createLinkPrefix().addLong(placementKey).addBytes(child.toByteArray()).build();
+    RangeCursor cursor = reader.getStoreCursor();
     cursor.seek(prefix);
-    StoredLink after = readLink(prefix, to);
-    return new Link(child, readLink(prefix, from), after);
+    StoredLink after = readLink(cursor, prefix, to);
+    return new Link(child, readLink(cursor, prefix, from), after);
   }
 
-  private @Nullable StoredLink readLink(byte[] linkPrefix, long timestamp) {
+  private static @Nullable StoredLink readLink(
+      RangeCursor cursor, byte[] linkPrefix, long timestamp) {
     cursor.advanceTo(TreeKeys.getVersionBound(linkPrefix, timestamp));
     StoredLink link = cursor.isWithin(linkPrefix) ? cursor.parseValue(StoredLink.parser()) : null;
     return link == null || link.getParent().isEmpty() ? null : link;

@@ -46,24 +46,29 @@ public final class EncodedBlockWrite {
     }
     WireWriter output =
         new WireWriter(nodes.size() + Math.min(transaction.getUnpackingBytes(), 2 * nodes.size()));
-    for (var node = new PackedNodeReader(nodes.toByteArray(), firstId, 0); node.nextNode(); ) {
+    for (var node = new PackedNodeReader(nodes, firstId); node.nextNode(); ) {
       output.beginField(Changes.NODES_FIELD_NUMBER, node.computeNodeSize());
       node.writeNode(output, transaction.getTimestamp());
     }
     return output.buildByteString();
   }
 
-  byte[] createKey() {
-    return TreeKeys.createBlockKey(firstId);
+  NodeId getFirstId() {
+    return firstId;
+  }
+
+  /** Requires packed nodes, which all records of a log have. */
+  Block toBlock() {
+    return Block.create(firstId, transaction.getWriter(), nodes);
   }
 
   /** Returns the serialized {@link StoredBlock}. */
-  byte[] encodeBlock() {
+  ByteString encodeBlock() {
     ByteString writer = transaction.getWriter();
     return new WireWriter(
             WireWriter.computeSize(writer.size()) + WireWriter.computeSize(nodes.size()))
         .addField(StoredBlock.WRITER_FIELD_NUMBER, writer)
         .addField(nodesFieldNumber, nodes)
-        .build();
+        .buildByteString();
   }
 }

@@ -11,6 +11,7 @@ import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link FieldWrite} whose values stay serialized. Immutable. */
 public final class EncodedFieldWrite {
@@ -55,6 +56,10 @@ public final class EncodedFieldWrite {
     return transaction.getTimestamp();
   }
 
+  int getOperationIndex() {
+    return operationIndex;
+  }
+
   boolean isRelative() {
     return FieldRules.isRelative(kind);
   }
@@ -64,24 +69,9 @@ public final class EncodedFieldWrite {
     return operand;
   }
 
-  /** Returns the value that the coordinator read before a relative write. */
-  Value parsePreviousValue() {
-    return Messages.parse(Value.parser(), previousValue);
-  }
-
-  /** Returns the write batch after which the coordinator read that value. */
+  /** Returns the write batch after which the coordinator read the field, for a relative write. */
   long getBatchNumber() {
     return batchNumber;
-  }
-
-  /** Returns whether {@code writer} wrote in the node's validity interval that this write is in. */
-  boolean isInIntervalOf(Writer writer) {
-    return writer.isAfter(creationTimestamp, creationIndex - 1);
-  }
-
-  Writer parseWriter() {
-    return Writer.of(Messages.parse(StoredWriter.parser(), transaction.getWriter()))
-        .withOperation(operationIndex, kind);
   }
 
   byte[] createKey() {
@@ -91,13 +81,21 @@ public final class EncodedFieldWrite {
         operationIndex);
   }
 
-  /** Returns the serialized {@link StoredFieldVersion} if no concurrent write precedes this one. */
-  byte[] encodeVersion() {
-    ByteString value =
-        isRelative()
-            ? FieldRules.apply(kind, parsePreviousValue(), Messages.parse(Value.parser(), operand))
-                .toByteString()
-            : operand;
+  /**
+   * Returns the serialized {@link StoredFieldVersion}. A relative write builds on {@code previous}
+   * if that is in the node's current validity interval, or else on what the coordinator read.
+   */
+  ByteString encodeVersion(@Nullable EncodedVersion previous) {
+    ByteString value = operand;
+    if (isRelative()) {
+      ByteString base =
+          previous != null && previous.compareTo(creationTimestamp, creationIndex) >= 0
+              ? previous.getValue()
+              : previousValue;
+      Value current = Messages.parse(Value.parser(), base);
+      value =
+          FieldRules.apply(kind, current, Messages.parse(Value.parser(), operand)).toByteString();
+    }
     int writerSize =
         transaction.getWriter().size()
             + WireWriter.computeVarintSize(operationIndex)
@@ -115,6 +113,6 @@ public final class EncodedFieldWrite {
     return (isRelative()
             ? output.addField(StoredFieldVersion.OPERAND_FIELD_NUMBER, operand)
             : output)
-        .build();
+        .buildByteString();
   }
 }

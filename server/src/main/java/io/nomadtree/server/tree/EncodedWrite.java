@@ -10,7 +10,9 @@ import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A serialized {@link PartitionWrite} with its decoded head. Each replica applies every write, and
@@ -65,6 +67,63 @@ public final class EncodedWrite {
   public void forEachField(Consumer<EncodedFieldWrite> action) {
     for (WireReader item = openItems(); item.findField(PartitionWrite.FIELDS_FIELD_NUMBER); ) {
       action.accept(new EncodedFieldWrite(this, item));
+    }
+  }
+
+  void forEachBlock(Consumer<EncodedBlockWrite> action) {
+    for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
+      action.accept(new EncodedBlockWrite(this, item));
+    }
+  }
+
+  /** Returns null unless the record inserts the block that begins with {@code firstId}. */
+  @Nullable Block findBlock(NodeId firstId) {
+    for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
+      EncodedBlockWrite block = new EncodedBlockWrite(this, item);
+      if (block.getFirstId().equals(firstId)) {
+        return block.toBlock();
+      }
+    }
+    return null;
+  }
+
+  void forEachEdge(Consumer<EncodedEdgeWrite> action) {
+    if (has(PartitionWrite.EDGES_FIELD_NUMBER)) {
+      for (WireReader item = openItems(); item.findField(PartitionWrite.EDGES_FIELD_NUMBER); ) {
+        action.accept(new EncodedEdgeWrite(this, item));
+      }
+    }
+  }
+
+  /**
+   * Passes on, in order, the items that can change what is cached.
+   *
+   * @param onHeader gets the node and the serialized {@link StoredHeader}, also of a forwarding
+   * @param onName gets the slot of each edge that has a name
+   */
+  void forEachModification(
+      Consumer<EncodedFieldWrite> onField,
+      BiConsumer<NodeId, ByteString> onHeader,
+      Consumer<Cell> onName) {
+    for (WireReader item = openItems(); item.nextField(); ) {
+      switch (item.getNumber()) {
+        case PartitionWrite.FIELDS_FIELD_NUMBER ->
+            onField.accept(new EncodedFieldWrite(this, item));
+        case PartitionWrite.HEADERS_FIELD_NUMBER, PartitionWrite.FORWARDINGS_FIELD_NUMBER -> {
+          WireReader node = item.openMessage();
+          WireReader header = item.openMessage();
+          node.findField(HeaderWrite.NODE_FIELD_NUMBER);
+          header.findField(HeaderWrite.HEADER_FIELD_NUMBER);
+          onHeader.accept(node.getNodeId(), header.getBytes());
+        }
+        case PartitionWrite.EDGES_FIELD_NUMBER -> {
+          Cell slot = new EncodedEdgeWrite(this, item).getSlot();
+          if (slot != null) {
+            onName.accept(slot);
+          }
+        }
+        default -> {}
+      }
     }
   }
 
@@ -142,5 +201,13 @@ public final class EncodedWrite {
 
   int getPartIndex() {
     return partIndex;
+  }
+
+  ChangeLog.Position getPosition() {
+    return new ChangeLog.Position(timestamp, partIndex);
+  }
+
+  byte[] createKey() {
+    return ChangeLog.createKey(placementKey, timestamp, partIndex);
   }
 }

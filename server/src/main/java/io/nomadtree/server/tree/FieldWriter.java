@@ -1,133 +1,86 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Value;
-import io.nomadtree.server.proto.StoredFieldVersion;
-import io.nomadtree.server.storage.KeyBuilder;
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.storage.KeyValueStore;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.WriteBatch;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 
 /**
- * Turns the field writes of one log entry into versions. Each version holds its absolute value, so
- * a read at any timestamp is one seek. A write usually builds on the value that the coordinator
- * read. Writes under a shared lock can arrive out of timestamp order, though, so a relative write
- * to a field that has changed since then recomputes the few versions that follow it.
+ * Writes the field versions of indexed partitions, without a seek in most cases. A write usually
+ * builds on the value that its coordinator read. If the field has changed since then, the versions
+ * come from a ring buffer, or else from the store. For the thread that applies entries.
  */
 final class FieldWriter {
-  private final List<EncodedFieldWrite> writes = new ArrayList<>();
-  private final Map<Cell, List<EncodedFieldWrite>> contendedWrites = new LinkedHashMap<>();
-  private final HotState hotState;
-  private final long batchNumber;
+  private static final int CELL_SLOT_BITS = 16;
 
-  FieldWriter(HotState hotState, long batchNumber) {
-    this.hotState = hotState;
-    this.batchNumber = batchNumber;
+  private final KeyValueStore store;
+  private final IndexedPartitions indexedPartitions;
+  private final WriteTracker cellWrites;
+  private final RecentVersions recentVersions;
+
+  FieldWriter(
+      KeyValueStore store, IndexedPartitions indexedPartitions, long batchNumber, int sizeShift) {
+    this.store = store;
+    this.indexedPartitions = indexedPartitions;
+    cellWrites = new WriteTracker(CELL_SLOT_BITS - sizeShift, batchNumber);
+    recentVersions = new RecentVersions(batchNumber, sizeShift);
   }
 
-  void add(EncodedFieldWrite write) {
-    writes.add(write);
-  }
-
-  void writeTo(KeyValueStore store, WriteBatch batch) {
+  /** Adds the versions of one log entry's {@code writes} to {@code batch}. */
+  void write(List<EncodedFieldWrite> writes, long batchNumber, WriteBatch batch) {
+    Map<Cell, List<EncodedFieldWrite>> contendedWrites = new LinkedHashMap<>();
     // Each loop touches one table, so that its cache misses overlap.
     for (EncodedFieldWrite write : writes) {
       if (write.isRelative()
-          && !hotState.cellWrites.isUnchangedSince(write.getCell(), write.getBatchNumber())) {
+          && !(wasReadFromIndex(write)
+              && cellWrites.isUnchangedSince(write.getCell(), write.getBatchNumber()))) {
         contendedWrites.putIfAbsent(write.getCell(), new ArrayList<>(1));
       }
     }
-    hotState.recordFieldWrites(writes, batchNumber);
+    writes.forEach(write -> cellWrites.recordWrite(write.getCell(), batchNumber));
     for (EncodedFieldWrite write : writes) {
       List<EncodedFieldWrite> contended =
           contendedWrites.isEmpty() ? null : contendedWrites.get(write.getCell());
       if (contended != null) {
         contended.add(write);
       } else {
-        byte[] version = write.encodeVersion();
+        ByteString version = write.encodeVersion(null);
         batch.put(write.createKey(), version);
-        hotState.recentVersions.add(write.getCell(), version, batchNumber);
-        hotState.updateNewestVersion(write.getCell(), version);
+        recentVersions.add(write.getCell(), version, batchNumber);
       }
     }
-    contendedWrites.forEach((cell, pending) -> writeContended(cell, pending, store, batch));
+    contendedWrites.forEach(
+        (cell, pending) -> {
+          byte[] prefix = TreeKeys.createVersionsPrefix(cell);
+          for (ByteString version :
+              VersionMerger.merge(findVersionsFrom(pending.getFirst()), pending)) {
+            batch.put(new EncodedVersion(version).createKey(prefix), version);
+            recentVersions.add(cell, version, batchNumber);
+          }
+        });
   }
 
-  private void writeContended(
-      Cell cell, List<EncodedFieldWrite> pending, KeyValueStore store, WriteBatch batch) {
-    byte[] prefix = TreeKeys.createFieldPrefix(cell.node()).addText(cell.name()).build();
-    // An absolute write holds the field exclusively, so no later version exists.
-    Deque<FieldVersion> stored =
-        pending.getFirst().isRelative()
-            ? findVersionsFrom(pending.getFirst(), store, prefix)
-            : new ArrayDeque<>(0);
-    byte[] newest = {};
-    for (FieldVersion version : merge(pending, stored)) {
-      newest = version.toStored().toByteArray();
-      batch.put(TreeKeys.appendVersion(new KeyBuilder(prefix), version.writer()), newest);
-      hotState.recentVersions.add(cell, newest, batchNumber);
-    }
-    hotState.updateNewestVersion(cell, newest);
+  /** This class has not seen the writes from before the partition was indexed. */
+  private boolean wasReadFromIndex(EncodedFieldWrite write) {
+    return write.getBatchNumber()
+        >= indexedPartitions.getIndexingBatch(write.getCell().node().placementKey());
   }
 
-  /**
-   * Returns the last version before {@code write} and all later ones, oldest first. It can return
-   * none if the field is as the coordinator read it.
-   */
-  private Deque<FieldVersion> findVersionsFrom(
-      EncodedFieldWrite write, KeyValueStore store, byte[] prefix) {
-    Writer writer = write.parseWriter();
-    NavigableMap<Writer, FieldVersion> recent =
-        hotState.recentVersions.list(write.getCell(), write.getBatchNumber());
-    Writer previous = recent == null ? null : recent.lowerKey(writer);
-    if (recent != null && (previous != null || recent.isEmpty())) {
-      return new ArrayDeque<>((previous == null ? recent : recent.tailMap(previous)).values());
+  private List<ByteString> findVersionsFrom(EncodedFieldWrite write) {
+    if (!write.isRelative()) {
+      // An absolute write holds the field exclusively, so no later version exists.
+      return List.of();
     }
-    Deque<FieldVersion> versions = new ArrayDeque<>(2);
+    List<ByteString> recent = wasReadFromIndex(write) ? recentVersions.listFrom(write) : null;
+    if (recent != null) {
+      return recent;
+    }
     try (RangeCursor cursor = RangeCursor.openWithinPrefix(store)) {
-      for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
-        versions.addFirst(FieldVersion.of(cursor.parseValue(StoredFieldVersion.parser())));
-        if (writer.isAfter(versions.getFirst().writer())) {
-          break;
-        }
-      }
+      return VersionMerger.readVersionsFrom(cursor, write);
     }
-    return versions;
-  }
-
-  /** Returns the versions of {@code writes} and the recomputed later ones, oldest first. */
-  private static List<FieldVersion> merge(
-      List<EncodedFieldWrite> writes, Deque<FieldVersion> stored) {
-    List<FieldVersion> versions = new ArrayList<>(writes.size());
-    EncodedFieldWrite first = writes.getFirst();
-    Value value = first.parsePreviousValue();
-    if (!stored.isEmpty() && first.parseWriter().isAfter(stored.getFirst().writer())) {
-      FieldVersion previous = stored.removeFirst();
-      value = first.isInIntervalOf(previous.writer()) ? previous.value() : value;
-    }
-    for (EncodedFieldWrite write : writes) {
-      Writer writer = write.parseWriter();
-      while (!stored.isEmpty() && writer.isAfter(stored.getFirst().writer())) {
-        versions.add(stored.removeFirst().rebase(value));
-        value = versions.getLast().value();
-      }
-      boolean wasRecreated =
-          !versions.isEmpty() && !write.isInIntervalOf(versions.getLast().writer());
-      Value operand = Messages.parse(Value.parser(), write.getOperand());
-      versions.add(FieldVersion.create(writer, wasRecreated ? Values.ABSENT : value, operand));
-      value = versions.getLast().value();
-    }
-    for (FieldVersion later : stored) {
-      versions.add(later.rebase(versions.getLast().value()));
-    }
-    return versions;
   }
 }

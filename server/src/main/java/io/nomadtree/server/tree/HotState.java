@@ -1,49 +1,50 @@
 package io.nomadtree.server.tree;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import io.nomadtree.core.NodeId;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tree's part of the {@link TreeCaches}. A cached entry is never older than the store: the
- * thread that applies a batch updates or removes entries before it writes that batch, and a reader
- * adds what it has read only if a {@link WriteTracker} shows no later write. Thread-safe.
+ * One tree's part of the {@link TreeCaches}. A cached row is never older than the store: the thread
+ * that applies a batch updates the rows before it writes that batch, and a reader adds what it has
+ * read only if a {@link WriteTracker} shows no later write. A partition that is a log has one
+ * {@link PartitionLog}. One that is indexed has {@link Rows} for each block and each name.
+ * Thread-safe.
  */
 final class HotState {
-  private static final int CELL_SLOT_BITS = 16;
-  private static final int SLOT_BITS = 12;
+  private static final int SLOT_BITS = 14;
+  private static final int SPARE_ROW_BYTES = 128;
 
   final ChangeTail changeTail;
-
-  /** Tracks fields by cell. */
-  final WriteTracker cellWrites;
-
-  final RecentVersions recentVersions;
-
-  private final TreeCaches caches;
+  final TreeCaches caches;
+  private final DueLogs dueLogs;
   private final int treeId;
-  private final AtomicLong blockSequence = new AtomicLong();
+  private final Map<Long, PartitionLog> logsByKey = new ConcurrentHashMap<>();
 
-  /** Tracks headers by block, and names by slot. */
-  private final WriteTracker positionWrites;
+  /** By {@link #createBlockKey}, or by name slot. */
+  private final Map<Cell, Rows> indexedRows = new ConcurrentHashMap<>();
 
-  /** Tracks fields by block. */
-  private final WriteTracker fieldWrites;
+  /** Tracks the keys of both maps. */
+  private final WriteTracker writes;
 
   /** A replica that has never led has nothing in the caches. */
   private volatile boolean hasReaders;
 
-  HotState(TreeCaches caches, ChangeFilter filter, long batchNumber) {
+  HotState(TreeCaches caches, ChangeFilter filter, DueLogs dueLogs, long batchNumber) {
     this.caches = caches;
+    this.dueLogs = dueLogs;
     treeId = caches.createTreeId();
     changeTail = new ChangeTail(caches.changeTail, filter);
-    cellWrites = new WriteTracker(CELL_SLOT_BITS - caches.tableSizeShift, batchNumber);
-    recentVersions = new RecentVersions(batchNumber, caches.tableSizeShift);
-    positionWrites = new WriteTracker(SLOT_BITS - caches.tableSizeShift, batchNumber);
-    fieldWrites = new WriteTracker(SLOT_BITS - caches.tableSizeShift, batchNumber);
+    writes = new WriteTracker(SLOT_BITS - caches.tableSizeShift, batchNumber);
+  }
+
+  static Cell createBlockKey(NodeId node) {
+    return new Cell(TreeKeys.getFirstIdOfBlock(node), "");
   }
 
   /** Call it before each reader's first access. */
@@ -57,95 +58,155 @@ final class HotState {
     return hasReaders;
   }
 
-  @Nullable Block findBlock(NodeId firstId) {
-    return caches.blocks.getIfPresent(createKey(firstId, ""));
+  @Nullable PartitionLog findLog(long placementKey) {
+    PartitionLog log = logsByKey.get(placementKey);
+    if (log == null || !isCurrent(log)) {
+      return null;
+    }
+    log.markUsed();
+    return log;
   }
 
-  /** A cursor that is opened later sees all that the blocks up to this sequence number hold. */
-  long getBlockSequence() {
-    return blockSequence.get();
+  /** Returns whether {@code log} has every write that the store has. */
+  boolean isCurrent(PartitionLog log) {
+    return log.isCached()
+        || writes.isUnchangedSince(log.getPlacementKey(), log.getLoadedBatchNumber());
   }
 
-  /** Offers a block that was read after {@code batchNumber}. */
-  void addBlock(Block block, long batchNumber) {
-    if (!block.isEmpty()) {
-      block.setSequence(blockSequence.incrementAndGet());
-      add(caches.blocks, createKey(block.getFirstId(), ""), block, batchNumber);
+  /** Returns a batch from which on the store has every write to a log that has begun. */
+  long getLastWriteBatch(long placementKey) {
+    return writes.getLastBatchNumber(placementKey);
+  }
+
+  /** Offers a log that was just loaded. */
+  void addLog(PartitionLog log) {
+    Long key = log.getPlacementKey();
+    // The second check sees each write whose thread did not find the log.
+    if (isCurrent(log) && logsByKey.putIfAbsent(key, log) == null) {
+      VarHandle.fullFence();
+      synchronized (log) {
+        if (isCurrent(log)) {
+          caches.rows.add(log, () -> logsByKey.remove(key, log));
+        } else {
+          logsByKey.remove(key, log);
+        }
+      }
+    }
+    reportIfDue(log);
+  }
+
+  void reportIfDue(PartitionLog log) {
+    if (log.needsIndex() || log.needsCheckpoint()) {
+      dueLogs.add(log, this::isCurrent);
     }
   }
 
-  @Nullable Edge findNameHolder(NodeId parent, String name) {
-    return caches.nameHolders.getIfPresent(createKey(parent, name));
-  }
-
-  void addNameHolder(NodeId parent, Edge holder, long batchNumber) {
-    add(caches.nameHolders, createKey(parent, holder.name()), holder, batchNumber);
-  }
-
-  private <V> void add(
-      Cache<TreeCaches.Key, V> cache, TreeCaches.Key key, V value, long batchNumber) {
-    // The check and the insert are atomic with respect to the writer's invalidation.
-    cache
-        .asMap()
-        .computeIfAbsent(
-            key, _ -> positionWrites.isUnchangedSince(key, batchNumber) ? value : null);
+  @Nullable Rows findIndexedRows(Cell key) {
+    Rows rows = indexedRows.get(key);
+    if (rows != null) {
+      rows.markUsed();
+    }
+    return rows;
   }
 
   /**
-   * Runs {@code update} on fields that were read after {@code batchNumber}, if they are current.
+   * Runs {@code addition} on the rows of {@code log}, or without one on those of {@code key}, if
+   * nothing was written to them after {@code batchNumber}.
    */
-  void addFields(Block block, long batchNumber, Runnable update) {
-    synchronized (block) {
-      if (fieldWrites.isUnchangedSince(block.getFirstId(), batchNumber)) {
-        update.run();
+  void addRows(@Nullable PartitionLog log, Cell key, long batchNumber, Consumer<Rows> addition) {
+    Rows rows = log != null ? log : indexedRows.get(key);
+    if (rows == null) {
+      Rows created = new Rows(RowTable.EMPTY, SPARE_ROW_BYTES);
+      if (indexedRows.putIfAbsent(key, created) != null) {
+        return;
+      }
+      caches.rows.add(created, () -> indexedRows.remove(key, created));
+      rows = created;
+    }
+    VarHandle.fullFence();
+    synchronized (rows) {
+      if (log != null
+          ? writes.isUnchangedSince(log.getPlacementKey(), batchNumber)
+          : writes.isUnchangedSince(key, batchNumber)) {
+        if (log == null) {
+          rows.lastBatchNumber = Math.max(rows.lastBatchNumber, batchNumber);
+        }
+        addition.accept(rows);
       }
     }
-    updateWeight(block);
   }
 
-  void recordHeaderWrite(NodeId node, long batchNumber) {
-    invalidate(caches.blocks, createKey(TreeKeys.getFirstIdOfBlock(node), ""), batchNumber);
-  }
-
-  void recordNameWrite(NodeId parent, String name, long batchNumber) {
-    invalidate(caches.nameHolders, createKey(parent, name), batchNumber);
-  }
-
-  private void invalidate(Cache<TreeCaches.Key, ?> cache, TreeCaches.Key key, long batchNumber) {
-    positionWrites.recordWrite(key, batchNumber);
-    VarHandle.fullFence();
-    if (hasReaders) {
-      cache.invalidate(key);
-    }
-  }
-
-  /** Call it before {@link #updateNewestVersion} for these writes. */
-  void recordFieldWrites(List<EncodedFieldWrite> writes, long batchNumber) {
-    for (EncodedFieldWrite write : writes) {
-      cellWrites.recordWrite(write.getCell(), batchNumber);
-      fieldWrites.recordWrite(TreeKeys.getFirstIdOfBlock(write.getCell().node()), batchNumber);
+  /** Applies the records of one entry, of logs and of indexed partitions. */
+  void apply(List<EncodedWrite> logRecords, List<EncodedWrite> indexedRecords, long batchNumber) {
+    logRecords.forEach(record -> writes.recordWrite(record.getPlacementKey(), batchNumber));
+    for (EncodedWrite record : indexedRecords) {
+      record.forEachModification(
+          field -> writes.recordWrite(createBlockKey(field.getCell().node()), batchNumber),
+          (node, _) -> writes.recordWrite(createBlockKey(node), batchNumber),
+          slot -> writes.recordWrite(slot, batchNumber));
     }
     VarHandle.fullFence();
+    if (!hasReaders) {
+      return;
+    }
+    // The creator of a node locks none of its fields, so a reader must see them before the node.
+    List<Runnable> headerUpdates = new ArrayList<>(0);
+    for (EncodedWrite record : logRecords) {
+      PartitionLog log = logsByKey.get(record.getPlacementKey());
+      if (log != null
+          && log.apply(
+              record,
+              batchNumber,
+              (node, header) ->
+                  headerUpdates.add(
+                      () -> update(log, batchNumber, rows -> rows.applyHeader(node, header))))) {
+        dueLogs.add(log, this::isCurrent);
+      }
+    }
+    for (EncodedWrite record : indexedRecords) {
+      record.forEachModification(
+          field ->
+              update(
+                  indexedRows.get(createBlockKey(field.getCell().node())),
+                  batchNumber,
+                  rows -> rows.applyField(field)),
+          (node, header) ->
+              headerUpdates.add(
+                  () ->
+                      update(
+                          indexedRows.get(createBlockKey(node)),
+                          batchNumber,
+                          rows -> rows.applyHeader(node, header))),
+          slot -> update(indexedRows.get(slot), batchNumber, rows -> rows.applyName(slot)));
+    }
+    headerUpdates.forEach(Runnable::run);
   }
 
-  /** {@code newestVersion} is a serialized {@link StoredFieldVersion}. */
-  void updateNewestVersion(Cell cell, byte[] newestVersion) {
-    Block block =
-        hasReaders
-            ? caches
-                .blocks
-                .policy()
-                .getIfPresentQuietly(createKey(TreeKeys.getFirstIdOfBlock(cell.node()), ""))
-            : null;
-    if (block != null) {
-      block.putNewestVersion(cell, newestVersion);
-      updateWeight(block);
+  private static void update(@Nullable Rows rows, long batchNumber, Consumer<Rows> change) {
+    if (rows != null) {
+      synchronized (rows) {
+        rows.lastBatchNumber = batchNumber;
+        change.accept(rows);
+      }
     }
   }
 
-  private void updateWeight(Block block) {
-    if (block.hasOutgrownEstimate()) {
-      caches.blocks.asMap().replace(createKey(block.getFirstId(), ""), block, block);
+  void recordPacking(long placementKey, long addedBytes) {
+    PartitionLog log = logsByKey.get(placementKey);
+    if (log != null) {
+      log.recordPacking(addedBytes);
+    }
+  }
+
+  /** Call it when a batch changes a log other than by a record. */
+  void removeLog(long placementKey, long batchNumber) {
+    writes.recordWrite(placementKey, batchNumber);
+    VarHandle.fullFence();
+    PartitionLog log = logsByKey.get(placementKey);
+    if (log != null) {
+      synchronized (log) {
+        caches.rows.evict(log);
+      }
     }
   }
 
@@ -156,9 +217,5 @@ final class HotState {
   @Nullable NetChanges loadNetChanges(
       TreeReader reader, long placementKey, long from, long to, boolean needsIndex) {
     return caches.netChanges.load(treeId, reader, placementKey, from, to, needsIndex);
-  }
-
-  private TreeCaches.Key createKey(NodeId node, String name) {
-    return new TreeCaches.Key(treeId, node, name);
   }
 }

@@ -44,7 +44,7 @@ public final class NodePacker {
   private int unpackedBytes;
 
   /** Converts the nodes of a block of data format 2. */
-  static byte[] repack(ByteString changes) {
+  static ByteString repack(ByteString changes) {
     NodePacker packer = new NodePacker();
     for (Node node : Messages.parse(Changes.parser(), changes).getNodesList()) {
       packer.add(
@@ -53,7 +53,7 @@ public final class NodePacker {
           node.getName(),
           InsertedFields.encode(node.getFieldsList()));
     }
-    return packer.output.build();
+    return packer.getOutput().buildByteString();
   }
 
   public void add(NodeId id, NodeId parent, String name, InsertedFields fields) {

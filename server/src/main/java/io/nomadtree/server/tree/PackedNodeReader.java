@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.BackingArray;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Field;
@@ -12,6 +13,8 @@ import java.util.Arrays;
 /** Steps through the nodes and fields that a {@link NodePacker} has encoded. */
 final class PackedNodeReader {
   private final byte[] bytes;
+  private final int base;
+  private final int limit;
   private final NodeId firstId;
   private int position;
   private int nodeStart;
@@ -26,13 +29,22 @@ final class PackedNodeReader {
   private int fieldNameLength;
   private int valueLength;
 
-  /**
-   * Starts before the node at index {@code start} of the block that begins with {@code firstId}.
-   */
-  PackedNodeReader(byte[] bytes, NodeId firstId, int start) {
+  /** Starts before the first node of the block that begins with {@code firstId}. */
+  PackedNodeReader(ByteString nodes, NodeId firstId) {
+    this(BackingArray.of(nodes), nodes.size(), firstId);
+  }
+
+  private PackedNodeReader(BackingArray nodes, int size, NodeId firstId) {
+    this(nodes.getBytes(), nodes.getStart(), nodes.getStart() + size, firstId, 0);
+  }
+
+  /** Starts before the node at index {@code start} of the nodes in {@code [base, limit)}. */
+  PackedNodeReader(byte[] bytes, int base, int limit, NodeId firstId, int start) {
     this.bytes = bytes;
+    this.base = base;
+    this.limit = limit;
     this.firstId = firstId;
-    position = start;
+    position = base + start;
   }
 
   /** Returns the size of a serialized {@link Node} without fields. */
@@ -48,16 +60,16 @@ final class PackedNodeReader {
     while (isInFields) {
       nextField();
     }
-    if (position == bytes.length) {
+    if (position == limit) {
       return false;
     }
-    nodeStart = position;
+    nodeStart = position - base;
     offset = readNumber();
     parentCode = readNumber();
     parentStart =
         parentCode == NodePacker.OUTER_PARENT
             ? skip(NodeId.BYTE_COUNT)
-            : parentCode - NodePacker.OUTER_PARENT;
+            : base + parentCode - NodePacker.OUTER_PARENT;
     nameLength = readNumber();
     nameStart = skip(nameLength);
     fieldsStart = position;
@@ -74,7 +86,7 @@ final class PackedNodeReader {
     }
     int next = position;
     if (nameCode != NodePacker.NEW_NAME) {
-      position = nameCode - NodePacker.NEW_NAME;
+      position = base + nameCode - NodePacker.NEW_NAME;
     }
     fieldNameLength = readNumber();
     fieldNameStart = skip(fieldNameLength);

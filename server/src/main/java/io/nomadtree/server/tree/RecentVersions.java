@@ -1,10 +1,9 @@
 package io.nomadtree.server.tree;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.proto.StoredFieldVersion;
-import io.nomadtree.server.storage.Messages;
-import java.util.Comparator;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class RecentVersions {
   private static final int CAPACITY_BITS = 12;
   private static final int MAX_VERSION_BYTES = 256;
-  private static final byte[] UNKNOWN = {};
-  private static final Comparator<Writer> ORDER =
-      Comparator.comparingLong(Writer::timestamp).thenComparingInt(Writer::operationIndex);
 
   private final long[] batchNumbers;
   private final int[] cellHashes;
   private final Cell[] cells;
-  private final byte[][] versions;
+  private final ByteString[] versions;
   private long versionCount;
 
   /** The buffer holds all versions of the batches after this one. */
@@ -34,48 +30,55 @@ final class RecentVersions {
     batchNumbers = new long[capacity];
     cellHashes = new int[capacity];
     cells = new Cell[capacity];
-    versions = new byte[capacity][];
+    versions = new ByteString[capacity];
     evictedBatchNumber = batchNumber;
   }
 
   /** {@code version} is a serialized {@link StoredFieldVersion}. */
-  void add(Cell cell, byte[] version, long batchNumber) {
+  void add(Cell cell, ByteString version, long batchNumber) {
     int index = getIndex(versionCount++);
     evictedBatchNumber = Math.max(evictedBatchNumber, batchNumbers[index]);
     batchNumbers[index] = batchNumber;
     cellHashes[index] = cell.hashCode();
     cells[index] = cell;
     // Large values are not kept. They are rare in a field that takes relative writes.
-    versions[index] = version.length <= MAX_VERSION_BYTES ? version : UNKNOWN;
+    versions[index] = version.size() <= MAX_VERSION_BYTES ? version : ByteString.EMPTY;
   }
 
   /**
-   * Returns the versions of {@code cell} that were written after {@code batchNumber}, by writer, or
-   * null if some of them are unknown.
+   * Returns the last version before {@code write} and all later ones, oldest first; none if the
+   * field is as its coordinator read it; or null if the buffer does not tell.
    */
-  @Nullable NavigableMap<Writer, FieldVersion> list(Cell cell, long batchNumber) {
-    if (batchNumber < evictedBatchNumber) {
+  @Nullable List<ByteString> listFrom(EncodedFieldWrite write) {
+    if (write.getBatchNumber() < evictedBatchNumber) {
       return null;
     }
-    NavigableMap<Writer, FieldVersion> found = new TreeMap<>(ORDER);
-    int hash = cell.hashCode();
+    List<ByteString> found = new ArrayList<>(2);
+    EncodedVersion oldest = null;
+    int hash = write.getCell().hashCode();
     for (long number = versionCount - 1;
         number >= Math.max(0, versionCount - cells.length);
         number--) {
       int index = getIndex(number);
-      if (batchNumbers[index] <= batchNumber) {
+      if (batchNumbers[index] <= write.getBatchNumber()) {
         break;
       }
-      if (cellHashes[index] == hash && cells[index].equals(cell)) {
-        if (versions[index].length == 0) {
+      if (cellHashes[index] == hash && cells[index].equals(write.getCell())) {
+        if (versions[index].isEmpty()) {
           return null;
         }
-        FieldVersion version =
-            FieldVersion.of(Messages.parse(StoredFieldVersion.parser(), versions[index]));
-        found.putIfAbsent(version.writer(), version);
+        // A version that does not precede those found has been rewritten.
+        EncodedVersion version = new EncodedVersion(versions[index]);
+        if (oldest == null || version.isBefore(oldest)) {
+          oldest = version;
+          found.add(versions[index]);
+          if (version.compareTo(write) < 0) {
+            return found.reversed();
+          }
+        }
       }
     }
-    return found;
+    return found.isEmpty() ? found : null;
   }
 
   private int getIndex(long number) {

@@ -2,7 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.nomadtree.core.NodeId;
+import io.nomadtree.server.storage.SortedEntries;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -10,17 +10,21 @@ import java.util.concurrent.atomic.AtomicInteger;
  * leaders share it whatever their number. Thread-safe.
  */
 public final class TreeCaches {
-  /** The key of a block, with an empty name, or of a name slot. */
-  record Key(int treeId, NodeId node, String name) {}
+  /** The index of the first {@code recordCount} records of a {@link PartitionLog}, at least. */
+  record DerivedIndex(SortedEntries entries, long recordCount) {}
 
-  private static final int HEAP_BYTES_PER_NAME = 320;
+  private static final int HEAP_BYTES_PER_INDEX = 160;
   private static final long FULL_SIZE_TABLE_CACHE_BYTES = 64L << 20;
   private static final int MAX_TABLE_SIZE_SHIFT = 10;
 
-  final Cache<Key, Block> blocks;
-  final Cache<Key, Edge> nameHolders;
+  final RowCache rows;
+
+  /** By {@link PartitionLog#getIndexKey}. */
+  final Cache<Object, DerivedIndex> derivedIndexes;
+
   final NetChangeCache netChanges;
   final ChangeTail.Memory changeTail;
+  final LogLimits logLimits;
 
   /** Each tree's hash tables are divided by this power of two, so that they fit a small budget. */
   final int tableSizeShift;
@@ -28,20 +32,17 @@ public final class TreeCaches {
   private final AtomicInteger treeCount = new AtomicInteger();
 
   public TreeCaches(long maxBytes) {
-    blocks =
+    rows = new RowCache(maxBytes / 20 * 11);
+    derivedIndexes =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(maxBytes / 20 * 8)
-            .<Key, Block>weigher((_, block) -> block.estimateHeapBytes())
-            .build();
-    nameHolders =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(maxBytes / 20 * 3)
-            .<Key, Edge>weigher((key, _) -> HEAP_BYTES_PER_NAME + 2 * key.name.length())
+            .maximumWeight(maxBytes / 20 * 2)
+            .<Object, DerivedIndex>weigher(
+                (_, index) -> HEAP_BYTES_PER_INDEX + (int) index.entries.estimateHeapBytes())
             .build();
     netChanges = new NetChangeCache(maxBytes / 20 * 4);
-    changeTail = new ChangeTail.Memory(maxBytes / 20 * 5);
+    changeTail = new ChangeTail.Memory(maxBytes / 20 * 3);
+    logLimits = LogLimits.forCache(maxBytes);
     tableSizeShift =
         Math.min(
             Long.SIZE - Long.numberOfLeadingZeros(FULL_SIZE_TABLE_CACHE_BYTES / (maxBytes + 1)),

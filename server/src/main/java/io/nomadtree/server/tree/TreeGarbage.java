@@ -1,65 +1,118 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.core.NodeId;
-import io.nomadtree.server.proto.FieldWrite;
-import io.nomadtree.server.proto.PartitionWrite;
-import io.nomadtree.server.storage.KeyBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.server.proto.LogUpdate;
+import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the history that pruning removes. */
-public final class TreeGarbage {
-  private TreeGarbage() {}
+/**
+ * One step of pruning. It finds what no read at or above a horizon needs: the records up to it, and
+ * the field versions that their writes replaced.
+ */
+final class TreeGarbage {
+  private static final int RECORD_BYTES_PER_STEP = 1 << 10;
 
-  /**
-   * Adds to {@code garbage} the keys that no read at or above {@code horizon} needs: the change
-   * records up to it, and the field versions that their writes replaced.
-   *
-   * @param cursor on all keys
-   * @param position where to continue, or empty to start
-   * @return the next position, or null once every partition has been visited
-   */
-  public static byte @Nullable [] collectGarbage(
-      RangeCursor cursor, long horizon, byte[] position, int maxSteps, List<byte[]> garbage) {
+  private final KeyValueStore store;
+  private final RangeCursor cursor;
+  private final LongPredicate isIndexed;
+  private final LogLimits limits;
+  private final long horizon;
+  private final ShardWrites.Builder writes;
+  private int stepCount;
+
+  /** {@code cursor} is on all keys. The results are added to {@code writes}. */
+  TreeGarbage(
+      KeyValueStore store,
+      RangeCursor cursor,
+      LongPredicate isIndexed,
+      LogLimits limits,
+      long horizon,
+      ShardWrites.Builder writes) {
+    this.store = store;
+    this.cursor = cursor;
+    this.isIndexed = isIndexed;
+    this.limits = limits;
+    this.horizon = horizon;
+    this.writes = writes;
+  }
+
+  /** See {@link TreeStore#collectGarbage}. */
+  byte @Nullable [] collect(byte[] position, int maxSteps) {
     byte[] prefix = TreeKeys.createChangePrefix().build();
-    List<PartitionWrite> writes = new ArrayList<>();
+    List<EncodedWrite> indexedRecords = new ArrayList<>();
     cursor.seek(position.length == 0 ? prefix : position);
-    for (int stepCount = 0; cursor.isWithin(prefix) && stepCount < maxSteps; stepCount++) {
+    for (; cursor.isWithin(prefix) && stepCount < maxSteps; stepCount++) {
       byte[] key = cursor.getKey();
+      long placementKey = TreeKeys.getPlacementKey(key);
+      byte[] endKey = ChangeLog.createKey(placementKey, NodeHistory.LATEST, 0);
       if (ChangeLog.getTimestamp(key) > horizon) {
-        cursor.advanceTo(
-            ChangeLog.createKey(ByteBuffer.wrap(key).getLong(1), NodeHistory.LATEST, 0));
-      } else {
-        writes.add(cursor.parseValue(PartitionWrite.parser()));
-        stepCount += writes.getLast().getFieldsCount();
-        garbage.add(key);
+        cursor.advanceTo(endKey);
+      } else if (isIndexed.test(placementKey)) {
+        EncodedWrite record = new EncodedWrite(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
+        indexedRecords.add(record);
+        record.forEachField(_ -> stepCount++);
+        writes.addDeletedKeys(UnsafeByteOperations.unsafeWrap(key));
         cursor.next();
+      } else {
+        packLog(placementKey, endKey);
+        cursor.advanceTo(endKey);
       }
     }
     byte[] nextPosition = cursor.isWithin(prefix) ? cursor.getKey() : null;
-    for (PartitionWrite write : writes) {
-      for (FieldWrite field : write.getFieldsList()) {
-        // Each write removes its direct predecessor, so the newest version up to horizon remains.
-        byte[] fieldPrefix =
-            TreeKeys.createFieldPrefix(NodeId.of(field.getNode()))
-                .addText(field.getField())
-                .build();
-        cursor.seek(
-            TreeKeys.appendVersion(
-                new KeyBuilder(fieldPrefix),
-                write.getWriter().getTimestamp(),
-                field.getOperationIndex()));
-        if (cursor.isWithin(fieldPrefix)) {
-          cursor.next();
-          if (cursor.isWithin(fieldPrefix)) {
-            garbage.add(cursor.getKey());
-          }
+    indexedRecords.forEach(record -> record.forEachField(this::deletePreviousVersion));
+    return nextPosition;
+  }
+
+  /** Each write removes its direct predecessor, so the newest version up to the horizon remains. */
+  private void deletePreviousVersion(EncodedFieldWrite write) {
+    byte[] prefix = TreeKeys.createVersionsPrefix(write.getCell());
+    cursor.seek(write.createKey());
+    if (cursor.isWithin(prefix)) {
+      cursor.next();
+      if (cursor.isWithin(prefix)) {
+        writes.addDeletedKeys(UnsafeByteOperations.unsafeWrap(cursor.getKey()));
+      }
+    }
+  }
+
+  /**
+   * Packing rewrites the last pack and the checkpoint, so it waits until the records up to the
+   * horizon are many, or at least half of all.
+   */
+  private void packLog(long placementKey, byte[] endKey) {
+    List<EncodedWrite> records = LogContent.readRecords(cursor, placementKey, 0, horizon);
+    if (records.size() < limits.getRecentRecordCount()) {
+      for (int laterCount = 1; cursor.isBefore(endKey); cursor.next()) {
+        if (laterCount++ > records.size()) {
+          return;
         }
       }
     }
-    return nextPosition;
+    for (EncodedWrite record : records) {
+      stepCount += 1 + record.getSerialized().size() / RECORD_BYTES_PER_STEP;
+    }
+    LogUpdate.Builder update = Packs.pack(store, placementKey, records, limits);
+    ByteString checkpointKey =
+        UnsafeByteOperations.unsafeWrap(TreeKeys.createCheckpointKey(placementKey));
+    // A checkpoint, also one that is being logged, can need the records that are deleted.
+    byte[] checkpoint = LogLoader.readCheckpoint(store, placementKey);
+    ByteString replacement = ByteString.EMPTY;
+    if (checkpoint != null && checkpoint.length > 0) {
+      PartitionLog log =
+          LogLoader.loadFromCheckpoint(store, cursor, placementKey, checkpoint, limits);
+      log.recordPacking(update.getAddedBytes());
+      replacement = log.createCheckpoint(horizon, horizon);
+    }
+    update.addPutKeys(checkpointKey).addPutValues(replacement);
+    for (ByteString value : update.getPutValuesList()) {
+      stepCount += value.size() / RECORD_BYTES_PER_STEP;
+    }
+    writes.addLogUpdates(update);
   }
 }

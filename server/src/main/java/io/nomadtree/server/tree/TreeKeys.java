@@ -1,39 +1,55 @@
 package io.nomadtree.server.tree;
 
+import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the versioned tree. {@code ~version} is the complement of the commit timestamp and
- * operation index, so the newest version comes first. Everything about a block of 32 nodes is
- * adjacent, and one seek finds the block with all later headers.
+ * operation index, so the newest version comes first. The keys with prefix 1 are a partition's
+ * <em>index</em>, which is stored only for the partitions with a marker. In it, everything about a
+ * block of 32 nodes is adjacent, and one seek finds the block with all later headers.
  *
  * <pre>
- * 1                                                       the number of write batches
- * 1 key group block 0                                     StoredBlock
- * 1 key group block 1 offset ~version                     StoredHeader
- * 1 key group block 2 offset 1 field ~version             StoredFieldVersion
- * 1 key group block 2 offset 2 name child ~version        one byte: 1 if the edge is present
- * 1 key group block 2 offset 3 ~version                   ReferenceWrite
- * 2 key timestamp part                                    PartitionWrite (the change index)
- * 3 key child ~version                                    StoredLink
+ *  1                                                       the number of write batches
+ *  1 key group block 0                                     StoredBlock
+ *  1 key group block 1 offset ~version                     StoredHeader
+ *  1 key group block 2 offset 1 field ~version             StoredFieldVersion
+ *  1 key group block 2 offset 2 name child ~version        one byte: 1 if the edge is present
+ *  1 key group block 2 offset 3 ~version                   ReferenceWrite
+ *  2 key timestamp part                                    PartitionWrite (a record)
+ *  3 key child ~version                                    StoredLink
+ * 16 key                                                   Checkpoint; empty if only packs exist
+ * 17 key timestamp                                         StoredPack; the last one has all bits set
+ * 18                                                       empty: the markers are complete
+ * 18 key                                                   empty: the marker of a stored index
  * </pre>
  */
 public final class TreeKeys {
   static final int VERSION_BYTES = Long.BYTES + Integer.BYTES;
+  static final int PARTITION_PREFIX_BYTES = 1 + Long.BYTES;
   static final int BLOCK_SIZE = 32;
   static final int BLOCK_HEADERS = 1;
   static final int BLOCK_CELLS = 2;
-  static final int FIELDS = 1;
+  private static final int FIELDS = 1;
 
   private static final int NODES = 1;
   private static final int CHANGES = 2;
   private static final int LINKS = 3;
+  private static final int CHECKPOINTS = 16;
+  private static final int PACKS = 17;
+  private static final int MARKERS = 18;
   private static final int BLOCK_RECORD = 0;
-  private static final int BLOCK_KEY_BYTES = 2 + NodeId.BYTE_COUNT;
+  private static final int BLOCK_PREFIX_BYTES = 1 + NodeId.BYTE_COUNT;
+  private static final int BLOCK_KEY_BYTES = BLOCK_PREFIX_BYTES + 1;
+  private static final int CELL_PREFIX_BYTES = BLOCK_PREFIX_BYTES + 3;
   private static final int EDGES = 2;
   private static final int REFERENCES = 3;
 
@@ -41,7 +57,7 @@ public final class TreeKeys {
 
   /** Returns the one-byte prefixes that a placement key follows. A split divides them by range. */
   public static List<Integer> listPartitionPrefixes() {
-    return List.of(NODES, CHANGES, LINKS);
+    return List.of(NODES, CHANGES, LINKS, CHECKPOINTS, PACKS, MARKERS);
   }
 
   public static int getBlockIndex(int ordinal) {
@@ -64,6 +80,71 @@ public final class TreeKeys {
 
   static byte[] createBatchNumberKey() {
     return new byte[] {NODES};
+  }
+
+  static long getPlacementKey(byte[] key) {
+    return BigEndian.getLong(key, 1);
+  }
+
+  /** Passes each placement key that follows the one-byte {@code prefix} to {@code action}. */
+  static void forEachPartition(RangeCursor cursor, byte[] prefix, LongConsumer action) {
+    cursor.seek(new KeyBuilder(prefix).addLong(0).build());
+    while (cursor.isWithin(prefix)) {
+      long placementKey = getPlacementKey(cursor.getKey());
+      action.accept(placementKey);
+      if (placementKey == -1) {
+        return;
+      }
+      cursor.advanceTo(new KeyBuilder(prefix).addLong(placementKey + 1).build());
+    }
+  }
+
+  static KeyBuilder createIndexPrefix() {
+    return new KeyBuilder(NODES);
+  }
+
+  static boolean isIndexKey(byte[] key) {
+    return key.length >= BLOCK_KEY_BYTES && key[0] == NODES;
+  }
+
+  static boolean isHeaderKey(byte[] indexKey) {
+    return indexKey[BLOCK_PREFIX_BYTES] == BLOCK_HEADERS;
+  }
+
+  static boolean isFieldKey(byte[] indexKey) {
+    return isCellKey(indexKey, FIELDS);
+  }
+
+  private static boolean isCellKey(byte[] indexKey, int kind) {
+    return indexKey[BLOCK_PREFIX_BYTES] == BLOCK_CELLS && indexKey[CELL_PREFIX_BYTES - 1] == kind;
+  }
+
+  /** Returns the first ID of the block that {@code indexKey} belongs to. */
+  static NodeId getFirstId(byte[] indexKey) {
+    NodeId block = NodeId.read(indexKey, 1);
+    return new NodeId(block.placementKey(), block.group(), block.ordinal() * BLOCK_SIZE);
+  }
+
+  /** Returns the node and the name in the key of a field version or an edge. */
+  static Cell getCell(byte[] key) {
+    NodeId firstId = getFirstId(key);
+    int nameEnd = CELL_PREFIX_BYTES;
+    while (key[nameEnd] != 0) {
+      nameEnd++;
+    }
+    return new Cell(
+        new NodeId(
+            firstId.placementKey(),
+            firstId.group(),
+            firstId.ordinal() + key[BLOCK_PREFIX_BYTES + 1]),
+        new String(key, CELL_PREFIX_BYTES, nameEnd - CELL_PREFIX_BYTES, StandardCharsets.UTF_8));
+  }
+
+  /** Returns null unless {@code indexKey} is that of an edge with a name. */
+  static @Nullable Cell findSlot(byte[] indexKey) {
+    return isCellKey(indexKey, EDGES) && indexKey[CELL_PREFIX_BYTES] != 0
+        ? getCell(indexKey)
+        : null;
   }
 
   static KeyBuilder createBlockPrefix(NodeId node) {
@@ -89,6 +170,10 @@ public final class TreeKeys {
     return createCellPrefix(node, FIELDS);
   }
 
+  static byte[] createVersionsPrefix(Cell cell) {
+    return createFieldPrefix(cell.node()).addText(cell.name()).build();
+  }
+
   static KeyBuilder createEdgePrefix(NodeId parent) {
     return createCellPrefix(parent, EDGES);
   }
@@ -103,6 +188,31 @@ public final class TreeKeys {
 
   static KeyBuilder createLinkPrefix() {
     return new KeyBuilder(LINKS);
+  }
+
+  static byte[] createCheckpointKey(long placementKey) {
+    return new KeyBuilder(CHECKPOINTS).addLong(placementKey).build();
+  }
+
+  public static boolean isCheckpointKey(byte[] key) {
+    return key.length == PARTITION_PREFIX_BYTES && key[0] == CHECKPOINTS;
+  }
+
+  static boolean isPackKey(byte[] key) {
+    return key.length > PARTITION_PREFIX_BYTES && key[0] == PACKS;
+  }
+
+  static KeyBuilder createPackPrefix() {
+    return new KeyBuilder(PACKS);
+  }
+
+  static KeyBuilder createMarkerPrefix() {
+    return new KeyBuilder(MARKERS);
+  }
+
+  static boolean differOnlyInVersion(byte[] left, byte[] right) {
+    return Arrays.equals(
+        left, 0, left.length - VERSION_BYTES, right, 0, right.length - VERSION_BYTES);
   }
 
   static byte[] appendVersion(KeyBuilder prefix, long timestamp, int operationIndex) {

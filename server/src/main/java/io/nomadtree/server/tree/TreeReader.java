@@ -1,7 +1,6 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
@@ -9,69 +8,56 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.StoredFieldVersion;
-import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads nodes and fields from one consistent view of a shard, for one thread at a time. A result at
- * a timestamp is final only if the shard's read gate has admitted that timestamp, and a result at
- * {@link NodeHistory#LATEST} only under a lock.
+ * Reads nodes and fields of a shard, for one thread at a time. A result at a timestamp is final
+ * only if the shard's read gate has admitted that timestamp, and a result at {@link
+ * NodeHistory#LATEST} only under a lock. It holds no snapshot, so check the retention horizon after
+ * reading.
  */
 public final class TreeReader implements Ancestry, AutoCloseable {
-  private static final int MAX_RECENT_BLOCKS = 8192;
+  private final PartitionReader partitions;
 
-  private final KeyValueStore store;
-  private final HotState hotState;
-  private final long batchNumber;
-  private final Map<NodeId, Block> recentBlocks = new HashMap<>();
-  private final long blockSequence;
-  private final RangeCursor cursor;
-
-  /** The store already holds the write batches up to {@code batchNumber}. */
-  TreeReader(KeyValueStore store, HotState hotState, long batchNumber) {
-    this.store = store;
-    this.hotState = hotState;
-    this.batchNumber = batchNumber;
-    blockSequence = hotState.getBlockSequence();
-    cursor = RangeCursor.openWithinPrefix(store);
+  TreeReader(PartitionReader partitions) {
+    this.partitions = partitions;
   }
 
   /** Returns how many of the tree's write batches this reader sees at least. */
   public long getBatchNumber() {
-    return batchNumber;
+    return partitions.getBatchNumber();
   }
 
   public boolean hasNetChanges(long placementKey) {
-    return hotState.hasNetChanges(placementKey);
+    return partitions.getHotState().hasNetChanges(placementKey);
   }
 
   /** Returns a summary of a partition's changes that covers {@code (from, to]}, or null. */
   public @Nullable NetChanges loadNetChanges(
       long placementKey, long from, long to, boolean needsIndex) {
-    return hotState.loadNetChanges(this, placementKey, from, to, needsIndex);
+    return partitions.getHotState().loadNetChanges(this, placementKey, from, to, needsIndex);
   }
 
   public EdgeReader getEdges() {
-    return new EdgeReader(this, cursor, hotState);
+    return new EdgeReader(partitions);
   }
 
   public ChangeLog getChangeLog() {
-    return new ChangeLog(cursor, hotState.changeTail);
+    return new ChangeLog(partitions);
   }
 
   @Override
   public NodeHistory getHistory(NodeId node) {
-    return getBlock(node).getHistory(node);
+    return partitions.getBlock(node).getHistory(node);
   }
 
   /** Adds {@code node} and every node of its partition that is or was an ancestor of it. */
@@ -98,12 +84,12 @@ public final class TreeReader implements Ancestry, AutoCloseable {
 
   /** Returns whether a transaction has already inserted the block of {@code node}. */
   public boolean hasBlock(NodeId node) {
-    return store.get(TreeKeys.createBlockKey(node)) != null;
+    return partitions.hasBlock(node);
   }
 
   /** Returns the node with its fields. {@code header} is its live header at {@code timestamp}. */
   public Node readNode(NodeId id, Header header, long timestamp) {
-    Node inserted = getBlock(id).getInsertedNode(id);
+    Node inserted = partitions.getBlock(id).getInsertedNode(id);
     Map<String, FieldVersion> versions = readWrittenFields(id, header, timestamp);
     if (inserted != null && versions.isEmpty() && header.isCreation()) {
       return inserted;
@@ -136,6 +122,11 @@ public final class TreeReader implements Ancestry, AutoCloseable {
 
   /** Returns the version at {@code timestamp} of each field written since the node's creation. */
   public Map<String, FieldVersion> readWrittenFields(NodeId node, Header header, long timestamp) {
+    PartitionLog log = partitions.getLog(node.placementKey());
+    if (log != null && !log.mayHaveModified(node)) {
+      return Map.of();
+    }
+    RangeCursor cursor = partitions.getIndex(node.placementKey());
     byte[] prefix = TreeKeys.createFieldPrefix(node).build();
     cursor.seek(prefix);
     if (!cursor.isWithin(prefix)) {
@@ -161,7 +152,7 @@ public final class TreeReader implements Ancestry, AutoCloseable {
 
   /** Returns the names of the fields that the insert of {@code node} gave it. */
   public List<String> listInitialFieldNames(NodeId node) {
-    Node inserted = getBlock(node).getInsertedNode(node);
+    Node inserted = partitions.getBlock(node).getInsertedNode(node);
     return inserted == null
         ? List.of()
         : inserted.getFieldsList().stream().map(Field::getName).toList();
@@ -179,35 +170,12 @@ public final class TreeReader implements Ancestry, AutoCloseable {
 
   /** As {@link #readFieldVersions}, without parsing the versions. */
   public List<ByteString> readSerializedVersions(Cell cell, long timestamp, int limit) {
-    if (limit == 1) {
-      ByteString newest = readNewestVersion(cell);
-      if (newest.isEmpty()) {
-        return List.of();
-      }
-      if (timestamp == NodeHistory.LATEST || FieldVersion.readTimestamp(newest) <= timestamp) {
-        return List.of(newest);
-      }
-    }
-    return scanFieldVersions(cell, timestamp, limit);
+    return partitions.readVersions(cell, timestamp, limit, 0);
   }
 
-  /** Returns a serialized {@link StoredFieldVersion}, or an empty string if the field has none. */
-  public ByteString readNewestVersion(Cell cell) {
-    return new NewestVersionReader(cursor, hotState, batchNumber).read(getBlock(cell.node()), cell);
-  }
-
-  private List<ByteString> scanFieldVersions(Cell cell, long timestamp, int limit) {
-    byte[] prefix = TreeKeys.createFieldPrefix(cell.node()).addText(cell.name()).build();
-    List<ByteString> versions = new ArrayList<>(1);
-    for (cursor.seek(TreeKeys.getVersionBound(prefix, timestamp));
-        cursor.isWithin(prefix);
-        cursor.next()) {
-      versions.add(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
-      if (versions.size() == limit) {
-        break;
-      }
-    }
-    return versions;
+  /** As {@link #readSerializedVersions}, but it ends with the first version up to {@code base}. */
+  public List<ByteString> readVersionsSince(Cell cell, long timestamp, int limit, long base) {
+    return partitions.readVersions(cell, timestamp, limit, base);
   }
 
   /** Returns the value that the insert of the node gave the field. */
@@ -216,7 +184,7 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   }
 
   public ByteString getSerializedInitialValue(Cell cell) {
-    return getBlock(cell.node()).getInitialValue(cell);
+    return partitions.getBlock(cell.node()).getInitialValue(cell);
   }
 
   /** Returns the value of a field at {@code timestamp}, whether or not the node has ended. */
@@ -238,7 +206,8 @@ public final class TreeReader implements Ancestry, AutoCloseable {
    */
   public ByteString readWrittenValue(EncodedFieldWrite write, long timestamp) {
     return write.isRelative()
-        ? readFieldVersions(write.getCell(), timestamp, 1).getFirst().getValue().toByteString()
+        ? new EncodedVersion(readSerializedVersions(write.getCell(), timestamp, 1).getFirst())
+            .getValue()
         : write.getOperand();
   }
 
@@ -246,6 +215,7 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   public List<ReferenceWrite> readReferences(NodeId target, long since) {
     byte[] prefix = TreeKeys.createReferencePrefix(target).build();
     List<ReferenceWrite> references = new ArrayList<>(0);
+    RangeCursor cursor = partitions.getIndex(target.placementKey());
     for (cursor.seek(prefix);
         cursor.isWithin(prefix) && TreeKeys.getTimestamp(cursor.getKey()) > since;
         cursor.next()) {
@@ -254,27 +224,8 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return references;
   }
 
-  Block getBlock(NodeId node) {
-    NodeId firstId = TreeKeys.getFirstIdOfBlock(node);
-    Block block = recentBlocks.get(firstId);
-    if (block == null) {
-      block = hotState.findBlock(firstId);
-      // A block that was cached after the cursor was opened can have a header whose commit the
-      // cursor does not see. The node would then lack the fields and children of that commit.
-      if (block == null || block.getSequence() > blockSequence) {
-        block = new Block(cursor, firstId);
-        hotState.addBlock(block, batchNumber);
-      }
-      if (recentBlocks.size() == MAX_RECENT_BLOCKS) {
-        recentBlocks.clear();
-      }
-      recentBlocks.put(firstId, block);
-    }
-    return block;
-  }
-
   @Override
   public void close() {
-    cursor.close();
+    partitions.close();
   }
 }

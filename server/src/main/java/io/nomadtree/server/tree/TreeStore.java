@@ -1,39 +1,31 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
-import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.server.proto.EdgeWrite;
-import io.nomadtree.server.proto.HeaderWrite;
-import io.nomadtree.server.proto.PartitionWrite;
-import io.nomadtree.server.proto.ReferenceWrite;
-import io.nomadtree.server.proto.StoredBlock;
-import io.nomadtree.server.proto.StoredLink;
-import io.nomadtree.server.proto.StoredWriter;
-import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.proto.LogUpdate;
+import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.storage.KeyValueStore;
-import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.RangeCursor;
+import io.nomadtree.server.storage.SortedEntries;
 import io.nomadtree.server.storage.WriteBatch;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The versioned tree of one shard replica. The shard's scheduler applies writes; any thread opens
- * readers.
+ * The versioned tree of one shard replica. Each commit appends one record to each partition that it
+ * writes. That is all that a replica stores for a small partition, a <em>log</em>: a leader derives
+ * the index of nodes, edges and versions when it needs one. For a large partition, each replica
+ * stores that index too. The shard's scheduler applies writes; any thread opens readers.
  */
 public final class TreeStore {
-  private static final byte[] PRESENT = {1};
-  private static final byte[] ABSENT = {0};
-
   private final KeyValueStore store;
+  private final BatchCounter batches;
+  private final IndexedPartitions indexedPartitions;
   private final ChangeFilter changeFilter;
   private final RecentChanges recentChanges;
+  private final DueLogs dueLogs;
   private final HotState hotState;
-  private long batchNumber;
-
-  /** The last batch that is certainly in the store. */
-  private volatile long writtenBatchNumber;
+  private final FieldWriter fieldWriter;
 
   /**
    * Opens the tree in {@code store}.
@@ -41,18 +33,29 @@ public final class TreeStore {
    * @param clock at least every commit timestamp in {@code store}
    */
   public TreeStore(KeyValueStore store, long clock, TreeCaches caches) {
+    this(store, clock, caches, new DueLogs());
+  }
+
+  private TreeStore(KeyValueStore store, long clock, TreeCaches caches, DueLogs dueLogs) {
     this.store = store;
+    this.dueLogs = dueLogs;
+    batches = new BatchCounter(store);
+    long batchNumber = batches.getStartedNumber();
+    indexedPartitions = new IndexedPartitions(store);
     changeFilter = new ChangeFilter(store, clock, caches.tableSizeShift);
-    byte[] stored = store.get(TreeKeys.createBatchNumberKey());
-    batchNumber = stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
-    writtenBatchNumber = batchNumber;
     recentChanges = new RecentChanges(batchNumber);
-    hotState = new HotState(caches, changeFilter, batchNumber);
+    hotState = new HotState(caches, changeFilter, dueLogs, batchNumber);
+    fieldWriter = new FieldWriter(store, indexedPartitions, batchNumber, caches.tableSizeShift);
+  }
+
+  /** Returns the tree's replacement after its keys were written directly. */
+  public TreeStore reopen(long clock) {
+    return new TreeStore(store, clock, hotState.caches, dueLogs);
   }
 
   public TreeReader openReader() {
     hotState.registerReader();
-    return new TreeReader(store, hotState, writtenBatchNumber);
+    return new TreeReader(new PartitionReader(store, batches, indexedPartitions, hotState));
   }
 
   public RecentChanges getRecentChanges() {
@@ -63,115 +66,137 @@ public final class TreeStore {
     return changeFilter;
   }
 
+  public DueLogs getDueLogs() {
+    return dueLogs;
+  }
+
   /**
-   * Adds serialized {@link PartitionWrite}s, in commit order, to {@code batch}. The batch of the
-   * previous call has been written.
+   * Adds the records and log updates of {@code writes} to {@code batch}. The batch of the previous
+   * call has been written.
    */
-  public void apply(List<ByteString> partitionWrites, WriteBatch batch) {
-    writtenBatchNumber = batchNumber;
-    if (partitionWrites.isEmpty()) {
+  public void apply(ShardWrites writes, WriteBatch batch) {
+    if (writes.getPartitionWritesCount()
+            + writes.getIndexedPartitionWritesCount()
+            + writes.getLogUpdatesCount()
+        == 0) {
       return;
     }
-    batch.put(
-        TreeKeys.createBatchNumberKey(),
-        ByteBuffer.allocate(Long.BYTES).putLong(++batchNumber).array());
-    FieldWriter fields = new FieldWriter(hotState, batchNumber);
-    for (ByteString serialized : partitionWrites) {
-      EncodedWrite write = new EncodedWrite(serialized);
-      for (WireReader item = write.openItems(); item.nextField(); ) {
-        switch (item.getNumber()) {
-          case PartitionWrite.BLOCKS_FIELD_NUMBER ->
-              putBlock(new EncodedBlockWrite(write, item), batch);
-          case PartitionWrite.HEADERS_FIELD_NUMBER, PartitionWrite.FORWARDINGS_FIELD_NUMBER ->
-              putHeader(item.getBytes(), batch);
-          case PartitionWrite.FIELDS_FIELD_NUMBER -> fields.add(new EncodedFieldWrite(write, item));
-          case PartitionWrite.EDGES_FIELD_NUMBER -> putEdge(write, item.openMessage(), batch);
-          case PartitionWrite.REFERENCES_FIELD_NUMBER -> putReference(item.getBytes(), batch);
-          default -> {}
+    long batchNumber = batches.startBatch(batch);
+    writes.getLogUpdatesList().forEach(update -> applyUpdate(update, batchNumber, batch));
+    List<EncodedWrite> logRecords = new ArrayList<>(writes.getPartitionWritesCount());
+    List<EncodedWrite> indexedRecords = new ArrayList<>(0);
+    for (ByteString serialized : writes.getIndexedPartitionWritesList()) {
+      indexedRecords.add(new EncodedWrite(serialized));
+      storeIndex(indexedRecords.getLast().getPlacementKey(), batchNumber, batch);
+    }
+    for (ByteString serialized : writes.getPartitionWritesList()) {
+      EncodedWrite record = new EncodedWrite(serialized);
+      (indexedPartitions.contains(record.getPlacementKey()) ? indexedRecords : logRecords)
+          .add(record);
+    }
+    hotState.apply(logRecords, indexedRecords, batchNumber);
+    logRecords.forEach(record -> putRecord(record, batchNumber, batch));
+    if (!indexedRecords.isEmpty()) {
+      putIndexedRecords(indexedRecords, batchNumber, batch);
+    }
+  }
+
+  /** Call it for each key that an entry puts directly, as a restore does. */
+  public void recordPut(byte[] key, WriteBatch batch) {
+    if (TreeKeys.isIndexKey(key)) {
+      indexedPartitions.add(TreeKeys.getPlacementKey(key), 0, batch);
+    } else if (TreeKeys.isPackKey(key)) {
+      batch.put(TreeKeys.createCheckpointKey(TreeKeys.getPlacementKey(key)), ByteString.EMPTY);
+    }
+  }
+
+  /**
+   * Adds to {@code writes} the next step of pruning the history up to {@code horizon}. Any thread
+   * can call it, once the previous step is applied.
+   *
+   * @param position where to continue, or empty to start
+   * @return the next position, or null once every partition has been visited
+   */
+  public byte @Nullable [] collectGarbage(
+      long horizon, byte[] position, int maxSteps, ShardWrites.Builder writes) {
+    long batchNumber = batches.getWrittenNumber();
+    try (RangeCursor cursor = new RangeCursor(store)) {
+      return new TreeGarbage(
+              store,
+              cursor,
+              key -> indexedPartitions.getIndexingBatch(key) <= batchNumber,
+              hotState.caches.logLimits,
+              horizon,
+              writes)
+          .collect(position, maxSteps);
+    }
+  }
+
+  private void applyUpdate(LogUpdate update, long batchNumber, WriteBatch batch) {
+    long placementKey = update.getPlacementKey();
+    if (update.getStoresIndex()) {
+      storeIndex(placementKey, batchNumber, batch);
+    } else if (!indexedPartitions.contains(placementKey)) {
+      for (int i = 0; i < update.getPutKeysCount(); i++) {
+        batch.put(update.getPutKeys(i).toByteArray(), update.getPutValues(i));
+      }
+      update.getDeletedKeysList().forEach(key -> batch.delete(key.toByteArray()));
+      if (update.getDeletedKeysCount() > 0) {
+        hotState.recordPacking(placementKey, update.getAddedBytes());
+      }
+    }
+  }
+
+  private void storeIndex(long placementKey, long batchNumber, WriteBatch batch) {
+    if (indexedPartitions.contains(placementKey)) {
+      return;
+    }
+    try (RangeCursor cursor = RangeCursor.openWithinPrefix(store)) {
+      for (SortedEntries.Entry entry :
+          LogContent.read(cursor, placementKey).deriveIndex().getEntries()) {
+        batch.put(entry.key(), entry.value());
+      }
+      for (byte[] prefix :
+          List.of(
+              TreeKeys.createCheckpointKey(placementKey),
+              TreeKeys.createPackPrefix().addLong(placementKey).build())) {
+        for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+          batch.delete(cursor.getKey());
         }
       }
-      if (write.changesTree()) {
-        putChange(write, batch);
+    }
+    indexedPartitions.add(placementKey, batchNumber, batch);
+    hotState.removeLog(placementKey, batchNumber);
+  }
+
+  private void putIndexedRecords(List<EncodedWrite> records, long batchNumber, WriteBatch batch) {
+    List<EncodedFieldWrite> fields = new ArrayList<>();
+    for (EncodedWrite record : records) {
+      IndexDeriver.putStructure(record, batch::put);
+      record.forEachField(fields::add);
+      if (record.changesTree()) {
+        putRecord(record, batchNumber, batch);
       }
     }
-    fields.writeTo(store, batch);
+    fieldWriter.write(fields, batchNumber, batch);
   }
 
-  private void putChange(EncodedWrite write, WriteBatch batch) {
-    long placementKey = write.getPlacementKey();
-    if (hotState.hasReaders()) {
-      hotState.changeTail.add(write);
-    }
-    changeFilter.addChange(placementKey, write.getTimestamp());
-    recentChanges.addChange(batchNumber, placementKey, write.getTimestamp());
-    batch.put(
-        ChangeLog.createKey(placementKey, write.getTimestamp(), write.getPartIndex()),
-        write.getSerialized());
-  }
-
-  private static void putBlock(EncodedBlockWrite block, WriteBatch batch) {
-    batch.put(block.createKey(), block.encodeBlock());
-  }
-
-  private void putHeader(ByteString serialized, WriteBatch batch) {
-    HeaderWrite write = Messages.parse(HeaderWrite.parser(), serialized);
-    NodeId node = NodeId.of(write.getNode());
-    hotState.recordHeaderWrite(node, batchNumber);
-    batch.put(
-        TreeKeys.appendVersion(
-            TreeKeys.createHeaderPrefix(node), Writer.of(write.getHeader().getWriter())),
-        write.getHeader().toByteString());
-    StoredWriter writer = write.getHeader().getWriter();
-    if (writer.getKind() == OperationKind.INSERT) {
-      // A retry stores its nodes as versions. The empty block keeps others from using their IDs.
-      batch.put(
-          TreeKeys.createBlockKey(node),
-          StoredBlock.newBuilder().setWriter(writer).build().toByteString());
-    }
-  }
-
-  private static void putReference(ByteString serialized, WriteBatch batch) {
-    ReferenceWrite write = Messages.parse(ReferenceWrite.parser(), serialized);
-    KeyBuilder prefix = TreeKeys.createReferencePrefix(NodeId.of(write.getTarget()));
-    batch.put(TreeKeys.appendVersion(prefix, Writer.of(write.getWriter())), serialized);
-  }
-
-  private void putEdge(EncodedWrite write, WireReader edge, WriteBatch batch) {
-    NodeId parent = NodeId.ROOT;
-    NodeId child = NodeId.ROOT;
-    String name = "";
-    int operationIndex = 0;
-    boolean isPresent = false;
-    while (edge.nextField()) {
-      switch (edge.getNumber()) {
-        case EdgeWrite.PARENT_FIELD_NUMBER -> parent = edge.getNodeId();
-        case EdgeWrite.NAME_FIELD_NUMBER -> name = edge.getText();
-        case EdgeWrite.CHILD_FIELD_NUMBER -> child = edge.getNodeId();
-        case EdgeWrite.OPERATION_INDEX_FIELD_NUMBER -> operationIndex = (int) edge.getScalar();
-        case EdgeWrite.PRESENT_FIELD_NUMBER -> isPresent = edge.getScalar() != 0;
-        default -> {}
+  private void putRecord(EncodedWrite record, long batchNumber, WriteBatch batch) {
+    long placementKey = record.getPlacementKey();
+    batch.put(record.createKey(), record.getSerialized());
+    record.forEachEdge(
+        edge -> {
+          if (edge.isLink()) {
+            changeFilter.addLink(placementKey);
+            edge.putLink(batch);
+          }
+        });
+    if (record.changesTree()) {
+      if (hotState.hasReaders()) {
+        hotState.changeTail.add(record);
       }
-    }
-    if (!name.isEmpty()) {
-      hotState.recordNameWrite(parent, name, batchNumber);
-    }
-    byte[] childBytes = child.toByteArray();
-    KeyBuilder prefix = TreeKeys.createEdgePrefix(parent).addText(name).addBytes(childBytes);
-    batch.put(
-        TreeKeys.appendVersion(prefix, write.getTimestamp(), operationIndex),
-        isPresent ? PRESENT : ABSENT);
-    if (child.placementKey() != write.getPlacementKey()) {
-      changeFilter.addLink(write.getPlacementKey());
-      StoredLink.Builder link = StoredLink.newBuilder();
-      if (isPresent) {
-        link.setParent(parent.toBytes()).setName(name);
-      }
-      // A move within the partition writes one key twice, and the present edge comes last.
-      KeyBuilder linkPrefix =
-          TreeKeys.createLinkPrefix().addLong(write.getPlacementKey()).addBytes(childBytes);
-      batch.put(
-          TreeKeys.appendVersion(linkPrefix, write.getTimestamp(), operationIndex),
-          link.build().toByteString());
+      changeFilter.addChange(placementKey, record.getTimestamp());
+      recentChanges.addChange(batchNumber, placementKey, record.getTimestamp());
     }
   }
 }

@@ -21,12 +21,24 @@ final class WriteTracker {
   }
 
   /** A full fence must follow, before the writer looks for what readers have cached. */
-  void recordWrite(Object key, long batchNumber) {
-    batchNumbers.setRelease(Hashes.getSlot(key.hashCode(), slotBits), batchNumber);
+  void recordWrite(Cell cell, long batchNumber) {
+    recordWrite(cell.hashCode(), batchNumber);
   }
 
-  boolean isUnchangedSince(Object key, long batchNumber) {
-    return batchNumber >= initialBatchNumber
-        && batchNumber >= batchNumbers.get(Hashes.getSlot(key.hashCode(), slotBits));
+  void recordWrite(long key, long batchNumber) {
+    batchNumbers.setRelease(Hashes.getSlot(key, slotBits), batchNumber);
+  }
+
+  /** Returns a batch that is at least the last one that wrote {@code key}. */
+  long getLastBatchNumber(long key) {
+    return Math.max(initialBatchNumber, batchNumbers.get(Hashes.getSlot(key, slotBits)));
+  }
+
+  boolean isUnchangedSince(Cell cell, long batchNumber) {
+    return isUnchangedSince(cell.hashCode(), batchNumber);
+  }
+
+  boolean isUnchangedSince(long key, long batchNumber) {
+    return batchNumber >= getLastBatchNumber(key);
   }
 }

@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.WireReader;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.StoredWriter;
@@ -34,6 +35,24 @@ public record Writer(
         stored.getOperationIndex(),
         stored.getKind(),
         stored.getAuthor());
+  }
+
+  /** Reads a {@link StoredWriter} for its transaction alone, without operation index and kind. */
+  static Writer read(WireReader stored) {
+    long homeKey = 0;
+    long nonce = 0;
+    long timestamp = 0;
+    String author = "";
+    while (stored.nextField()) {
+      switch (stored.getNumber()) {
+        case StoredWriter.HOME_KEY_FIELD_NUMBER -> homeKey = stored.getScalar();
+        case StoredWriter.NONCE_FIELD_NUMBER -> nonce = stored.getScalar();
+        case StoredWriter.TIMESTAMP_FIELD_NUMBER -> timestamp = stored.getScalar();
+        case StoredWriter.AUTHOR_FIELD_NUMBER -> author = stored.getText();
+        default -> {}
+      }
+    }
+    return new Writer(homeKey, nonce, timestamp, 0, OperationKind.INSERT, author);
   }
 
   /** Returns another operation of the same transaction. */

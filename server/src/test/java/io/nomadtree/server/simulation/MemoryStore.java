@@ -47,7 +47,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
     this.onStep = onStep;
   }
 
-  long getCursorStepCount() {
+  public long getCursorStepCount() {
     return cursorStepCount;
   }
 

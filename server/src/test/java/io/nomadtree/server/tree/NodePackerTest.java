@@ -49,9 +49,7 @@ class NodePackerTest {
     ByteString serialized = expected.build().toByteString();
     BlockWrite.Builder block = BlockWrite.newBuilder().setBlockIndex(2);
 
-    assertThat(
-            unpack(
-                block.clone().setPackedNodes(ByteString.copyFrom(NodePacker.repack(serialized)))))
+    assertThat(unpack(block.clone().setPackedNodes(NodePacker.repack(serialized))))
         .isEqualTo(serialized);
     assertThat(unpack(block.setNodes(serialized))).isEqualTo(serialized);
   }

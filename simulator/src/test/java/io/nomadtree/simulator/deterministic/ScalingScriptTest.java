@@ -78,7 +78,7 @@ class ScalingScriptTest extends ScriptedTestBase {
 
   @Test
   void splitsAShardThatOutgrowsTheLimit() {
-    configure(ClusterSettings.newBuilder().setSplitBytes(30_000));
+    configure(ClusterSettings.newBuilder().setSplitBytes(15_000));
     for (int i = 0; i < 10; i++) {
       NodeId account = insertOnShard(2, west);
       commit(office, tx -> tx.set(account, "notes", "x".repeat(2000)));
@@ -86,7 +86,7 @@ class ScalingScriptTest extends ScriptedTestBase {
     simulation.runFor(10_000);
 
     assertThat(cluster.getMap().getShardsCount()).isGreaterThan(4);
-    assertThat(cluster.getReplicas()).allMatch(replica -> replica.getStoredBytes() <= 30_000);
+    assertThat(cluster.getReplicas()).allMatch(replica -> replica.getStoredBytes() <= 15_000);
   }
 
   @Test

@@ -1,0 +1,77 @@
+package io.nomadtree.server.tree;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.RangeCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the newest versions of fields from a partition's index, to cache them as {@link Rows}. */
+final class FieldLoader {
+  private static final int MAX_FIELD_COUNT = 256;
+  private static final int MAX_STORED_FIELD_COUNT = 64;
+
+  private final RangeCursor index;
+  private final boolean isStored;
+  private final List<Rows.Versions> fields = new ArrayList<>(0);
+  private boolean hasSought;
+
+  /** In an index that {@code isStored}, it makes at most one seek. */
+  FieldLoader(RangeCursor index, boolean isStored) {
+    this.index = index;
+    this.isStored = isStored;
+  }
+
+  static Rows.Versions loadField(RangeCursor index, Cell cell) {
+    byte[] prefix = TreeKeys.createVersionsPrefix(cell);
+    index.seek(prefix);
+    return readVersions(index, cell, prefix);
+  }
+
+  private static Rows.Versions readVersions(RangeCursor index, Cell cell, byte[] prefix) {
+    List<ByteString> versions = new ArrayList<>(1);
+    for (int earlierBytes = 0;
+        index.isWithin(prefix) && earlierBytes < Rows.MAX_EARLIER_VERSION_BYTES / 2;
+        index.next()) {
+      byte[] version = index.getValue();
+      earlierBytes += versions.isEmpty() ? 0 : version.length;
+      versions.add(UnsafeByteOperations.unsafeWrap(version));
+    }
+    return new Rows.Versions(cell, versions, !index.isWithin(prefix));
+  }
+
+  List<Rows.Versions> getFields() {
+    return fields;
+  }
+
+  /**
+   * Reads the fields of the block that {@link Block#read} has just read, and returns whether it has
+   * read all.
+   */
+  boolean loadBlock(NodeId firstId) {
+    byte[] cells = TreeKeys.createBlockPrefix(firstId).addByte(TreeKeys.BLOCK_CELLS).build();
+    while (index.isWithin(cells)) {
+      if (fields.size() == (isStored ? MAX_STORED_FIELD_COUNT : MAX_FIELD_COUNT)) {
+        return false;
+      }
+      byte[] key = index.getKey();
+      // A node's fields precede its other cells.
+      byte[] target = new KeyBuilder(cells).addByte(key[cells.length] + 1).build();
+      if (TreeKeys.isFieldKey(key)) {
+        byte[] prefix = TreeKeys.removeVersion(key);
+        fields.add(readVersions(index, TreeKeys.getCell(key), prefix));
+        target = TreeKeys.getEndOfVersions(prefix);
+      }
+      if (!index.stepTo(target)) {
+        if (isStored && hasSought) {
+          return false;
+        }
+        hasSought = true;
+        index.seek(target);
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,87 @@
+package io.nomadtree.server.tree;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireReader;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.proto.HeaderWrite;
+import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.ReferenceWrite;
+import io.nomadtree.server.proto.StoredBlock;
+import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.RangeCursor;
+import io.nomadtree.server.storage.SortedEntries;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Derives the entries of a partition's index from its records. {@link TreeKeys} lists them. */
+final class IndexDeriver {
+  private IndexDeriver() {}
+
+  /** Returns {@code index} with the entries of {@code records}, which it may already have. */
+  static SortedEntries extend(SortedEntries index, List<EncodedWrite> records) {
+    List<SortedEntries.Entry> entries = new ArrayList<>(4 * records.size());
+    Map<Cell, List<EncodedFieldWrite>> writesByCell = new HashMap<>();
+    for (EncodedWrite record : records) {
+      putStructure(record, (key, value) -> entries.add(new SortedEntries.Entry(key, value)));
+      record.forEachField(
+          write ->
+              writesByCell.computeIfAbsent(write.getCell(), _ -> new ArrayList<>(2)).add(write));
+    }
+    RangeCursor cursor = index.openCursor();
+    writesByCell.forEach(
+        (cell, writes) -> {
+          byte[] prefix = TreeKeys.createVersionsPrefix(cell);
+          List<ByteString> stored = VersionMerger.readVersionsFrom(cursor, writes.getFirst());
+          for (ByteString version : VersionMerger.merge(stored, writes)) {
+            entries.add(
+                new SortedEntries.Entry(new EncodedVersion(version).createKey(prefix), version));
+          }
+        });
+    return index.addAll(entries);
+  }
+
+  /** Passes all entries of {@code record} but its field versions to {@code output}. */
+  static void putStructure(EncodedWrite record, BiConsumer<byte[], ByteString> output) {
+    for (WireReader item = record.openItems(); item.nextField(); ) {
+      switch (item.getNumber()) {
+        case PartitionWrite.BLOCKS_FIELD_NUMBER -> {
+          EncodedBlockWrite block = new EncodedBlockWrite(record, item);
+          output.accept(TreeKeys.createBlockKey(block.getFirstId()), block.encodeBlock());
+        }
+        case PartitionWrite.HEADERS_FIELD_NUMBER, PartitionWrite.FORWARDINGS_FIELD_NUMBER ->
+            putHeader(Messages.parse(HeaderWrite.parser(), item.getBytes()), output);
+        case PartitionWrite.EDGES_FIELD_NUMBER -> {
+          EncodedEdgeWrite edge = new EncodedEdgeWrite(record, item);
+          output.accept(edge.createKey(), edge.getValue());
+        }
+        case PartitionWrite.REFERENCES_FIELD_NUMBER -> {
+          ReferenceWrite write = Messages.parse(ReferenceWrite.parser(), item.getBytes());
+          KeyBuilder prefix = TreeKeys.createReferencePrefix(NodeId.of(write.getTarget()));
+          output.accept(
+              TreeKeys.appendVersion(prefix, Writer.of(write.getWriter())), item.getBytes());
+        }
+        default -> {}
+      }
+    }
+  }
+
+  private static void putHeader(HeaderWrite write, BiConsumer<byte[], ByteString> output) {
+    NodeId node = NodeId.of(write.getNode());
+    StoredWriter writer = write.getHeader().getWriter();
+    output.accept(
+        TreeKeys.appendVersion(TreeKeys.createHeaderPrefix(node), Writer.of(writer)),
+        write.getHeader().toByteString());
+    if (writer.getKind() == OperationKind.INSERT) {
+      // A retry stores its nodes as versions. The empty block keeps others from using their IDs.
+      output.accept(
+          TreeKeys.createBlockKey(node),
+          StoredBlock.newBuilder().setWriter(writer).build().toByteString());
+    }
+  }
+}

@@ -1,0 +1,336 @@
+package io.nomadtree.server.tree;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.NodeId;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cached answers to what validation asks about some nodes of one partition. Any thread reads
+ * without a lock. A method that adds or applies needs this object's monitor.
+ *
+ * <pre>
+ * BLOCK  a {@link Block}. If the row is complete, each written field of its nodes has a row
+ * FIELD  a version, linked to the previous one. If the last row of the chain is complete, no
+ *        earlier version exists. An empty value is no version. It needs the row of its block
+ * NAME   the child that has a name. An empty value says nothing
+ * </pre>
+ */
+class Rows extends RowCache.Entry {
+  /** The newest versions of a field, newest first, and whether it has no earlier ones. */
+  record Versions(Cell cell, List<ByteString> versions, boolean isComplete) {}
+
+  /** The versions behind a field's newest are kept up to this size. */
+  static final int MAX_EARLIER_VERSION_BYTES = 256;
+
+  private static final int BLOCK = 0;
+  private static final int FIELD = 1;
+  private static final int NAME = 2;
+  private static final byte[] NO_NAME = {};
+  private static final int MAX_BLOCK_BYTES = 64 << 10;
+  private static final int MAX_VERSION_BYTES = 4 << 10;
+  private static final int MAX_TABLE_BYTES = 1 << 20;
+  private static final int FIXED_HEAP_BYTES = 240;
+
+  private final int minSpareBytes;
+  private volatile RowTable table;
+
+  /** The rows can hold the writes of the batches up to this one. */
+  volatile long lastBatchNumber;
+
+  /** A table that replaces {@code table} has {@code minSpareBytes} of room for later rows. */
+  Rows(RowTable table, int minSpareBytes) {
+    this.table = table;
+
+    this.minSpareBytes = minSpareBytes;
+  }
+
+  @Override
+  int estimateHeapBytes() {
+    return FIXED_HEAP_BYTES + table.getHeapBytes();
+  }
+
+  final int getRowBytes() {
+    return table.getRowBytes();
+  }
+
+  final @Nullable Block findBlock(NodeId firstId) {
+    RowTable rows = table;
+    int row = useBlock(rows, firstId);
+    return row == RowTable.NONE
+        ? null
+        : new Block(firstId, rows.getBytes(), rows.getValueStart(row), rows.getValueLength(row));
+  }
+
+  /** As {@link TreeReader#readVersionsSince}, or null if the rows do not tell. */
+  final @Nullable List<ByteString> findVersions(Cell cell, long timestamp, int limit, long base) {
+    RowTable rows = table;
+    // A block is published after its fields, so it is read first.
+    int block = useBlock(rows, cell.node());
+    int row = block == RowTable.NONE ? RowTable.NONE : find(rows, FIELD, cell, encodeName(cell));
+    if (row == RowTable.NONE) {
+      return block != RowTable.NONE && rows.isComplete(block) ? List.of() : null;
+    }
+    if (limit == 1 && timestamp == NodeHistory.LATEST && rows.getValueLength(row) > 0) {
+      return List.of(rows.getValue(row));
+    }
+    List<ByteString> versions = new ArrayList<>(1);
+    for (; ; row = rows.getPrevious(row)) {
+      ByteString version = rows.getValue(row);
+      long written = version.isEmpty() ? 0 : FieldVersion.readTimestamp(version);
+      if (!version.isEmpty() && written <= timestamp) {
+        versions.add(version);
+        if (versions.size() == limit || written <= base) {
+          return versions;
+        }
+      }
+      if (rows.getPrevious(row) == RowTable.NONE) {
+        return rows.isComplete(row) ? versions : null;
+      }
+    }
+  }
+
+  final @Nullable Edge findHolder(Cell slot) {
+    RowTable rows = table;
+    int row = find(rows, NAME, slot, encodeName(slot));
+    if (row == RowTable.NONE || rows.getValueLength(row) == 0) {
+      return null;
+    }
+    rows.markUsed(row);
+    ByteBuffer value =
+        ByteBuffer.wrap(rows.getBytes(), rows.getValueStart(row), rows.getValueLength(row));
+    return new Edge(slot.name(), NodeId.read(value), true, true, value.getLong(), value.getInt());
+  }
+
+  /** {@code hasAllFields} says whether {@code fields} are all that were written in the block. */
+  final void addBlock(Block block, List<Versions> fields, boolean hasAllFields) {
+    ByteString encoded = block.getEncoded();
+    if (encoded.size() > MAX_BLOCK_BYTES || useBlock(table, block.getFirstId()) != RowTable.NONE) {
+      return;
+    }
+    int byteCount = RowTable.HEADER_BYTES + encoded.size();
+    for (Versions field : fields) {
+      byteCount += computeSize(encodeName(field.cell), field.versions);
+    }
+    reserve(1 + fields.size(), byteCount);
+    for (Versions field : fields) {
+      putVersions(field.cell, field.versions.reversed(), RowTable.NONE, field.isComplete);
+    }
+    put(BLOCK, block.getFirstId(), NO_NAME, encoded, hasAllFields);
+  }
+
+  final void addVersions(Versions field) {
+    useBlock(table, field.cell.node());
+    reserve(1, computeSize(encodeName(field.cell), field.versions));
+    if (useBlock(table, field.cell.node()) != RowTable.NONE) {
+      putVersions(field.cell, field.versions.reversed(), RowTable.NONE, field.isComplete);
+    }
+  }
+
+  final void addHolder(Cell slot, Edge holder) {
+    ByteBuffer value =
+        ByteBuffer.allocate(NodeId.BYTE_COUNT + Long.BYTES + Integer.BYTES)
+            .put(holder.child().toByteArray())
+            .putLong(holder.timestamp())
+            .putInt(holder.operationIndex());
+    putHolder(slot, UnsafeByteOperations.unsafeWrap(value.array()));
+  }
+
+  final void applyName(Cell slot) {
+    if (find(table, NAME, slot, encodeName(slot)) != RowTable.NONE) {
+      putHolder(slot, ByteString.EMPTY);
+    }
+  }
+
+  final void applyHeader(NodeId node, ByteString header) {
+    Block block = findBlock(TreeKeys.getFirstIdOfBlock(node));
+    if (block != null) {
+      ByteString encoded = block.encodeWithHeader(node, header);
+      reserve(1, RowTable.HEADER_BYTES + encoded.size());
+      int row = useBlock(table, node);
+      if (row != RowTable.NONE) {
+        put(BLOCK, block.getFirstId(), NO_NAME, encoded, table.isComplete(row));
+      }
+    }
+  }
+
+  final void applyField(EncodedFieldWrite write) {
+    RowTable rows = table;
+    Cell cell = write.getCell();
+    int block = useBlock(rows, cell.node());
+    if (block == RowTable.NONE) {
+      return;
+    }
+    byte[] name = encodeName(cell);
+    List<ByteString> stored = new ArrayList<>(1);
+    int previous = find(rows, FIELD, cell, name);
+    boolean isComplete = rows.isComplete(block);
+    for (; previous != RowTable.NONE; previous = rows.getPrevious(previous)) {
+      isComplete = rows.isComplete(previous);
+      if (rows.getValueLength(previous) > 0) {
+        stored.add(rows.getValue(previous));
+        if (new EncodedVersion(stored.getLast()).compareTo(write) < 0) {
+          break;
+        }
+      }
+    }
+    boolean isKnown = previous != RowTable.NONE || isComplete || !write.isRelative();
+    List<ByteString> versions =
+        isKnown ? VersionMerger.merge(stored.reversed(), List.of(write)) : List.of();
+    if (isKnown && versions.isEmpty()) {
+      return;
+    }
+    if (reserve(1, computeSize(name, versions))) {
+      putVersions(cell, versions, previous, previous == RowTable.NONE && isComplete);
+    } else {
+      applyField(write);
+    }
+  }
+
+  /** Drops the blocks and names that were not used since the last call. */
+  final void dropUnusedRows() {
+    RowTable rows = copy(true, 0, 0, 0, minSpareBytes);
+    for (int row : rows.listRows()) {
+      rows.markUnused(row);
+    }
+    table = rows;
+    updateWeight();
+  }
+
+  /** Returns a copy of the rows, without the versions that were replaced up to {@code horizon}. */
+  final RowTable copyRows(long horizon) {
+    return copy(false, horizon, 0, 0, 0);
+  }
+
+  /** {@code versions} are ordered oldest first, and follow the row {@code previous}. */
+  private void putVersions(Cell cell, List<ByteString> versions, int previous, boolean isComplete) {
+    RowTable rows = table;
+    byte[] name = encodeName(cell);
+    int row = previous;
+    for (ByteString version : versions) {
+      boolean fits = version.size() <= MAX_VERSION_BYTES;
+      isComplete &= fits;
+      row = fits ? rows.append(FIELD, cell.node(), name, version, row, isComplete) : RowTable.NONE;
+      isComplete = false;
+    }
+    if (row == RowTable.NONE) {
+      row = rows.append(FIELD, cell.node(), name, ByteString.EMPTY, row, isComplete);
+    }
+    rows.publish(row);
+  }
+
+  private void putHolder(Cell slot, ByteString value) {
+    byte[] name = encodeName(slot);
+    reserve(1, RowTable.HEADER_BYTES + name.length + value.size());
+    put(NAME, slot.node(), name, value, false);
+  }
+
+  private void put(int kind, NodeId node, byte[] name, ByteString value, boolean isComplete) {
+    RowTable rows = table;
+    rows.publish(rows.append(kind, node, name, value, RowTable.NONE, isComplete));
+  }
+
+  /**
+   * Makes room for more rows. Returns false if that has replaced the table, and so dropped rows.
+   */
+  private boolean reserve(int keyCount, int byteCount) {
+    if (table.hasRoom(keyCount, byteCount)) {
+      return true;
+    }
+    RowTable compacted = copy(false, 0, keyCount, byteCount, minSpareBytes);
+    table =
+        compacted.getRowBytes() > MAX_TABLE_BYTES
+            ? new RowTable(keyCount, byteCount + minSpareBytes)
+            : compacted;
+    updateWeight();
+    return false;
+  }
+
+  private RowTable copy(
+      boolean dropsUnused, long horizon, int addedKeyCount, int addedBytes, int spareBytes) {
+    RowTable rows = table;
+    int[] keptRows = rows.listRows();
+    // Readers can mark a row as used meanwhile, so each block is judged once.
+    BitSet droppedRows = new BitSet();
+    for (int row : keptRows) {
+      if (dropsUnused && rows.getKind(row) != FIELD && !rows.isUsed(row)) {
+        droppedRows.set(row);
+      }
+    }
+    int keyCount = 0;
+    int byteCount = 0;
+    for (int row : keptRows) {
+      boolean isKept =
+          switch (rows.getKind(row)) {
+            case FIELD ->
+                droppedRows.isEmpty()
+                    || !droppedRows.get(findBlock(rows, rows.getGroup(row), rows.getOrdinal(row)));
+            default -> !droppedRows.get(row) && rows.getValueLength(row) > 0;
+          };
+      if (isKept) {
+        keptRows[keyCount++] = row;
+        byteCount += copyChain(rows, row, horizon, MAX_EARLIER_VERSION_BYTES, null);
+      }
+    }
+    RowTable copy =
+        new RowTable(
+            keyCount + keyCount / 2 + addedKeyCount + spareBytes / MAX_EARLIER_VERSION_BYTES,
+            byteCount + addedBytes + (spareBytes == 0 ? 0 : Math.max(spareBytes, byteCount / 2)));
+    for (int i = 0; i < keyCount; i++) {
+      copy.publish(copyChain(rows, keptRows[i], horizon, MAX_EARLIER_VERSION_BYTES, copy));
+    }
+    return copy;
+  }
+
+  /**
+   * Copies {@code row} with as many earlier versions as fit in {@code maxEarlierBytes}, and returns
+   * its copy. Without a {@code target}, it returns their size.
+   */
+  private static int copyChain(
+      RowTable rows, int row, long horizon, int maxEarlierBytes, @Nullable RowTable target) {
+    int previous = rows.getPrevious(row);
+    boolean keepsPrevious =
+        previous != RowTable.NONE
+            && rows.getSize(previous) <= maxEarlierBytes
+            && (horizon == 0 || FieldVersion.readTimestamp(rows.getValue(row)) > horizon);
+    int earlier =
+        keepsPrevious
+            ? copyChain(rows, previous, horizon, maxEarlierBytes - rows.getSize(previous), target)
+            : 0;
+    return target == null ? earlier + rows.getSize(row) : target.appendCopy(rows, row, earlier);
+  }
+
+  /** Returns an upper bound for the size of a field's rows. */
+  private static int computeSize(byte[] name, List<ByteString> versions) {
+    int byteCount = (RowTable.HEADER_BYTES + name.length) * Math.max(1, versions.size());
+    for (int i = 0; i < versions.size(); i++) {
+      byteCount += Math.min(versions.get(i).size(), MAX_VERSION_BYTES);
+    }
+    return byteCount;
+  }
+
+  private static int useBlock(RowTable rows, NodeId node) {
+    int row = findBlock(rows, node.group(), node.ordinal());
+    if (row != RowTable.NONE) {
+      rows.markUsed(row);
+    }
+    return row;
+  }
+
+  private static int findBlock(RowTable rows, long group, int ordinal) {
+    return rows.find(BLOCK, group, ordinal & -TreeKeys.BLOCK_SIZE, NO_NAME);
+  }
+
+  private static int find(RowTable rows, int kind, Cell cell, byte[] name) {
+    return rows.find(kind, cell.node().group(), cell.node().ordinal(), name);
+  }
+
+  private static byte[] encodeName(Cell cell) {
+    return cell.name().getBytes(StandardCharsets.UTF_8);
+  }
+}

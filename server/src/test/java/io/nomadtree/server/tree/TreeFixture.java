@@ -1,0 +1,148 @@
+package io.nomadtree.server.tree;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Changes;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.FieldWrite;
+import io.nomadtree.server.proto.LogUpdate;
+import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.RangeCursor;
+import io.nomadtree.server.storage.WriteBatch;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A tree with the steps of a leader, and builders of its records. */
+final class TreeFixture {
+  private final KeyValueStore store;
+  private final long cacheBytes;
+  private volatile TreeStore tree;
+  private long clock;
+
+  TreeFixture(KeyValueStore store, long cacheBytes) {
+    this.store = store;
+    this.cacheBytes = cacheBytes;
+    restart();
+  }
+
+  void restart() {
+    tree = new TreeStore(store, clock, new TreeCaches(cacheBytes));
+    tree.getDueLogs().setListener(() -> {});
+  }
+
+  TreeReader openReader() {
+    return tree.openReader();
+  }
+
+  void apply(PartitionWrite.Builder record) {
+    clock = Math.max(clock, record.getWriter().getTimestamp());
+    apply(ShardWrites.newBuilder().addPartitionWrites(record.build().toByteString()));
+  }
+
+  void apply(ShardWrites.Builder writes) {
+    WriteBatch batch = new WriteBatch();
+    tree.apply(writes.build(), batch);
+    writes.getDeletedKeysList().forEach(key -> batch.delete(key.toByteArray()));
+    store.write(batch);
+  }
+
+  void applyDueUpdates(long finalThrough, long horizon) {
+    apply(
+        ShardWrites.newBuilder()
+            .addAllLogUpdates(tree.getDueLogs().takeCheckpoints(finalThrough, horizon))
+            .addAllLogUpdates(tree.getDueLogs().takeIndexUpdates()));
+  }
+
+  void storeIndex(long placementKey) {
+    apply(
+        ShardWrites.newBuilder()
+            .addLogUpdates(
+                LogUpdate.newBuilder().setPlacementKey(placementKey).setStoresIndex(true)));
+  }
+
+  void prune(long horizon) {
+    for (byte[] position = {}; position != null; ) {
+      ShardWrites.Builder writes = ShardWrites.newBuilder();
+      position = tree.collectGarbage(horizon, position, 20, writes);
+      apply(writes);
+    }
+  }
+
+  /** Returns the stored keys that begin with {@code prefix} and a placement key. */
+  List<byte[]> listKeys(KeyBuilder prefix) {
+    byte[] start = Arrays.copyOf(prefix.build(), 1);
+    List<byte[]> keys = new ArrayList<>();
+    try (RangeCursor cursor = new RangeCursor(store)) {
+      cursor.seek(new KeyBuilder(start).addLong(0).build());
+      for (; cursor.isWithin(start); cursor.next()) {
+        keys.add(cursor.getKey());
+      }
+    }
+    return keys;
+  }
+
+  /** The transaction's nonce is its timestamp. */
+  static PartitionWrite.Builder createRecord(long placementKey, long timestamp) {
+    return PartitionWrite.newBuilder()
+        .setPlacementKey(placementKey)
+        .setWriter(StoredWriter.newBuilder().setTimestamp(timestamp).setNonce(timestamp));
+  }
+
+  static NodeId addInsert(PartitionWrite.Builder record, NodeId parent, String name) {
+    NodeId node = new NodeId(record.getPlacementKey(), record.getWriter().getNonce(), 0);
+    Node inserted =
+        Node.newBuilder().setId(node.toBytes()).setParent(parent.toBytes()).setName(name).build();
+    record
+        .addBlocksBuilder()
+        .addOuterParents(parent.toBytes())
+        .setPackedNodes(
+            NodePacker.repack(Changes.newBuilder().addNodes(inserted).build().toByteString()));
+    addEdge(record, parent, name, node, true);
+    return node;
+  }
+
+  static void addHeader(
+      PartitionWrite.Builder record, NodeId node, OperationKind kind, NodeId parent, String name) {
+    record
+        .addHeadersBuilder()
+        .setNode(node.toBytes())
+        .getHeaderBuilder()
+        .setWriter(record.getWriter().toBuilder().setKind(kind))
+        .setParent(parent.toBytes())
+        .setName(name);
+    addEdge(record, parent, name, node, true);
+  }
+
+  static void addEdge(
+      PartitionWrite.Builder record, NodeId parent, String name, NodeId child, boolean isPresent) {
+    record
+        .addEdgesBuilder()
+        .setParent(parent.toBytes())
+        .setName(name)
+        .setChild(child.toBytes())
+        .setPresent(isPresent);
+  }
+
+  static FieldWrite.Builder addField(
+      PartitionWrite.Builder record, Cell cell, OperationKind kind, long operand) {
+    return record
+        .addFieldsBuilder()
+        .setNode(cell.node().toBytes())
+        .setField(cell.name())
+        .setOperationIndex(record.getFieldsCount())
+        .setKind(kind)
+        .setOperand(createNumber(operand));
+  }
+
+  static Value createNumber(long number) {
+    return Values.ofDecimal(BigDecimal.valueOf(number));
+  }
+}
