@@ -25,8 +25,9 @@ and promoted the learner, which raised the quorum to three. The tests now keep i
 what is rethrown, so the replica stayed silent for good in a process that looked healthy. Any other
 throwable in a task is logged, and the node goes on with whatever it had changed.
 
-No input is known that makes `RaftStorage` throw, since it only queues work, so its test removes a field
-by reflection, and there is none on real processes. `RaftDriver` now checks after every task, before it
+No input is known that makes `RaftStorage` throw, since it only queues work, so its simulated test removes a field
+by reflection, and `LibraryFaultTest` makes it throw in a real follower with a Java agent. A leader's append
+is a direct call, whose exception always stopped the process. `RaftDriver` now checks after every task, before it
 writes or sends, that the node is not terminated and that both logs have the same term and last index.
 Otherwise the process stops. Restarting only the replica was rejected: its `ReplicaLog` can hold half
 of the failed change.

@@ -2,10 +2,7 @@ package io.nomadtree.simulator.faults;
 
 import static io.nomadtree.simulator.faults.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -42,34 +39,20 @@ final class DegradedClusterTest extends FaultTestBase {
     DeviceLoad load = startLoad();
     awaitPreferredLeaders();
 
-    Process tracer = delayLogSyncs(1);
-    try {
+    long pid = cluster.getPid(1).orElseThrow();
+    try (SyncTracer tracer =
+        SyncTracer.attach(pid, "", "delay_enter=200ms", directory.resolve("strace.log"))) {
       waitUntil(
-          "another node leads shard 1", () -> cluster.findLeader(1) != 1 || !tracer.isAlive());
-      assumeTrue(tracer.isAlive(), "strace may not attach to the node");
+          "another node leads shard 1",
+          () -> {
+            tracer.assumeAttached();
+            return cluster.findLeader(1) != 1;
+          });
       load.awaitProgress();
+
       assertThat(cluster.findLeader(1)).isNotEqualTo(1);
       assertThat(cluster.getLogFile(1)).content().contains("whose log writes take");
-    } finally {
-      tracer.destroy();
-      tracer.waitFor();
     }
     load.awaitProgress();
-  }
-
-  /** Adds 200 ms to each fdatasync of the node, on any thread, until the returned process ends. */
-  private Process delayLogSyncs(int nodeId) throws IOException {
-    try {
-      return new ProcessBuilder(
-              "strace",
-              "--follow-forks",
-              "--attach=" + cluster.getPid(nodeId).orElseThrow(),
-              "--trace=fdatasync",
-              "--inject=fdatasync:delay_enter=200000")
-          .redirectError(directory.resolve("strace.log").toFile())
-          .start();
-    } catch (IOException commandNotFound) {
-      return abort("install the package strace");
-    }
   }
 }
