@@ -146,11 +146,11 @@ test("the console admits the administrators of the cluster and of the provider o
     [issueOidcToken({ ...administrator, aud: "payroll" }), /aud/],
     [issueOidcToken(administrator, createKeyPair().privateKey), /signature/],
   ] as const) {
-    await submitToken(page, "Administrator token", token);
+    await submitToken(page, "Administrator or support token", token);
     await page.getByRole("alert").filter({ hasText: reason }).waitFor();
   }
   for (const token of [issueOidcToken(administrator), cluster.token]) {
-    await submitToken(page, "Administrator token", token);
+    await submitToken(page, "Administrator or support token", token);
     await page.getByText("Healthy").waitFor();
     await page.getByRole("link", { name: "Inbox" }).click();
     await page.getByText("No unresolved transaction was found.").waitFor();

@@ -1,4 +1,5 @@
 /** Requests to the node that served the page, with the token of this tab. */
+import { base64Decode } from "@bufbuild/protobuf/wire";
 
 const TOKEN_KEY = "console-token";
 const TIMEOUT_MILLIS = 60_000;
@@ -23,6 +24,13 @@ export function findToken(): string | null {
   return sessionStorage.getItem(TOKEN_KEY);
 }
 
+/** Reads the token's claim, only to leave out buttons. The node checks each request. */
+export function isAdministrator(): boolean {
+  const payload = findToken()?.split(".")[1] ?? "";
+  const claims = new TextDecoder().decode(base64Decode(payload));
+  return (JSON.parse(claims) as { nomadtree_admin?: unknown }).nomadtree_admin === true;
+}
+
 export function signIn(token: string): void {
   sessionStorage.setItem(TOKEN_KEY, token.trim());
   location.reload();
@@ -38,7 +46,7 @@ export function formatTarget(path: string, query: Query): string {
   const parameters = Object.entries(query)
     .filter(([, value]) => value !== undefined && value !== "")
     .map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`);
-  return `${path}?${parameters.join("&")}`;
+  return parameters.length === 0 ? path : `${path}?${parameters.join("&")}`;
 }
 
 export function createNoAnswerError(cause?: unknown): Error {

@@ -31,6 +31,20 @@ export function toUnixMillis(timestamp: string | bigint): number {
   return toDate(digits, timeCorrections).getTime();
 }
 
+/** Returns the date of a timestamp or of an ISO 8601 instant, and NaN for other text. */
+export function parseTimeMillis(text: string): number {
+  if (/^[0-9a-f]{16}$/.test(text)) {
+    return toUnixMillis(text);
+  }
+  return /^\d{4}-.+T.+(Z|[+-]\d\d:\d\d)$/.test(text) ? Date.parse(text) : NaN;
+}
+
+/** Returns the value of a `datetime-local` input. */
+export function formatLocalTime(unixMillis: number): string {
+  const offsetMillis = 60_000 * new Date(unixMillis).getTimezoneOffset();
+  return new Date(unixMillis - offsetMillis).toISOString().slice(0, "YYYY-MM-DDThh:mm:ss".length);
+}
+
 export function formatTime(unixMillis: number): string {
   return TIME_FORMAT.format(unixMillis);
 }

@@ -1,11 +1,14 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { formatTarget, requestJson } from "./api.js";
+import type { AddressQuery } from "./address.js";
+import { ApiError, formatTarget, requestJson } from "./api.js";
 import { formatError } from "../../site-support/errors.js";
 
 interface Reply<T> {
   /** The last successful reply. It stays while the next one loads. */
   readonly data?: T;
   readonly error?: string;
+  /** Whether the error is that of a node or path that does not exist. */
+  readonly isNotFound: boolean;
   readonly isLoading: boolean;
   readonly reload: () => void;
 }
@@ -16,7 +19,7 @@ interface Reply<T> {
  */
 export function useReply<T>(target: string): Reply<T> {
   const [reloadCount, setReloadCount] = useState(0);
-  const [loaded, setLoaded] = useState<{ key?: string; data?: T; error?: string }>({});
+  const [loaded, setLoaded] = useState<{ key?: string; data?: T; error?: unknown }>({});
   const isInFlight = useRef(false);
   const key = `${reloadCount} ${target}`;
   useEffect(() => {
@@ -25,7 +28,7 @@ export function useReply<T>(target: string): Reply<T> {
       void requestJson<T>(target)
         .then(
           (data) => ({ key, data }),
-          (error: unknown) => ({ key, error: formatError(error) }),
+          (error: unknown) => ({ key, error }),
         )
         .then((result) => {
           isInFlight.current = false;
@@ -35,7 +38,8 @@ export function useReply<T>(target: string): Reply<T> {
   }, [key, loaded]);
   return {
     data: loaded.data,
-    error: loaded.error,
+    error: loaded.error === undefined ? undefined : formatError(loaded.error),
+    isNotFound: loaded.error instanceof ApiError && loaded.error.status === 404,
     isLoading: loaded.key !== key,
     reload: () => setReloadCount((count) => count + 1),
   };
@@ -72,8 +76,9 @@ export function useListing<T extends { nextAfter: string | null }>(
   path: string,
   limit: number,
   countItems: (page: T) => number,
+  firstSearch: AddressQuery = {},
 ) {
-  const [search, setSearch] = useState<Record<string, string>>({});
+  const [search, setSearch] = useState(firstSearch);
   const [cursors, setCursors] = useState<string[]>([]);
   const reply = useReply<T>(formatTarget(path, { ...search, after: cursors.at(-1), limit }));
   const { data, isLoading } = reply;
@@ -83,7 +88,7 @@ export function useListing<T extends { nextAfter: string | null }>(
       setCursors(cursors.slice(0, -1));
     }
   }, [isPastEnd, cursors]);
-  const startSearch = (values: Record<string, string>) => {
+  const startSearch = (values: AddressQuery) => {
     setSearch(values);
     setCursors([]);
     reply.reload();

@@ -25,6 +25,7 @@ export interface NodePage {
 
 export interface Version {
   timestamp: string;
+  transaction: string;
   author: string;
   change: string;
   path: string | null;
@@ -33,6 +34,8 @@ export interface Version {
 }
 
 export interface HistoryPage {
+  node: string;
+  path: string;
   versions: Version[];
   nextTo: string | null;
 }
@@ -55,6 +58,8 @@ export interface Operation {
   path?: string | null;
   previousPath?: string | null;
   intoPath?: string | null;
+  /** The node that an insert or an ensure creates. */
+  id?: string;
   node?: string;
   parent?: string;
   into?: string;
@@ -95,6 +100,20 @@ export interface Refusal {
   verdict: Verdict;
   operations: Operation[];
   conflictOperation: Operation | null;
+}
+
+export interface TransactionEvent extends Refusal {
+  uploader: string;
+  effects: Operation[];
+  resolution: {
+    dismissed: boolean;
+    resolvedBy: { transaction: string; commitTimestamp: string; author: string | null };
+  } | null;
+}
+
+export interface TransactionPage {
+  transactions: TransactionEvent[];
+  nextAfter: string | null;
 }
 
 export interface InboxPage {

@@ -12,7 +12,7 @@ import {
   startCluster,
 } from "../../test-support/cluster.js";
 import { NodeProxy } from "../../test-support/node-proxy.js";
-import { formatTime } from "../src/format.js";
+import { formatLocalTime, formatTime } from "../src/format.js";
 
 const MARKUP = `<img src=x onerror="document.title='injected'">`;
 const REP_NAME = "console-<b>rep";
@@ -50,7 +50,7 @@ async function openPage(name: string): Promise<void> {
 }
 
 async function submitSearch(label: string, text: string): Promise<void> {
-  await page.getByLabel(label).first().selectText();
+  await page.getByRole("textbox", { name: label }).first().selectText();
   await page.keyboard.type(text);
   await page.keyboard.press("Enter");
 }
@@ -125,9 +125,9 @@ afterAll(async () => {
   await rm(profileDirectory, { recursive: true });
 });
 
-test("admits only an administrator, and removes the token from the address", async () => {
+test("rejects a rep's token, and removes the token from the address", async () => {
   await page.goto(cluster.urls.at(-1) ?? "");
-  await page.getByLabel("Administrator token").fill(repToken);
+  await page.getByLabel("Administrator or support token").fill(repToken);
   await page.getByRole("button", { name: "Sign in" }).click();
   await expectText(page.getByRole("alert"), "needs the administrator role");
   await saveScreenshot("sign-in");
@@ -229,6 +229,120 @@ test("browses the tree now and at earlier times", async () => {
   await expectText(nodes, "/console does not exist at this time.");
   await page.getByRole("slider").press("End");
   await expectText(fields, MARKUP);
+});
+
+test("keeps the node, the time and the filter in the address, through Back and a reload", async () => {
+  const [fields, history] = [page.getByLabel("Fields"), page.getByLabel("History")];
+  const setCity = (city: string) =>
+    commitInOffice(`{"op":"set","node":"/address/50% ü?","field":"city","value":"${city}"}`);
+  await commitInOffice(`{"op":"insert","parent":"/","name":"address"},
+    {"op":"insert","parent":"/address","name":"50% ü?","fields":{"city":"Bend"}}`);
+  const typedTime = formatLocalTime(Date.now());
+  await page.waitForTimeout(1100);
+  await setCity("Salem");
+  await commitInOffice(`{"op":"set","node":"/address/50% ü?","field":"phone","value":"555"}`);
+
+  await page.goto(`${cluster.urls.at(-1)}/#/tree/address`);
+  await page.reload();
+  await page.getByLabel("Nodes").getByRole("button", { name: "50% ü?", exact: true }).click();
+  await expectText(fields, "Salem");
+  await page.getByLabel("Date and time").fill(typedTime.replace(/:00$/, ""));
+  await page.getByRole("button", { name: "Go" }).click();
+  await expectText(fields, "Bend");
+  await submitSearch("Field", "phone");
+  await page.reload();
+  await expectText(fields, "Bend");
+  await expectText(history, "phone: absent → 555");
+  expect(await history.textContent()).not.toContain("Salem");
+  await saveScreenshot("filtered-history");
+
+  await submitSearch("Author", "nobody");
+  await expectText(history, "No matching version");
+  await page.goBack();
+  await page.goBack();
+  await expectText(history, "city: Bend → Salem");
+  await page.goBack();
+  await expectText(fields, "Salem");
+
+  await submitSearch("Path or node ID", "address/50% ü?/");
+  await expectText(page.getByLabel("Nodes"), "/address/50% ü?");
+  await expectText(fields, "Salem");
+  await page.goto(`${cluster.urls.at(-1)}/#/tree/address?at=yesterday`);
+  await expectText(page.getByRole("alert"), 'the time "yesterday"');
+});
+
+test("opens a deleted node by its path, and its last version", async () => {
+  await commitInOffice(`{"op":"insert","parent":"/","name":"ended"},
+    {"op":"insert","parent":"/ended","name":"bolt","fields":{"city":"Bend"}},
+    {"op":"insert","parent":"/ended/bolt","name":"contact"}`);
+  await commitInOffice(`{"op":"delete","node":"/ended"}`);
+  await page.goto(`${cluster.urls.at(-1)}/#/tree/ended/bolt`);
+  await expectText(page.getByLabel("Fields"), "deleted by admin");
+  await expectText(page.getByLabel("Fields"), "Bend");
+  await saveScreenshot("deleted");
+  await page.getByRole("link", { name: "Open its last version" }).click();
+  await expectText(page.getByLabel("Nodes"), "contact");
+});
+
+test("lets the support role find an order of any verdict, and change nothing", async () => {
+  await commitInOffice(`{"op":"insert","parent":"/console","name":"lookup"}`);
+  const rep = await openDevice("lookup-rep");
+  await rep.sync({ timeoutMillis: Infinity });
+  const saveOrder = (key: string, phone?: string) =>
+    rep.transact((tx) => {
+      const account = tx.resolve("/console/lookup");
+      tx.setMetadata("order", key);
+      tx.insert(tx.insert(account, key, { status: "new" }), "line-1", { quantity: 12 });
+      if (phone !== undefined) {
+        tx.set(account, "phone", phone);
+      }
+    });
+  for (let index = 0; index < 11; index++) {
+    await saveOrder(`PO-${index}`);
+  }
+  const refused = await saveOrder("PO-refused", "rep");
+  await commitInOffice(`{"op":"set","node":"/console/lookup","field":"phone","value":"office"}`);
+  await rep.sync({ timeoutMillis: Infinity });
+  await commitInOffice(`{"op":"set","node":"/console/lookup/PO-0","field":"status","value":"shipped"},
+    {"op":"move","node":"/console/lookup/PO-0","parent":"/console"},
+    {"op":"delete","node":"/console/lookup/PO-10"}`);
+  const token = await issueToken(cluster, "lookup-support", "--support");
+  await page.goto(`${cluster.urls.at(-1)}/?support#token=${token}`);
+  await openPage("Transactions");
+  const cards = page.getByRole("article");
+
+  await submitSearch("Exact device name", "lookup-rep");
+  await expectText(page.getByRole("main"), "The last recorded sync of lookup-rep");
+  await expectText(cards.first(), "It waits in the inbox.");
+  await expectText(cards.first(), "Its new node is not in the tree.");
+  await expectText(cards.nth(1), "deleted by admin");
+  await expectText(cards.nth(2), "Now at /console/lookup/PO-9");
+  await saveScreenshot("transactions");
+  await page.getByRole("button", { name: "Next" }).click();
+  await expect.poll(() => cards.count()).toBe(2);
+
+  await submitSearch("Business key", " PO-0 ");
+  await page.reload();
+  await expect.poll(() => cards.count()).toBe(1);
+  await expectText(cards, "Now at /console/PO-0");
+  await expectText(cards, "statusshipped");
+  await expectText(cards, "line-1quantity 12");
+  await submitSearch("Business key", "PO-unsent");
+  await page.getByText("No such transaction has arrived.").waitFor();
+
+  await page.goto(page.url().replace(/#.*/, `#/transactions?id=${refused.id}`));
+  await cards.getByRole("link", { name: "inbox" }).click();
+  await expectText(page.locator(".refusal"), "PO-refused");
+  expect(await cards.getByRole("button").count()).toBe(0);
+  await runCommand("transactions", "retry", refused.id, "--cluster", cluster.directory);
+  await page.goBack();
+  await expectText(cards, "Retried and committed by admin");
+  await expectText(cards, "Now at /console/lookup/PO-refused");
+  await saveScreenshot("retried");
+  const row = await findDeviceRow("lookup-rep");
+  await expectText(row, "active");
+  expect(await row.getByRole("button").count()).toBe(0);
+  await page.goto(`${cluster.urls.at(-1)}/#token=${cluster.token}`);
 });
 
 test("revokes, reinstates and retires a device, which stays listed", async () => {

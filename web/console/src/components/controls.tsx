@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import { formatAddress, formatTreeAddress, type AddressQuery } from "../address.js";
 import { ExactNumber } from "../api.js";
 import { formatTime, toUnixMillis } from "../format.js";
 import type { Notice, Paging } from "../hooks.js";
@@ -35,9 +36,30 @@ export function Timestamp({ value }: { value: string }) {
   return <time title={`Timestamp ${value}`}>{formatTime(toUnixMillis(value))}</time>;
 }
 
+export function TransactionLink(props: { id: string; children: ComponentChildren }) {
+  return <a href={formatAddress("transactions", { id: props.id })}>{props.children}</a>;
+}
+
+export function FieldTable({ fields }: { fields: Record<string, Value> }) {
+  return (
+    <table class="fields">
+      <tbody>
+        {Object.entries(fields).map(([name, value]) => (
+          <tr key={name}>
+            <th>{name}</th>
+            <td>
+              <FieldValue value={value} />
+            </td>
+          </tr>
+        ))}
+      </tbody>
+    </table>
+  );
+}
+
 /** A link to the tree browser. A pinned reference has a `timestamp`. */
 export function NodeLink(props: { id: string; timestamp?: string; children: ComponentChildren }) {
-  return <a href={`#/tree/${props.id}/${props.timestamp ?? ""}`}>{props.children}</a>;
+  return <a href={formatTreeAddress(props.id, { at: props.timestamp })}>{props.children}</a>;
 }
 
 /** Quotes text, so that "5" differs from 5. */
@@ -61,9 +83,15 @@ export function FieldValue({ value }: { value: Value }) {
   );
 }
 
-/** @param props.labels the label of each input, by its name */
+/**
+ * Passes the values to `props.onSearch` without surrounding white space.
+ *
+ * @param props.labels the label of each input, by its name
+ * @param props.values the initial text of each input, by its name
+ */
 export function SearchForm(props: {
   labels: Record<string, string>;
+  values?: AddressQuery;
   buttonText: string;
   onSearch: (values: Record<string, string>) => void;
 }) {
@@ -72,12 +100,19 @@ export function SearchForm(props: {
       class="search"
       onSubmit={(event) => {
         event.preventDefault();
-        const values = Object.fromEntries(new FormData(event.currentTarget));
-        props.onSearch(values as Record<string, string>);
+        const entries = [...new FormData(event.currentTarget)] as [string, string][];
+        props.onSearch(Object.fromEntries(entries.map(([name, text]) => [name, text.trim()])));
       }}
     >
       {Object.entries(props.labels).map(([name, label]) => (
-        <input key={name} name={name} aria-label={label} placeholder={label} spellcheck={false} />
+        <input
+          key={`${name}=${props.values?.[name] ?? ""}`}
+          name={name}
+          defaultValue={props.values?.[name]}
+          aria-label={label}
+          placeholder={label}
+          spellcheck={false}
+        />
       ))}
       <button>{props.buttonText}</button>
     </form>

@@ -1,4 +1,4 @@
-import { requestText } from "../api.js";
+import { isAdministrator, requestText } from "../api.js";
 import { formatAge, formatTime } from "../format.js";
 import { useAction, useListing } from "../hooks.js";
 import type { Device, DevicePage } from "../replies.js";
@@ -71,7 +71,7 @@ export function DevicesPage() {
           <p class="empty">
             No device was found. One that has never downloaded is not listed, but its token can
             still write.{" "}
-            {searchedSubject && (
+            {searchedSubject && isAdministrator() && (
               <button onClick={() => updateDevice(searchedSubject, "Revoke")}>
                 Revoke {searchedSubject}
               </button>
@@ -109,7 +109,7 @@ function DeviceRow(props: {
       <TimeCell unixMillis={pinMillis.length === 0 ? undefined : Math.min(...pinMillis)} />
       <td class="number">{stores.length}</td>
       <td class="actions">
-        {actionNames.map((name) => (
+        {(isAdministrator() ? actionNames : []).map((name) => (
           <button
             key={name}
             title={ACTIONS[name].effect}

@@ -1,4 +1,5 @@
-import { requestJson } from "../api.js";
+import type { AddressQuery } from "../address.js";
+import { isAdministrator, requestJson } from "../api.js";
 import { explainFailure } from "../explanations.js";
 import { useAction, useListing, type Notice } from "../hooks.js";
 import type { BaseLostReply, InboxPage as InboxReply, ResolutionReply } from "../replies.js";
@@ -8,11 +9,12 @@ import { RefusalCard, type Resolver } from "./refusal-card.js";
 const PAGE_SIZE = 20;
 const BASE_LOST_PAGE_SIZE = 200;
 
-export function InboxPage() {
+export function InboxPage({ query }: { query: AddressQuery }) {
   const { data, error, isLoading, isEmpty, reload, startSearch, paging } = useListing<InboxReply>(
     "/v1/inbox",
     PAGE_SIZE,
     ({ transactions }) => transactions.length,
+    { author: query.author, businessKey: query.businessKey },
   );
   const { runAction, isRunning, notice } = useAction(reload);
   const resolveRefusal: Resolver = (action, request, onReply) =>
@@ -28,6 +30,7 @@ export function InboxPage() {
         <h1>Inbox</h1>
         <SearchForm
           labels={{ author: "Exact device name", businessKey: "Business key" }}
+          values={query}
           buttonText="Search"
           onSearch={startSearch}
         />
@@ -36,7 +39,7 @@ export function InboxPage() {
       <ReplyState data={data} error={error} />
       {isEmpty && <p class="card empty">No unresolved transaction was found.</p>}
       <fieldset class="stack" disabled={isRunning || isLoading}>
-        {hasLostBase === true && (
+        {hasLostBase === true && isAdministrator() && (
           <button onClick={() => runAction(retryBaseLost)}>
             Retry all work that a restore left waiting
           </button>

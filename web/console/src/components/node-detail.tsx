@@ -1,87 +1,141 @@
 import { useState } from "preact/hooks";
-import { formatTarget } from "../api.js";
+import type { AddressQuery } from "../address.js";
+import { formatTarget, type Query } from "../api.js";
 import { useReply } from "../hooks.js";
 import type { HistoryPage, NodePage, Version } from "../replies.js";
-import { Badge, ErrorBanner, FieldValue, NodeLink, Timestamp } from "./controls.js";
+import {
+  Badge,
+  ErrorBanner,
+  FieldTable,
+  FieldValue,
+  NodeLink,
+  SearchForm,
+  Timestamp,
+  TransactionLink,
+} from "./controls.js";
+import { DeletedNode } from "./deleted-node.js";
 
 const PAGE_SIZE = 20;
 
-/** A node's fields in the snapshot `props.at`, and all its versions. */
+/**
+ * A node's fields in the snapshot `props.at`, and its versions that match `props.query`.
+ *
+ * @param props.node an ID, or a path that does not exist in that snapshot
+ */
 export function NodeDetail(props: {
-  id: string;
+  node: string;
   at: string;
+  query: AddressQuery;
   latestTimestamp: string;
-  onJump: (timestamp: string) => void;
+  onChange: (changes: AddressQuery) => void;
 }) {
-  const { id, at } = props;
-  const { data, error } = useReply<NodePage>(formatTarget("/v1/nodes", { node: id, at, depth: 0 }));
+  const { at, latestTimestamp, query } = props;
+  const { data, error } = useReply<NodePage>(
+    formatTarget("/v1/nodes", { node: props.node, at, depth: 0 }),
+  );
+  const snapshot = data?.timestamp ?? "";
+  // A link can name a commit that followed the loading of the page.
+  const to = snapshot > latestTimestamp ? snapshot : latestTimestamp;
+  const history = useReply<HistoryPage>(
+    formatTarget("/v1/history", { node: props.node, to, limit: 1 }),
+  );
+  if (history.isNotFound) {
+    return null;
+  }
+  const id = history.data?.node;
+  const lastVersion = history.data?.versions[0];
   const node = data?.nodes[0];
-  const fields = Object.entries(node?.fields ?? {});
-  const parentId = node?.parent === id ? undefined : (node?.parent ?? undefined);
+  const parentId = node?.parent === node?.id ? undefined : (node?.parent ?? undefined);
+  const { field, author } = query;
   return (
     <div class="detail">
       <section class="card" aria-label="Fields">
         <header>
-          <h2>{node?.name ?? "Node"}</h2>
+          <h2>{node?.name ?? history.data?.path ?? "Node"}</h2>
           <code class="muted">{id}</code>
           {parentId !== undefined && (
-            <NodeLink
-              id={parentId}
-              timestamp={at === props.latestTimestamp ? undefined : data?.timestamp}
-            >
+            <NodeLink id={parentId} timestamp={query.at}>
               Parent
             </NodeLink>
           )}
         </header>
-        <ErrorBanner text={error} />
-        {data && fields.length === 0 && (
-          <p class="empty">{node ? "It has no fields." : "It does not exist at this time."}</p>
+        <ErrorBanner text={error ?? history.error} />
+        {node && Object.keys(node.fields).length === 0 && <p class="empty">It has no fields.</p>}
+        {node && <FieldTable fields={node.fields} />}
+        {data && history.data && !node && (
+          <Absence
+            history={history.data}
+            isDeleted={lastVersion?.change === "deleted" && lastVersion.timestamp <= snapshot}
+            isPath={props.node.startsWith("/")}
+          />
         )}
-        <table class="fields">
-          <tbody>
-            {fields.map(([name, value]) => (
-              <tr key={name}>
-                <th>{name}</th>
-                <td>
-                  <FieldValue value={value} />
-                </td>
-              </tr>
-            ))}
-          </tbody>
-        </table>
       </section>
       <section class="card" aria-label="History">
         <header>
           <h2>History</h2>
+          <SearchForm
+            labels={{ field: "Field", author: "Author" }}
+            values={query}
+            buttonText="Filter"
+            onSearch={props.onChange}
+          />
         </header>
-        <Versions
-          id={id}
-          to={props.latestTimestamp}
-          snapshot={data?.timestamp ?? ""}
-          onJump={props.onJump}
-        />
+        {id !== undefined && (
+          <Versions
+            key={JSON.stringify([field, author])}
+            query={{ node: id, to, field, author }}
+            snapshot={snapshot}
+            onJump={(timestamp) => props.onChange({ at: timestamp })}
+          />
+        )}
       </section>
     </div>
   );
 }
 
-/** One page of versions, and on request the next. Those after `props.snapshot` are dimmed. */
+/** Says why the snapshot lacks a node that has a history. */
+function Absence(props: { history: HistoryPage; isDeleted: boolean; isPath: boolean }) {
+  const { node, path, versions } = props.history;
+  if (props.isDeleted && versions[0]) {
+    return <DeletedNode id={node} deletion={versions[0]} />;
+  }
+  return (
+    <p class="empty">
+      It does not exist at this time.{" "}
+      {props.isPath && (
+        <>
+          The last node with this path is <NodeLink id={node}>{path}</NodeLink>.
+        </>
+      )}
+    </p>
+  );
+}
+
+/**
+ * One page of versions, and on request the next. Those after `props.snapshot` are dimmed. A filter
+ * can leave a page empty, and the next one then follows at once.
+ */
 function Versions(props: {
-  id: string;
-  to: string;
+  query: Query;
   snapshot: string;
   onJump: (timestamp: string) => void;
+  followsVersions?: boolean;
 }) {
+  const { query, followsVersions = false } = props;
   const { data, error } = useReply<HistoryPage>(
-    formatTarget("/v1/history", { node: props.id, to: props.to, limit: PAGE_SIZE }),
+    formatTarget("/v1/history", { ...query, limit: PAGE_SIZE }),
   );
   const [showsNextPage, setShowsNextPage] = useState(false);
   const nextTo = data?.nextTo ?? undefined;
+  const isEmpty = data?.versions.length === 0;
   return (
     <>
       <ErrorBanner text={error} />
-      {data?.versions.length === 0 && (
-        <p class="empty">No version is within the retention period.</p>
+      {isEmpty && nextTo === undefined && !followsVersions && (
+        <p class="empty">
+          No {(query.field ?? query.author) === undefined ? "" : "matching "}version is within the
+          retention period.
+        </p>
       )}
       {data?.versions.map((version) => (
         <div
@@ -99,8 +153,12 @@ function Versions(props: {
         </div>
       ))}
       {nextTo !== undefined &&
-        (showsNextPage ? (
-          <Versions {...props} to={nextTo} />
+        (showsNextPage || isEmpty ? (
+          <Versions
+            {...props}
+            query={{ ...query, to: nextTo }}
+            followsVersions={followsVersions || !isEmpty}
+          />
         ) : (
           <div class="version">
             <button class="link" onClick={() => setShowsNextPage(true)}>
@@ -118,7 +176,7 @@ function VersionChanges({ version }: { version: Version }) {
   return (
     <div>
       <Badge tone={change === "deleted" ? "bad" : isUpdate ? "neutral" : "good"}>{change}</Badge> by{" "}
-      <b>{author}</b>
+      <b>{author}</b>, in <TransactionLink id={version.transaction}>a transaction</TransactionLink>
       {path !== previousPath && (
         <p class="code">{[previousPath, path].filter((each) => each !== null).join(" → ")}</p>
       )}

@@ -2,9 +2,10 @@ import type { Operation, Value } from "../replies.js";
 import { FieldValue, NodeLink } from "./controls.js";
 
 /** An operation's kind and node, and below them its arguments. */
-export function OperationText({ operation }: { operation: Operation }) {
+export function OperationText(props: { operation: Operation; isCommitted?: boolean }) {
+  const { operation } = props;
   const { op, node, parent, path, previousPath, malformed } = operation;
-  const linkedId = node ?? parent;
+  const linkedId = node ?? (props.isCommitted ? operation.id : undefined) ?? parent;
   const subject = previousPath ?? path ?? linkedId ?? operation.transaction;
   return (
     <div class="operation">

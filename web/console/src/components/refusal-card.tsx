@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import { isAdministrator } from "../api.js";
 import { explainFailure } from "../explanations.js";
 import type { Operation, Refusal, ResolutionReply, Verdict } from "../replies.js";
 import { Badge, NodeLink, Timestamp } from "./controls.js";
@@ -20,8 +21,7 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
   const [replacement, setReplacement] = useState("");
   const [trial, setTrial] = useState<ResolutionReply>();
   const [consent, setConsent] = useState<number[]>([]);
-  const failed = operations.find(({ operationIndex }) => operationIndex === verdict.operationIndex);
-  const endedNode = findEndedNode(verdict, failed);
+  const endedNode = findEndedNode(verdict, findFailedOperation(refusal));
   const redirects = endedNode !== null && replacement !== "" ? { [endedNode]: replacement } : {};
   const conflicts = trial?.conflicts?.filter((each) => each.transaction === transaction) ?? [];
 
@@ -52,16 +52,7 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
         </h2>
         <span>{explainFailure(verdict)}</span>
       </header>
-      <div class="sides">
-        <section class="failed" aria-label="Failed operation">
-          <h3>
-            Sent by <b>{author}</b>, <Timestamp value={refusal.timestamp} />
-          </h3>
-          {failed && <OperationText operation={failed} />}
-          <code class="muted">{transaction}</code>
-        </section>
-        <Conflict refusal={refusal} />
-      </div>
+      <FailureSides refusal={refusal} />
       {operations.length > 1 && <OperationList refusal={refusal} skip={skip} onSkip={changeSkip} />}
       {conflicts.length > 0 && (
         <RetryConflicts
@@ -71,40 +62,43 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
           onConsent={setConsent}
         />
       )}
-      <footer>
-        {endedNode !== null && (
-          <label>
-            Instead of <NodeLink id={endedNode}>the deleted node</NodeLink>, use
-            <input
-              placeholder="Path or node ID"
-              onInput={(event) => {
-                setReplacement(event.currentTarget.value.trim());
-                clearTrial();
-              }}
-            />
-          </label>
-        )}
-        <button
-          onClick={() =>
-            confirm(`Dismiss this transaction of ${author}? It will never be applied.`) &&
-            onResolve("dismiss", { transaction })
-          }
-        >
-          Dismiss
-        </button>
-        <button
-          class="primary"
-          disabled={conflicts.some(
-            (each) => each.allowsConsent && !consent.includes(each.operationIndex),
+      {isAdministrator() && (
+        <footer>
+          {endedNode !== null && (
+            <label>
+              Instead of <NodeLink id={endedNode}>the deleted node</NodeLink>, use
+              <input
+                placeholder="Path or node ID"
+                onInput={(event) => {
+                  setReplacement(event.currentTarget.value.trim());
+                  clearTrial();
+                }}
+              />
+            </label>
           )}
-          onClick={() =>
-            confirm("Apply this transaction, and those that depend on it, to the current tree?") &&
-            retry()
-          }
-        >
-          Retry{skip.length > 0 && ` without ${skip.length} of its operations`}
-        </button>
-      </footer>
+          <button
+            onClick={() =>
+              confirm(`Dismiss this transaction of ${author}? It will never be applied.`) &&
+              onResolve("dismiss", { transaction })
+            }
+          >
+            Dismiss
+          </button>
+          <button
+            class="primary"
+            disabled={conflicts.some(
+              (each) => each.allowsConsent && !consent.includes(each.operationIndex),
+            )}
+            onClick={() =>
+              confirm(
+                "Apply this transaction, and those that depend on it, to the current tree?",
+              ) && retry()
+            }
+          >
+            Retry{skip.length > 0 && ` without ${skip.length} of its operations`}
+          </button>
+        </footer>
+      )}
     </article>
   );
 }
@@ -116,6 +110,28 @@ function findEndedNode({ guardFailure, conflict }: Verdict, failed?: Operation):
   }
   const candidates = [failed.node, failed.parent, failed.into, failed.target];
   return candidates.find((id) => id === conflict?.node) ?? failed.node ?? failed.parent ?? null;
+}
+
+/** The failed operation beside the committed one that it conflicts with. */
+export function FailureSides({ refusal }: { refusal: Refusal }) {
+  const { transaction, author } = refusal;
+  const failed = findFailedOperation(refusal);
+  return (
+    <div class="sides">
+      <section class="failed" aria-label="Failed operation">
+        <h3>
+          Sent by <b>{author}</b>, <Timestamp value={refusal.timestamp} />
+        </h3>
+        {failed && <OperationText operation={failed} />}
+        <code class="muted">{transaction}</code>
+      </section>
+      <Conflict refusal={refusal} />
+    </div>
+  );
+}
+
+function findFailedOperation({ operations, verdict }: Refusal): Operation | undefined {
+  return operations.find(({ operationIndex }) => operationIndex === verdict.operationIndex);
 }
 
 function Conflict({ refusal: { verdict, conflictOperation } }: { refusal: Refusal }) {
@@ -163,6 +179,7 @@ function OperationList(props: {
             <label>
               <input
                 type="checkbox"
+                disabled={!isAdministrator()}
                 checked={skip.includes(index)}
                 onChange={(event) =>
                   onSkip(event.currentTarget.checked ? [...others, index] : others)

@@ -1,19 +1,26 @@
+import { useAddress, type Address } from "../address.js";
 import { ApiError, signOut } from "../api.js";
 import { formatError } from "../../../site-support/errors.js";
-import { useRoute } from "../../../site-support/route.js";
 import { findHorizon, listProblems, useOverview, type Overview } from "../overview.js";
 import { ClusterPage } from "./cluster-page.js";
 import { Badge, ErrorBanner } from "./controls.js";
 import { DevicesPage } from "./devices-page.js";
 import { InboxPage } from "./inbox-page.js";
 import { SignInPage } from "./sign-in-page.js";
+import { TransactionsPage } from "./transactions-page.js";
 import { TreePage } from "./tree-page.js";
 
-const PAGE_TITLES = { cluster: "Cluster", tree: "Tree", devices: "Devices", inbox: "Inbox" };
+const PAGE_TITLES = {
+  cluster: "Cluster",
+  transactions: "Transactions",
+  tree: "Tree",
+  devices: "Devices",
+  inbox: "Inbox",
+};
 
 /** The navigation around the page that the address names. */
 export function Shell() {
-  const [pageName = "cluster", ...parameters] = useRoute();
+  const address = useAddress();
   const { overview, error } = useOverview();
   if (error instanceof ApiError && [401, 403].includes(error.status)) {
     return <SignInPage error={`The token was rejected: ${error.message}`} />;
@@ -25,7 +32,7 @@ export function Shell() {
         <strong>nomadtree</strong>
         <nav>
           {Object.entries(PAGE_TITLES).map(([name, title]) => (
-            <a key={name} href={`#/${name}`} aria-current={name === pageName && "page"}>
+            <a key={name} href={`#/${name}`} aria-current={name === address.pageName && "page"}>
               {title}
             </a>
           ))}
@@ -39,25 +46,30 @@ export function Shell() {
       </header>
       <main>
         <ErrorBanner text={error === undefined ? undefined : formatError(error)} />
-        {overview && <Page name={pageName} parameters={parameters} overview={overview} />}
+        {overview && <Page address={address} overview={overview} />}
       </main>
     </>
   );
 }
 
-function Page(props: { name: string; parameters: string[]; overview: Overview }) {
-  switch (props.name) {
-    case "tree": {
-      const [node = "/", timestamp = ""] = props.parameters;
-      const horizon = findHorizon(props.overview);
+function Page(props: { address: Address; overview: Overview }) {
+  const { pageName, path, query } = props.address;
+  switch (pageName) {
+    case "transactions":
+      return <TransactionsPage key={JSON.stringify(query)} query={query} />;
+    case "tree":
       return (
-        <TreePage key={node + timestamp} node={node} timestamp={timestamp} horizon={horizon} />
+        <TreePage
+          key={query.node ?? path}
+          top={query.node ?? path}
+          query={query}
+          horizon={findHorizon(props.overview)}
+        />
       );
-    }
     case "devices":
       return <DevicesPage />;
     case "inbox":
-      return <InboxPage />;
+      return <InboxPage key={JSON.stringify(query)} query={query} />;
     default:
       return <ClusterPage overview={props.overview} />;
   }

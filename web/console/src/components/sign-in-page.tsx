@@ -17,7 +17,7 @@ export function SignInPage({ error }: { error?: string }) {
       </h1>
       <ErrorBanner text={error} />
       <label>
-        Administrator token
+        Administrator or support token
         <input
           type="password"
           autocomplete="off"

@@ -1,5 +1,6 @@
-import { useState } from "preact/hooks";
-import { formatTime, toUnixMillis } from "../format.js";
+import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useState } from "preact/hooks";
+import { formatLocalTime, formatTime, parseTimeMillis, toUnixMillis } from "../format.js";
 
 /** In milliseconds. 0 starts just before the oldest top-level node. */
 const RANGES = {
@@ -10,52 +11,84 @@ const RANGES = {
   "Last 30 days": 30 * 86_400_000,
 };
 
-/** `props.at` and the argument of `props.onChange` are a timestamp or an ISO 8601 instant. */
+/**
+ * A time is a timestamp or an ISO 8601 instant. `props.children` follows the slider while it is
+ * dragged, and `props.onChange` hears only of its release, so that a drag is one step of Back.
+ *
+ * @param props.onChange gets undefined for the latest snapshot
+ */
 export function TimeSlider(props: {
   at: string;
   creationMillis: number;
   horizonMillis: number;
   latestTimestamp: string;
-  onChange: (at: string) => void;
-  onReset: () => void;
+  onChange: (at: string | undefined) => void;
+  children: (at: string) => ComponentChildren;
 }) {
-  const { at, latestTimestamp } = props;
+  const { latestTimestamp } = props;
   const [rangeMillis, setRangeMillis] = useState(0);
+  const [dragged, setDragged] = useState<string>();
+  useLayoutEffect(() => setDragged(undefined), [props.at]);
+  const at = dragged ?? props.at;
   const maximum = toUnixMillis(latestTimestamp);
   const start = rangeMillis === 0 ? props.creationMillis - 1 : maximum - rangeMillis;
   const minimum = Math.max(start, props.horizonMillis + 1);
-  const atMillis = at.includes(":") ? Date.parse(at) : toUnixMillis(at);
+  const atMillis = parseTimeMillis(at);
+  const toInstant = (millis: number) =>
+    millis >= maximum ? undefined : new Date(millis).toISOString();
   return (
-    <section class="card time-slider">
-      <div>
-        <span class="muted">{at === latestTimestamp ? "Latest snapshot" : "Earlier snapshot"}</span>
-        <output>{formatTime(atMillis)}</output>
-      </div>
-      <input
-        type="range"
-        aria-label="Snapshot time"
-        aria-valuetext={formatTime(atMillis)}
-        step="any"
-        min={minimum}
-        max={maximum}
-        value={atMillis}
-        onInput={({ currentTarget: { valueAsNumber } }) =>
-          props.onChange(
-            valueAsNumber >= maximum ? latestTimestamp : new Date(valueAsNumber).toISOString(),
-          )
-        }
-      />
-      <select
-        aria-label="Range of the slider"
-        onChange={(event) => setRangeMillis(Number(event.currentTarget.value))}
-      >
-        {Object.entries(RANGES).map(([label, millis]) => (
-          <option key={label} value={millis}>
-            {label}
-          </option>
-        ))}
-      </select>
-      <button onClick={props.onReset}>Now</button>
-    </section>
+    <>
+      <section class="card time-slider">
+        <form
+          onSubmit={(event) => {
+            event.preventDefault();
+            const text = new FormData(event.currentTarget).get("time") as string;
+            // The input has whole seconds, and the snapshot includes all commits of that second.
+            props.onChange(toInstant(Date.parse(text) + 999));
+          }}
+        >
+          <label>
+            <span class="muted">
+              {at === latestTimestamp ? "Latest snapshot" : "Earlier snapshot"}
+            </span>
+            <input
+              key={at}
+              name="time"
+              type="datetime-local"
+              step="1"
+              required
+              aria-label="Date and time"
+              defaultValue={formatLocalTime(atMillis)}
+            />
+          </label>
+          <button>Go</button>
+        </form>
+        <input
+          type="range"
+          aria-label="Snapshot time"
+          aria-valuetext={formatTime(atMillis)}
+          step="any"
+          min={minimum}
+          max={maximum}
+          value={atMillis}
+          onInput={(event) =>
+            setDragged(toInstant(event.currentTarget.valueAsNumber) ?? latestTimestamp)
+          }
+          onChange={(event) => props.onChange(toInstant(event.currentTarget.valueAsNumber))}
+        />
+        <select
+          aria-label="Range of the slider"
+          onChange={(event) => setRangeMillis(Number(event.currentTarget.value))}
+        >
+          {Object.entries(RANGES).map(([label, millis]) => (
+            <option key={label} value={millis}>
+              {label}
+            </option>
+          ))}
+        </select>
+        <button onClick={() => props.onChange(undefined)}>Now</button>
+      </section>
+      {props.children(at)}
+    </>
   );
 }

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
+import { formatTreeAddress, openAddress, type AddressQuery } from "../address.js";
 import { formatTarget, type Query } from "../api.js";
-import { toUnixMillis } from "../format.js";
+import { parseTimeMillis, toUnixMillis } from "../format.js";
 import { useReply } from "../hooks.js";
 import type { NodePage, TreeNode } from "../replies.js";
 import { ErrorBanner, ReplyState, SearchForm } from "./controls.js";
@@ -17,11 +18,14 @@ interface View {
   readonly select: (id: string) => void;
 }
 
-/** @param props.timestamp the first snapshot to show, or empty for the latest */
-export function TreePage(props: { node: string; timestamp: string; horizon: bigint }) {
-  const [top, setTop] = useState(props.node);
-  const [chosenTime, setChosenTime] = useState(props.timestamp);
-  const [selectedId, select] = useState<string>();
+/**
+ * The address holds the page's state. Its query has `at`, the `selected` node's ID, and the
+ * history's `field` and `author`.
+ *
+ * @param props.top a path or a node ID
+ */
+export function TreePage(props: { top: string; query: AddressQuery; horizon: bigint }) {
+  const { top, query } = props;
   const latest = useReply<NodePage>(
     formatTarget("/v1/nodes", { node: "/", depth: 1, limit: PAGE_SIZE }),
   );
@@ -29,7 +33,10 @@ export function TreePage(props: { node: string; timestamp: string; horizon: bigi
     return <ReplyState error={latest.error} />;
   }
   const { timestamp, nodes } = latest.data;
-  const at = chosenTime || timestamp;
+  const isTimeValid = query.at === undefined || !Number.isNaN(parseTimeMillis(query.at));
+  const at = (isTimeValid ? query.at : undefined) ?? timestamp;
+  const updateQuery = (changes: AddressQuery) =>
+    openAddress(formatTreeAddress(top, { ...query, ...changes }));
   const creationMillis = nodes.map(({ validFrom }) => toUnixMillis(validFrom ?? timestamp));
   return (
     <>
@@ -37,47 +44,57 @@ export function TreePage(props: { node: string; timestamp: string; horizon: bigi
         <h1>Tree</h1>
         <SearchForm
           labels={{ node: "Path or node ID" }}
+          values={{ node: top === "/" ? "" : top }}
           buttonText="Open"
-          onSearch={({ node = "" }) => {
-            setTop(node.trim() || "/");
-            select(undefined);
-          }}
+          onSearch={({ node = "" }) => openAddress(formatTreeAddress(node, { at: query.at }))}
         />
       </div>
+      {!isTimeValid && (
+        <ErrorBanner
+          text={`The address has the time "${query.at}", which is neither a timestamp nor an ISO 8601 instant. The page shows the latest snapshot.`}
+        />
+      )}
       <TimeSlider
         at={at}
         creationMillis={Math.min(...creationMillis)}
         horizonMillis={toUnixMillis(props.horizon)}
         latestTimestamp={timestamp}
-        onChange={setChosenTime}
-        onReset={() => {
-          setChosenTime("");
-          latest.reload();
+        onChange={(chosen) => {
+          updateQuery({ at: chosen });
+          if (chosen === undefined) {
+            latest.reload();
+          }
         }}
-      />
-      <Subtree
-        key={top}
-        top={top}
-        view={{ at, selectedId, select }}
-        onJump={setChosenTime}
-        latestTimestamp={timestamp}
-      />
+      >
+        {(shownAt) => (
+          <Subtree
+            key={top}
+            top={top}
+            at={shownAt}
+            query={query}
+            onChange={updateQuery}
+            latestTimestamp={timestamp}
+          />
+        )}
+      </TimeSlider>
     </>
   );
 }
 
 function Subtree(props: {
   top: string;
-  view: View;
+  at: string;
+  query: AddressQuery;
   latestTimestamp: string;
-  onJump: (timestamp: string) => void;
+  onChange: (changes: AddressQuery) => void;
 }) {
-  const { top, view } = props;
+  const { top, at, query } = props;
   const { data, error } = useReply<NodePage>(
-    formatTarget("/v1/nodes", { node: top, at: view.at, depth: 0 }),
+    formatTarget("/v1/nodes", { node: top, at, depth: 0 }),
   );
   const node = data?.nodes[0];
-  const selectedId = view.selectedId ?? node?.id;
+  const selected = query.selected ?? node?.id;
+  const select = (id: string) => props.onChange({ selected: id });
   return (
     <div class="browser">
       <section class="card tree" aria-label="Nodes">
@@ -87,22 +104,14 @@ function Subtree(props: {
           <ul>
             <Row
               node={node}
-              view={{ ...view, selectedId }}
+              view={{ at, selectedId: selected, select }}
               label={top.startsWith("/") ? top : undefined}
               isTop
             />
           </ul>
         )}
       </section>
-      {selectedId !== undefined && (
-        <NodeDetail
-          key={selectedId}
-          id={selectedId}
-          at={view.at}
-          latestTimestamp={props.latestTimestamp}
-          onJump={props.onJump}
-        />
-      )}
+      {data && <NodeDetail {...props} key={selected ?? top} node={selected ?? top} />}
     </div>
   );
 }

@@ -57,6 +57,11 @@ final class TokenIssueCommand implements Callable<Integer> {
   private boolean isAdministrator;
 
   @Option(
+      names = "--support",
+      description = "Allow reading everything, and listing transactions and devices.")
+  private boolean isSupport;
+
+  @Option(
       names = "--lifetime",
       paramLabel = "DURATION",
       defaultValue = "30d",
@@ -91,14 +96,16 @@ final class TokenIssueCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (!isAdministrator
+        && !isSupport
         && !subject.equals(NodeMetrics.SUBJECT)
         && readPaths.isEmpty()
         && writePaths.isEmpty()
         && addPaths.isEmpty()) {
       throw new ParameterException(
-          spec.commandLine(), "give at least one of --read, --write, --add and --admin");
+          spec.commandLine(), "give at least one of --read, --write, --add, --support and --admin");
     }
-    Principal principal = new Principal(subject, isAdministrator, readPaths, writePaths, addPaths);
+    Principal principal =
+        new Principal(subject, isAdministrator, isSupport, readPaths, writePaths, addPaths);
     String token = new TokenIssuer(keySource.readKey()).issueToken(principal, lifetime);
     if (outputFile == null) {
       spec.commandLine().getOut().println(token);

@@ -26,6 +26,12 @@ public final class HistoryCommand extends JsonLinesCommand {
       description = "A timestamp or an ISO 8601 instant. Default: now.")
   private @Nullable String to;
 
+  @Option(names = "--field", paramLabel = "NAME", description = "Only changes of this field.")
+  private @Nullable String field;
+
+  @Option(names = "--author", paramLabel = "SUBJECT", description = "Only changes by this author.")
+  private @Nullable String author;
+
   @Option(
       names = "--limit",
       paramLabel = "COUNT",
@@ -36,6 +42,8 @@ public final class HistoryCommand extends JsonLinesCommand {
   void printPages(JsonClient client) throws IOException, InterruptedException {
     Map<String, @Nullable Object> query = new HashMap<>(Map.of("node", node));
     query.put("to", to);
+    query.put("field", field);
+    query.put("author", author);
     int remainingCount = maxCount;
     do {
       query.put("limit", Math.min(remainingCount, MAX_PAGE_SIZE));

@@ -1,5 +1,7 @@
 package io.nomadtree.server.auth;
 
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import java.util.List;
 
 /**
@@ -7,6 +9,7 @@ import java.util.List;
  *
  * @param subject the device or user; it is recorded as the author of its transactions
  * @param isAdministrator may read and write everything, and use the administrative API
+ * @param isSupport may read everything, and list transactions, devices and the cluster's overview
  * @param readPaths may be downloaded, read and used in guards
  * @param writePaths allow every operation, and reading
  * @param addPaths allow {@code add}, and reading
@@ -14,9 +17,31 @@ import java.util.List;
 public record Principal(
     String subject,
     boolean isAdministrator,
+    boolean isSupport,
     List<String> readPaths,
     List<String> writePaths,
     List<String> addPaths) {
+  public Principal {
+    readPaths = isSupport ? List.of("/") : readPaths;
+  }
+
+  /** Creates a principal without the support role. */
+  public Principal(
+      String subject,
+      boolean isAdministrator,
+      List<String> readPaths,
+      List<String> writePaths,
+      List<String> addPaths) {
+    this(subject, isAdministrator, false, readPaths, writePaths, addPaths);
+  }
+
+  /** Throws {@code NOT_AUTHORIZED} without the support role and the administrator role. */
+  public void checkSupportOrAdministrator() {
+    if (!isSupport && !isAdministrator) {
+      throw new NomadtreeException(
+          ErrorCode.NOT_AUTHORIZED, "the request needs the administrator role or the support role");
+    }
+  }
 
   /** Returns {@code subject}, or throws {@code MALFORMED} if no token can have it. */
   public static String checkSubject(String subject) {

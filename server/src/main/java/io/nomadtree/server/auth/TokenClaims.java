@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The mapping between a {@link Principal} and JWT claims, for cluster and OIDC tokens alike. */
 final class TokenClaims {
   private static final String ADMINISTRATOR = "nomadtree_admin";
+  private static final String SUPPORT = "nomadtree_support";
   private static final String READ = "nomadtree_read";
   private static final String WRITE = "nomadtree_write";
   private static final String ADD = "nomadtree_add";
@@ -30,6 +31,9 @@ final class TokenClaims {
     if (principal.isAdministrator()) {
       claims.claim(ADMINISTRATOR, true);
     }
+    if (principal.isSupport()) {
+      claims.claim(SUPPORT, true);
+    }
     addPaths(claims, READ, principal.readPaths());
     addPaths(claims, WRITE, principal.writePaths());
     addPaths(claims, ADD, principal.addPaths());
@@ -41,6 +45,7 @@ final class TokenClaims {
     return new Principal(
         checkSubject(claims.getSubject()),
         Boolean.TRUE.equals(claims.getBooleanClaim(ADMINISTRATOR)),
+        Boolean.TRUE.equals(claims.getBooleanClaim(SUPPORT)),
         normalizePaths(claims.getStringListClaim(READ)),
         normalizePaths(claims.getStringListClaim(WRITE)),
         normalizePaths(claims.getStringListClaim(ADD)));

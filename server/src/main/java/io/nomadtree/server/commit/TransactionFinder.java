@@ -17,6 +17,7 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.shard.VerdictCursor;
 import io.nomadtree.server.storage.KeyValueStore;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -33,6 +34,44 @@ public final class TransactionFinder {
    */
   public static FindTransactionsResponse find(
       KeyValueStore store, KeyRange range, FindTransactionsRequest request) {
+    if (!request.getNewestFirst()) {
+      return findOldest(store, range, request);
+    }
+    List<TransactionRecord> records = new ArrayList<>();
+    addNewest(store, range, request, records);
+    return createPage(records, request.getMaxRecordCount(), false);
+  }
+
+  /**
+   * Adds matches, newest first, until {@code records} exceeds a page. The indexes have only forward
+   * cursors, so it bisects an interval whose matches exceed a page. That reads at most one page for
+   * each bit of a timestamp.
+   */
+  private static void addNewest(
+      KeyValueStore store,
+      KeyRange range,
+      FindTransactionsRequest request,
+      List<TransactionRecord> records) {
+    if (countFitting(records, request.getMaxRecordCount()) < records.size()) {
+      return;
+    }
+    FindTransactionsResponse page = findOldest(store, range, request);
+    if (!page.getHasMore()) {
+      records.addAll(page.getRecordsList().reversed());
+      return;
+    }
+    long first = page.getRecords(0).getVerdict().getTimestamp();
+    long middle = first + (getEndTimestamp(request) - 1 - first) / 2;
+    addNewest(store, range, request.toBuilder().setAfterTimestamp(middle).build(), records);
+    addNewest(store, range, request.toBuilder().setBeforeTimestamp(middle + 1).build(), records);
+  }
+
+  private static long getEndTimestamp(FindTransactionsRequest request) {
+    return request.getBeforeTimestamp() <= 0 ? Long.MAX_VALUE : request.getBeforeTimestamp();
+  }
+
+  private static FindTransactionsResponse findOldest(
+      KeyValueStore store, KeyRange range, FindTransactionsRequest request) {
     FindTransactionsResponse.Builder response = FindTransactionsResponse.newBuilder();
     TransactionStore transactions = new TransactionStore(store);
     if (request.hasTransaction()) {
@@ -44,6 +83,9 @@ public final class TransactionFinder {
     long byteCount = 0;
     try (var cursor = new VerdictCursor(store, selectIndex(request), request.getAfterTimestamp())) {
       for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
+        if (stored.getVerdict().getTimestamp() >= getEndTimestamp(request)) {
+          break;
+        }
         TransactionRecord record = loadMatch(store, transactions, stored, request);
         if (record != null && range.contains(stored.getVerdict().getTransaction().getHomeKey())) {
           if (response.getRecordsCount() == request.getMaxRecordCount()
@@ -60,8 +102,9 @@ public final class TransactionFinder {
 
   /** Merges the pages of all shards, up to the first timestamp at which one of them is cut off. */
   public static FindTransactionsResponse merge(
-      List<FindTransactionsResponse> pages, int maxRecordCount) {
-    ToLongFunction<TransactionRecord> getTimestamp = record -> record.getVerdict().getTimestamp();
+      List<FindTransactionsResponse> pages, int maxRecordCount, boolean isNewestFirst) {
+    ToLongFunction<TransactionRecord> getTimestamp =
+        record -> (isNewestFirst ? -1 : 1) * record.getVerdict().getTimestamp();
     long lastTimestamp =
         pages.stream()
             .filter(FindTransactionsResponse::getHasMore)
@@ -74,14 +117,24 @@ public final class TransactionFinder {
             .filter(record -> getTimestamp.applyAsLong(record) <= lastTimestamp)
             .sorted(Comparator.comparingLong(getTimestamp))
             .toList();
+    return createPage(records, maxRecordCount, lastTimestamp != Long.MAX_VALUE);
+  }
+
+  private static int countFitting(List<TransactionRecord> records, int maxRecordCount) {
     int count = 0;
     long byteCount = 0;
     while (count < Math.min(records.size(), maxRecordCount) && byteCount <= MAX_PAGE_BYTES) {
       byteCount += records.get(count++).getSerializedSize();
     }
+    return count;
+  }
+
+  private static FindTransactionsResponse createPage(
+      List<TransactionRecord> records, int maxRecordCount, boolean hasMore) {
+    int count = countFitting(records, maxRecordCount);
     return FindTransactionsResponse.newBuilder()
         .addAllRecords(records.subList(0, count))
-        .setHasMore(lastTimestamp != Long.MAX_VALUE || records.size() > count)
+        .setHasMore(hasMore || records.size() > count)
         .build();
   }
 
@@ -133,6 +186,7 @@ public final class TransactionFinder {
             && resolution == null;
     boolean isMatch =
         stored.getVerdict().getTimestamp() > request.getAfterTimestamp()
+            && stored.getVerdict().getTimestamp() < getEndTimestamp(request)
             && (request.getBusinessKey().isEmpty()
                 || request.getBusinessKey().equals(transaction.getMetadata().getBusinessKey()))
             && (request.getAuthor().isEmpty() || request.getAuthor().equals(stored.getAuthor()))

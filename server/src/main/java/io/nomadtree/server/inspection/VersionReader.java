@@ -35,11 +35,13 @@ record VersionReader(ShardState state, TreeReader reader) {
     ChildList.Builder result = ChildList.newBuilder();
     long timestamp = query.getTimestamp();
     for (int i = 0; i < query.getParentsCount(); i++) {
-      List<Edge> edges =
-          reader
-              .getEdges()
-              .find(NodeId.of(query.getParents(i)), query.getNames(i), timestamp, timestamp);
-      result.addChildren(edges.isEmpty() ? ByteString.EMPTY : edges.getFirst().child().toBytes());
+      NodeId parent = NodeId.of(query.getParents(i));
+      List<Edge> edges = reader.getEdges().find(parent, query.getNames(i), timestamp, timestamp);
+      Edge edge = edges.isEmpty() ? null : edges.getFirst();
+      if (edge == null && query.getIncludesFormerChildren()) {
+        edge = reader.getEdges().findLastHolder(parent, query.getNames(i));
+      }
+      result.addChildren(edge == null ? ByteString.EMPTY : edge.child().toBytes());
     }
     return result.build();
   }

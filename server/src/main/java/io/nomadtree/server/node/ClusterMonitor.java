@@ -106,10 +106,7 @@ final class ClusterMonitor implements Transport.Receiver {
 
   private CompletableFuture<OverviewResponse> getOverview(
       Principal principal, OverviewRequest request) {
-    if (!principal.isAdministrator()) {
-      throw new NomadtreeException(
-          ErrorCode.NOT_AUTHORIZED, "the overview needs the administrator role");
-    }
+    principal.checkSupportOrAdministrator();
     long seconds = Integer.toUnsignedLong(request.getSeconds());
     if (seconds > TrafficHistory.MAX_SECONDS) {
       throw new NomadtreeException(

@@ -1,5 +1,6 @@
 package io.nomadtree.server.office;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -14,6 +15,7 @@ import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.ShardRequest;
@@ -136,6 +138,17 @@ record ClusterAccess(
     }
   }
 
+  /** A revocation ends the support role. An administrator keeps the access that undoes one. */
+  void checkSupportOrAdministrator() {
+    principal.checkSupportOrAdministrator();
+    if (!principal.isAdministrator()) {
+      // Every shard has all revocations, and checks the subject of an inspection.
+      callOwner(
+          NodeId.ROOT.placementKey(),
+          InspectionRequest.newBuilder().setFirstAttempts(TransactionIdList.getDefaultInstance()));
+    }
+  }
+
   /** Returns a test of whether the token may read the node at a list of names. */
   Predicate<List<String>> getReadGrants() {
     Grants grants = Grants.of(principal);
@@ -164,6 +177,38 @@ record ClusterAccess(
                     reads.router(), NodeId.ROOT, checkReadable(node), timestamp))
             .orElseThrow(() -> createNoPath(node))
         : NodeId.parse(node);
+  }
+
+  /**
+   * As {@link #resolveNode}. If no node has the path at {@code timestamp}, each name leads to the
+   * child that had it last, which can have ended or moved.
+   */
+  NodeId resolveLastHolder(String node, long timestamp) {
+    try {
+      return resolveNode(node, timestamp);
+    } catch (NomadtreeException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+    }
+    NodeId holder = NodeId.ROOT;
+    for (String name : checkReadable(node)) {
+      ChildQuery.Builder query =
+          ChildQuery.newBuilder()
+              .addParents(holder.toBytes())
+              .addNames(name)
+              .setTimestamp(timestamp)
+              .setIncludesFormerChildren(true);
+      ByteString child =
+          callOwner(holder.placementKey(), InspectionRequest.newBuilder().setChildren(query))
+              .getChildren()
+              .getChildren(0);
+      if (child.isEmpty()) {
+        throw createNoPath(node);
+      }
+      holder = NodeId.of(child);
+    }
+    return holder;
   }
 
   static NomadtreeException createNoPath(String path) {

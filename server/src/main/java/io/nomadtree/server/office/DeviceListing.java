@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Lists the token subjects that have or had a pin, or are revoked, for administrators. */
+/** Lists the token subjects that have or had a pin, or are revoked. */
 final class DeviceListing {
   private static final int DEFAULT_DEVICE_COUNT = 100;
   private static final int MAX_DEVICE_COUNT = 10_000;
@@ -24,7 +24,7 @@ final class DeviceListing {
   private DeviceListing() {}
 
   static ObjectNode listDevices(ClusterAccess cluster, Arguments request) {
-    cluster.checkAdministrator();
+    cluster.checkSupportOrAdministrator();
     String subject = request.getText("subject", "");
     String after = request.getText("after", "");
     int maxCount = subject.isEmpty() ? request.getLimit(DEFAULT_DEVICE_COUNT, MAX_DEVICE_COUNT) : 1;

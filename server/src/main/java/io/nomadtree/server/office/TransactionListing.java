@@ -12,6 +12,7 @@ import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
@@ -29,7 +30,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
-/** Lists decided transactions for administrators, each beside the operation that refused it. */
+/** Lists decided transactions for the support role, each beside the operation that refused it. */
 final class TransactionListing {
   private static final int DEFAULT_RECORD_COUNT = 100;
   private static final int MAX_RECORD_COUNT = 1000;
@@ -45,6 +46,12 @@ final class TransactionListing {
     if (request.hasValue("id")) {
       find.setTransaction(TransactionIds.parse(request.getText("id")));
     }
+    String order = request.getText("order", "oldest");
+    if (!order.equals("oldest") && !order.equals("newest")) {
+      throw Arguments.createMalformed(
+          "\"order\" is \"" + order + "\"; expected \"oldest\" or \"newest\"");
+    }
+    find.setNewestFirst(order.equals("newest"));
     return readPage(cluster, request, find);
   }
 
@@ -62,12 +69,20 @@ final class TransactionListing {
 
   private static ObjectNode readPage(
       ClusterAccess cluster, Arguments request, FindTransactionsRequest.Builder find) {
+    cluster.checkSupportOrAdministrator();
+    // In newest-first order, what comes after a timestamp is below it.
+    long after = cluster.findTimestamp(request, "after").orElse(0);
+    if (find.getNewestFirst()) {
+      find.setBeforeTimestamp(after);
+    } else {
+      find.setAfterTimestamp(after);
+    }
+    // The records hold store secrets, which the events leave out.
     FindTransactionsResponse page =
         findTransactions(
-            cluster,
+            cluster.withPrincipal(Principal.createAdministrator(cluster.principal().subject())),
             find.setAuthor(request.getText("author", ""))
                 .setBusinessKey(request.getText("businessKey", ""))
-                .setAfterTimestamp(cluster.findTimestamp(request, "after").orElse(0))
                 .setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
     cluster.reserveReplyMemory(page.getSerializedSize(), 0);
     List<Conflict> loaded = new ArrayList<>();

@@ -11,6 +11,7 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.NodeJson;
@@ -32,6 +33,7 @@ final class TreeRequests {
   private static final int DEFAULT_PAGE_NODE_COUNT = 1000;
   private static final int DEFAULT_VERSION_COUNT = 100;
   private static final int MAX_VERSION_COUNT = 10_000;
+  private static final int MIN_SCANNED_VERSION_COUNT = 1000;
   private static final int MAX_HISTORY_PATH_CHARS = 4 << 20;
 
   private TreeRequests() {}
@@ -71,18 +73,25 @@ final class TreeRequests {
   static ObjectNode readHistory(ClusterAccess cluster, Arguments request) {
     int maxCount = request.getLimit(DEFAULT_VERSION_COUNT, MAX_VERSION_COUNT);
     long to = cluster.getTimestamp(request, "to");
-    NodeId node = cluster.resolveNode(request.getText("node"), to);
+    NodeId node = cluster.resolveLastHolder(request.getText("node"), to);
+    String author = request.getText("author", "");
+    String field = request.getText("field", "");
+    boolean isFiltered = !author.isEmpty() || !field.isEmpty();
     Predicate<List<String>> grants = cluster.getReadGrants();
     ChangeFormatter formatter =
         new ChangeFormatter(
             cluster.loadPositions(List.of(node), to), path -> grants.test(path.getNames()));
-    if (formatter.findVisiblePath(node, to) == null) {
+    NodePath lastPath = formatter.findVisiblePath(node, to);
+    if (lastPath == null) {
       throw grants.test(List.of())
           ? new NomadtreeException(ErrorCode.NOT_FOUND, "node " + node + " has never existed")
           : ClusterAccess.createNoGrant("node " + node);
     }
     HistoryQuery.Builder query =
-        HistoryQuery.newBuilder().setNode(node.toBytes()).setTo(to).setMaxCount(maxCount);
+        HistoryQuery.newBuilder()
+            .setNode(node.toBytes())
+            .setTo(to)
+            .setMaxCount(isFiltered ? Math.max(maxCount, MIN_SCANNED_VERSION_COUNT) : maxCount);
     NodeChanges history =
         cluster
             .callOwner(node.placementKey(), InspectionRequest.newBuilder().setHistory(query))
@@ -90,6 +99,7 @@ final class TreeRequests {
     ObjectNode reply =
         Json.createObject()
             .put("node", node.toString())
+            .put("path", lastPath.format())
             .put("horizon", ValueJson.formatTimestamp(history.getHorizon()))
             .putNull("nextTo");
     ArrayNode versions = reply.putArray("versions");
@@ -99,13 +109,15 @@ final class TreeRequests {
     long earlier = 0;
     long pathCharCount = 0;
     for (NodeChange change : history.getChangesList()) {
-      if (pathCharCount >= MAX_HISTORY_PATH_CHARS) {
+      if (pathCharCount >= MAX_HISTORY_PATH_CHARS || versions.size() == maxCount) {
         return reply.put("nextTo", Timestamps.format(earlier));
       }
       cluster.reserveReplyMemory(history.getSerializedSize(), pathCharCount);
       earlier = change.getWriter().getTimestamp() - 1;
       ObjectNode version = formatter.formatChange(node, change, earlier, earlier + 1);
-      if (version != null) {
+      if (version != null
+          && (author.isEmpty() || author.equals(change.getWriter().getAuthor()))
+          && (field.isEmpty() || version.get("fields").has(field))) {
         versions.add(formatWriter(cluster, change.getWriter(), firstAttempts).setAll(version));
         pathCharCount += ChangeFormatter.countPathChars(version);
       }

@@ -218,7 +218,9 @@ public final class NodeCore implements NodeService {
                     .thenApply(
                         pages ->
                             TransactionFinder.merge(
-                                pages.stream().map(ShardResponse::getFind).toList(), maxCount)));
+                                pages.stream().map(ShardResponse::getFind).toList(),
+                                maxCount,
+                                request.getNewestFirst())));
   }
 
   @Override
