@@ -39,12 +39,12 @@ export class ServerError extends NomadtreeError {
 /** A request that got no complete reply. */
 export class LinkError extends NomadtreeError {
   readonly isTimeout: boolean;
-  readonly hasReplyStarted: boolean;
+  readonly hasNodeAnswered: boolean;
 
-  constructor(message: string, { isTimeout = false, hasReplyStarted = true } = {}) {
+  constructor(message: string, { isTimeout = false, hasNodeAnswered = true } = {}) {
     super("UNAVAILABLE", message);
     this.isTimeout = isTimeout;
-    this.hasReplyStarted = hasReplyStarted;
+    this.hasNodeAnswered = hasNodeAnswered;
   }
 }
 
@@ -104,7 +104,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
   const request = createRequest(call, path, body);
   const controller = new AbortController();
   const abort = () => controller.abort();
-  let hasReplyStarted = false;
+  let hasNodeAnswered = false;
   // The timer runs only while the SDK waits for the node, and not while it stores a frame.
   const waitForNode = async <T>(promise: Promise<T>, timeoutMillis = call.idleTimeoutMillis) => {
     const cancelTimer = startIdleTimer(abort, timeoutMillis);
@@ -113,7 +113,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
     } catch (error) {
       const isTimeout = controller.signal.aborted;
       const message = isTimeout ? `the node was silent for ${timeoutMillis} ms` : getReason(error);
-      throw new LinkError(message, { isTimeout, hasReplyStarted });
+      throw new LinkError(message, { isTimeout, hasNodeAnswered });
     } finally {
       cancelTimer();
     }
@@ -125,7 +125,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
       call.fetch(request.url, { ...request.init, signal: controller.signal }),
       call.idleTimeoutMillis + call.uploadMillis,
     );
-    hasReplyStarted = true;
+    hasNodeAnswered = true;
     if (response.status !== 200 || !isProtobuf(response)) {
       throw await waitForNode(parseError(response));
     }

@@ -35,6 +35,10 @@ const MAX_REJECTING_NODE_COUNT = 3;
 const MIN_BACKOFF_MILLIS = 40;
 const MAX_BACKOFF_MILLIS = 5000;
 const BACKOFF_DIVISOR = 3;
+/** A connection that is refused, or has no network, fails sooner. */
+const MIN_OVERLOAD_WAIT_MILLIS = 500;
+const OVERLOAD_BACKOFF_FACTOR = 5;
+const MAX_OVERLOAD_BACKOFF_MILLIS = 10_000;
 
 export function createEndpoint(options: ClientOptions): Endpoint {
   return { options, urlIndex: Math.floor(Math.random() * 2 ** 30) };
@@ -128,7 +132,7 @@ export class Failover {
       }
       if (!signal.aborted) {
         this.lastFailure = `${call?.url ?? "token"}: ${error.message}`;
-        await sleep(this.#recordFailure(error), signal);
+        await sleep(this.#recordFailure(error, performance.now() - startMillis), signal);
       } else if (performance.now() - startMillis >= MIN_IDLE_TIMEOUT_MILLIS) {
         // Otherwise operations with short timeouts would all wait for the same silent node.
         this.#switchNode(error);
@@ -160,7 +164,7 @@ export class Failover {
   }
 
   /** Returns the milliseconds to wait before the next request. */
-  #recordFailure(failure: NomadtreeError): number {
+  #recordFailure(failure: NomadtreeError, elapsedMillis: number): number {
     const nowMillis = performance.now();
     if (this.#failureCount++ === 0) {
       this.#firstFailureMillis = nowMillis;
@@ -173,10 +177,27 @@ export class Failover {
     const outageMillis =
       hasUntriedUrl && failure instanceof LinkError ? 0 : nowMillis - this.#firstFailureMillis;
     const backoffMillis = Math.min(outageMillis / BACKOFF_DIVISOR, MAX_BACKOFF_MILLIS);
+    const overloadMillis = this.#isProbableOverload(failure, elapsedMillis)
+      ? Math.min(OVERLOAD_BACKOFF_FACTOR * elapsedMillis, MAX_OVERLOAD_BACKOFF_MILLIS)
+      : 0;
     const requestedMillis = failure instanceof ServerError ? failure.retryAfterMillis : 0;
     return Math.max(
-      drawJitter(Math.max(MIN_BACKOFF_MILLIS, backoffMillis)),
+      drawJitter(Math.max(MIN_BACKOFF_MILLIS, backoffMillis, overloadMillis)),
       requestedMillis / 2 + drawJitter(requestedMillis),
+    );
+  }
+
+  /**
+   * A node that gets connections faster than it runs TLS handshakes leaves the oldest waiting, and
+   * then closes them. `fetch` cannot abandon a connection before its handshake, so each quick retry
+   * would displace another device. A timeout counts once most nodes have failed.
+   */
+  #isProbableOverload(failure: NomadtreeError, elapsedMillis: number): boolean {
+    return (
+      failure instanceof LinkError &&
+      !failure.hasNodeAnswered &&
+      elapsedMillis > MIN_OVERLOAD_WAIT_MILLIS &&
+      (!failure.isTimeout || this.#failureCount > Math.max(1, this.#urlCount / 2))
     );
   }
 

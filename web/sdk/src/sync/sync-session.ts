@@ -22,6 +22,8 @@ import { SyncStream } from "./sync-stream.js";
 
 /** A node ends a queued sync this long before its timeout, which is too short to queue again. */
 const QUEUE_TIMEOUT_DELAY_MILLIS = 2000;
+/** In an outage, a probe after each failure would double the connections. */
+const DROPS_PER_FAILED_PROBE = 3;
 
 /** The requests of one sync. A session can be abandoned at any point. */
 export class SyncSession {
@@ -32,6 +34,7 @@ export class SyncSession {
   #hasStartedResend = false;
   /** Whether the last probe succeeded. */
   #isReachable = false;
+  #dropsUntilProbe = 1;
   #hasQueuedRetries = false;
 
   constructor(
@@ -157,8 +160,17 @@ export class SyncSession {
       if (isTooLarge && upload.entries.length > 1 && this.#link.tryHalveUpload(body.length)) {
         return false;
       }
-      if (error instanceof LinkError && !error.hasReplyStarted) {
+      if (error instanceof LinkError && !error.hasNodeAnswered) {
+        const wasReachable = this.#isReachable;
         await this.#recordMissingReply(call, error, upload, body.length, getElapsedMillis());
+        if (this.#isReachable && !wasReachable) {
+          // An outage can have ended. Another node would cost a backoff and a second TLS handshake.
+          return false;
+        }
+        throw new LinkError(error.message, {
+          isTimeout: error.isTimeout,
+          hasNodeAnswered: this.#isReachable,
+        });
       } else if (error instanceof LinkError && !lastFrame?.queued && this.#link.recordDrop()) {
         if (stream.hasAllVerdicts) {
           this.#link.reducePages();
@@ -186,9 +198,10 @@ export class SyncSession {
     const link = this.#link;
     if (error.isTimeout && link.isUploadLong(sentBytes, elapsedMillis)) {
       link.recordUploadTimeout(sentBytes, elapsedMillis);
-    } else if (upload.entries.length > 0 && link.recordDrop()) {
+    } else if (upload.entries.length > 0 && link.recordDrop() && --this.#dropsUntilProbe <= 0) {
       const wasReachable = this.#isReachable;
       this.#isReachable = await isNodeReachable(call);
+      this.#dropsUntilProbe = this.#isReachable ? 1 : DROPS_PER_FAILED_PROBE;
       // With only the later probe, the end of an outage would look like a dropped upload.
       if (wasReachable && this.#isReachable) {
         link.reduceUploads(sentBytes);
