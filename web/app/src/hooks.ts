@@ -21,12 +21,20 @@ export function useSession(): Session {
   return session;
 }
 
-/** Returns the current result of `query`. Its component needs a new `key` for another query. */
-export function useLiveQuery<T>(query: Query<T>): T {
+/** Returns the current result of `query`. It starts anew when one of its `inputs` changes. */
+export function useLiveQuery<T>(query: Query<T>, inputs: readonly unknown[] = []): T {
   const { device } = useSession();
-  const [result, setResult] = useState(() => device.read(query));
-  useLayoutEffect(() => device.watch(query, setResult), [device]);
-  return result;
+  const current = useMemo(() => ({ result: device.read(query) }), [device, ...inputs]);
+  const [, setRenderKey] = useState<object>();
+  useLayoutEffect(
+    () =>
+      device.watch(query, (result) => {
+        current.result = result;
+        setRenderKey({});
+      }),
+    [current],
+  );
+  return current.result;
 }
 
 /** Returns the work that is only saved, the work that needs attention, and the notices. */

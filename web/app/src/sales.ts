@@ -11,6 +11,8 @@
 import {
   createPinnedReference,
   Decimal,
+  NODE_NAME,
+  parseNodeId,
   type NodeId,
   type TransactionBuilder,
   type TreeNode,
@@ -21,7 +23,7 @@ export const DETAIL_LABELS = { contact: "Contact", phone: "Phone" };
 export type DetailField = keyof typeof DETAIL_LABELS;
 
 export type Account = ReturnType<typeof toAccount>;
-export type Product = ReturnType<typeof listProducts>[number];
+export type Product = ReturnType<typeof toProduct>;
 export type Order = ReturnType<typeof listOrders>[number];
 
 export interface OrderLine {
@@ -67,25 +69,43 @@ export function listAccounts(reader: TreeReader): Account[] {
   return accounts.sort((left, right) => left.title.localeCompare(right.title));
 }
 
-export function listProducts(reader: TreeReader) {
-  return listChildren(reader, reader.findNode("/sales/products")).map((node) => {
-    const reference = node.getReference("stock");
-    const stock = reference && reader.findNode(reference);
-    return {
-      id: node.id,
-      title: node.getText("title") ?? node.name,
-      unit: node.getText("unit") ?? "",
-      price: node.getDecimal("price") ?? Decimal.ZERO,
-      stock: stock?.id,
-      available: stock?.getDecimal("available") ?? Decimal.ZERO,
-    };
+function toProduct(reader: TreeReader, node: TreeNode) {
+  const reference = node.getReference("stock");
+  const stock = reference && reader.findNode(reference);
+  return {
+    id: node.id,
+    title: node.getText("title") ?? node.name,
+    unit: node.getText("unit") ?? "",
+    price: node.getDecimal("price") ?? Decimal.ZERO,
+    stock: stock?.id,
+    available: stock?.getDecimal("available") ?? Decimal.ZERO,
+  };
+}
+
+/** Returns the first `limit` products by title whose title or SKU has the words of `search`. */
+export function searchProducts(reader: TreeReader, search: string, limit: number) {
+  const query = { orderBy: "title", search, searchFields: ["title", NODE_NAME], limit };
+  const container = reader.findNode("/sales/products");
+  const page = container && reader.queryChildren(container.id, query);
+  return {
+    products: page?.nodes.map((node) => toProduct(reader, node)) ?? [],
+    hasMore: page?.next !== undefined,
+  };
+}
+
+/** Returns those of `ids` that are still products. */
+export function findProducts(reader: TreeReader, ids: readonly string[]): Product[] {
+  const container = reader.findNode("/sales/products");
+  return ids.flatMap((id) => {
+    const node = reader.findNode(parseNodeId(id));
+    return node && node.parent === container?.id ? toProduct(reader, node) : [];
   });
 }
 
-/** Returns the IDs of the stock nodes, or undefined while the replica is empty. */
-export function listStockIds(reader: TreeReader): NodeId[] | undefined {
+/** Returns false while the replica is empty. */
+export function isStockDeleted(reader: TreeReader, stock: NodeId): boolean {
   const container = reader.findNode("/sales/stock");
-  return container && reader.getChildren(container.id).map(({ id }) => id);
+  return container !== undefined && reader.findNode(stock)?.parent !== container.id;
 }
 
 export function listOrders(reader: TreeReader, account: NodeId) {

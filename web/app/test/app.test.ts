@@ -5,7 +5,7 @@ import {
   MemoryStorage,
   type TransactionBuilder,
 } from "@nomadtree/sdk";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { startDemo, type Demo } from "../../test-support/demo.js";
 import { NodeProxy } from "../../test-support/node-proxy.js";
 import { WebKit } from "../../test-support/webkit.js";
@@ -463,6 +463,52 @@ test("half-entered work outlasts navigation and a reload", async () => {
   await ana.main.getByText("12 × Oat milk").waitFor();
   await ana.main.getByRole("link", { name: "New order" }).click();
   expect(await ana.getQuantityField("Oat milk").inputValue()).toBe("");
+});
+
+test("a search ignores accents, and the order form of a large catalog fits 360 pixels", async () => {
+  const longTitle = "Crème fraîche from the Donaudampfschifffahrtsgesellschaftskapitän's farm";
+  await createAccount("Café Zoë");
+  await createProduct(longTitle, 5);
+  const products = await office.transact((tx) =>
+    Array.from({ length: 400 }, (_, index) =>
+      tx.insert(tx.resolve("/sales/products"), `Z-${index}`, {
+        title: `Zest ${1000 + index}`,
+        price: 12345,
+      }),
+    ),
+  );
+  await office.sync({ timeoutMillis: Infinity });
+  onTestFinished(() => commitInOffice((tx) => products.result.forEach((id) => tx.delete(id))));
+  const ana = await Rep.open(getSignInUrl("ana"));
+  const { page } = ana;
+  await page.setViewportSize({ width: 360, height: 780 });
+  await page.getByLabel("Search accounts").fill("zoe CAFE");
+  await expect.poll(() => page.getByRole("navigation").getByRole("link").count()).toBe(1);
+  await ana.openAccount("Café Zoë");
+  await ana.main.getByRole("link", { name: "New order" }).click();
+  const rows = page.getByRole("region", { name: "Products" }).getByRole("article");
+  await expect.poll(() => rows.count()).toBe(30);
+  await ana.pressButton("Show more");
+  await expect.poll(() => rows.count()).toBe(60);
+
+  await page.getByLabel("Search products").pressSequentially("z-399");
+  await ana.getQuantityField("Zest 1399").pressSequentially("9999");
+  await page.getByLabel("Search products").fill("creme fraiche");
+  await ana.getQuantityField(longTitle).pressSequentially("2");
+  expect(await rows.count()).toBe(1);
+  expect(await ana.getQuantityField("Zest 1399").inputValue()).toBe("9999");
+  await ana.saveScreenshot("search");
+  const clipped = await ana.main.evaluate((main) =>
+    [main, ...main.querySelectorAll("*")]
+      .filter((each) => each.scrollWidth > each.clientWidth + 1 && each.clientWidth > 0)
+      .map((each) => each.outerHTML.slice(0, 80)),
+  );
+  expect(clipped).toEqual([]);
+
+  await ana.pressButton("Place order");
+  await ana.waitForTopBar("All committed");
+  const orders = page.getByRole("region", { name: "Orders" });
+  await expect.poll(() => orders.innerText()).toMatch(/2 × Crème.*9999 × Zest 1399/s);
 });
 
 test("Sign out asks first", async () => {

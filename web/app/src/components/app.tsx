@@ -1,4 +1,4 @@
-import { NomadtreeError, type SyncStatus } from "@nomadtree/sdk";
+import { foldText, NomadtreeError, type SyncStatus } from "@nomadtree/sdk";
 import { useState } from "preact/hooks";
 import { formatError } from "../../../site-support/errors.js";
 import { useRoute } from "../../../site-support/route.js";
@@ -103,8 +103,9 @@ function SyncFailure({ error }: { error: unknown }) {
 
 function AccountList({ accounts, selected }: { accounts: Account[]; selected?: Account }) {
   const [search, setSearch] = useState("");
+  const words = foldText(search).split(" ");
   const matches = accounts.filter(({ title, city }) =>
-    `${title} ${city}`.toLocaleLowerCase().includes(search.trim().toLocaleLowerCase()),
+    words.every((word) => foldText(`${title} ${city}`).includes(word)),
   );
   return (
     <nav aria-label="Accounts">

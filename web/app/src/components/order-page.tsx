@@ -1,9 +1,18 @@
+import { useState } from "preact/hooks";
 import { formatMoney } from "../format.js";
 import { useDraft, useLiveQuery, useSave, useSession } from "../hooks.js";
-import { computeTotal, listProducts, placeOrder, type Account, type Product } from "../sales.js";
+import {
+  computeTotal,
+  findProducts,
+  placeOrder,
+  searchProducts,
+  type Account,
+  type Product,
+} from "../sales.js";
 import { ErrorMessage } from "./controls.js";
 
 const MAX_QUANTITY = 9999;
+const PAGE_SIZE = 30;
 
 /** The text of each quantity field that is not empty, by product ID. */
 export type OrderDraft = Record<string, { readonly title: string; readonly text: string }>;
@@ -11,16 +20,27 @@ export type OrderDraft = Record<string, { readonly title: string; readonly text:
 /** It has no form element, because Enter in a form's field submits the form. */
 export function OrderPage({ account }: { account: Account }) {
   const { device, repName } = useSession();
-  const products = useLiveQuery(listProducts);
   const [draft = {}, setDraft] = useDraft<OrderDraft>(account.id, "order");
   const { save, error } = useSave();
+  const [listing, setListing] = useState({ search: "", limit: PAGE_SIZE });
+  const { products: matches, hasMore } = useLiveQuery(
+    (reader) => searchProducts(reader, listing.search, listing.limit),
+    [listing],
+  );
+  // A row whose field was edited stays until the next search, also if the field is empty now.
+  const [editedIds, setEditedIds] = useState<string[]>([]);
+  const ids = [...new Set([...Object.keys(draft), ...editedIds])].sort();
+  const products = useLiveQuery((reader) => findProducts(reader, ids), [ids.join()]);
+  const otherProducts = products
+    .filter(({ id }) => !matches.some((match) => match.id === id))
+    .sort((left, right) => left.title.localeCompare(right.title));
   const quantities = products.map((product) => ({
     product,
     quantity: parseQuantity(draft[product.id]?.text ?? ""),
   }));
-  const lines = quantities.flatMap(({ product, quantity }) =>
-    quantity ? { product, quantity } : [],
-  );
+  const lines = quantities
+    .flatMap(({ product, quantity }) => (quantity ? { product, quantity } : []))
+    .sort((left, right) => left.product.title.localeCompare(right.product.title));
   const invalidProduct = quantities.find(({ quantity }) => quantity === undefined)?.product;
   const removedEntries = Object.entries(draft).filter(
     ([id]) => !products.some((product) => product.id === id),
@@ -32,7 +52,16 @@ export function OrderPage({ account }: { account: Account }) {
       ([, entry]) => entry.text !== "",
     );
     setDraft(entries.length > 0 ? Object.fromEntries(entries) : undefined);
+    setEditedIds([...new Set([...editedIds, id])]);
   };
+  const renderRow = (product: Product) => (
+    <ProductRow
+      key={product.id}
+      product={product}
+      text={draft[product.id]?.text ?? ""}
+      onChange={(text) => setText(product, text)}
+    />
+  );
   const closeOrder = () => {
     setDraft(undefined);
     location.replace(`#/accounts/${account.id}`);
@@ -58,16 +87,35 @@ export function OrderPage({ account }: { account: Account }) {
       {removedEntries.map(([id, { title }]) => (
         <ErrorMessage key={id} text={`${title} is no longer sold, and is not in this order.`} />
       ))}
-      <div class="card products">
-        {products.map((product) => (
-          <ProductRow
-            key={product.id}
-            product={product}
-            text={draft[product.id]?.text ?? ""}
-            onChange={(text) => setText(product, text)}
-          />
-        ))}
-      </div>
+      <input
+        type="search"
+        class="product-search"
+        aria-label="Search products"
+        placeholder="Search products"
+        value={listing.search}
+        onInput={(event) => {
+          setListing({ search: event.currentTarget.value, limit: PAGE_SIZE });
+          setEditedIds([]);
+        }}
+      />
+      <section class="card products" aria-label="Products">
+        {matches.map(renderRow)}
+        {matches.length === 0 && <p class="empty">No product was found.</p>}
+        {hasMore && (
+          <button
+            class="more"
+            onClick={() => setListing({ ...listing, limit: listing.limit + PAGE_SIZE })}
+          >
+            Show more
+          </button>
+        )}
+      </section>
+      {otherProducts.length > 0 && (
+        <section class="card products" aria-label="Also in this order">
+          <h2>Also in this order</h2>
+          {otherProducts.map(renderRow)}
+        </section>
+      )}
       <div class="card order-total">
         <ErrorMessage
           text={

@@ -8,12 +8,13 @@ import {
   type Refusal,
   type RetryConflict,
   type TransactionBuilder,
+  type TreeReader,
 } from "@nomadtree/sdk";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { formatTime } from "../format.js";
 import { useInputDelay, useSave, useSession } from "../hooks.js";
-import { DETAIL_LABELS, listStockIds, type Account } from "../sales.js";
+import { DETAIL_LABELS, isStockDeleted, type Account } from "../sales.js";
 import { describeWork, toText, type Work } from "../work.js";
 import { ErrorMessage, Form } from "./controls.js";
 
@@ -70,10 +71,10 @@ function isStockChange(operation: Operation | undefined): operation is Add {
 }
 
 /** A verdict names only the first deleted stock node, so the replica supplies the others. */
-function listBackorderReplacements({ transaction, verdict }: Refusal, stockIds?: NodeId[]) {
+function listBackorderReplacements({ transaction, verdict }: Refusal, reader: TreeReader) {
   const isDeleted = (stock: NodeId, index: number) =>
     (verdict.guardFailure === "NODE_ENDED" && index === verdict.operationIndex) ||
-    stockIds?.includes(stock) === false;
+    isStockDeleted(reader, stock);
   return transaction.operations.flatMap((operation, index) =>
     isStockChange(operation) && isDeleted(operation.node, index)
       ? [[index, markBackorder(operation.otherwise)] as const]
@@ -167,7 +168,7 @@ function RepairForm(
   const { device } = useSession();
   const { save, error } = useSave();
   const replacements = new Map([
-    ...listBackorderReplacements(failure, device.read(listStockIds)),
+    ...device.read((reader) => listBackorderReplacements(failure, reader)),
     ...(amendments?.replacements ?? []),
   ]);
   const changes = { ...amendments, replacements };

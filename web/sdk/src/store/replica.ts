@@ -1,5 +1,6 @@
 import { NomadtreeError } from "../model/errors.js";
 import { ROOT_ID, type NodeId } from "../model/ids.js";
+import { ChildIndexes } from "../query/child-indexes.js";
 import type { Changes } from "../wire/changes-codec.js";
 import { EMPTY_ROOT, type EncodedNode } from "../wire/encoded-node.js";
 
@@ -22,6 +23,7 @@ export interface ReplicaPatch {
  * can be checked and made durable before any of it is visible.
  */
 export class Replica {
+  readonly indexes = new ChildIndexes(this);
   #nodes = new Map<NodeId, EncodedNode | undefined>();
   /** The inner key is that of `getChildKey`. */
   readonly #childrenByParent = new Map<NodeId, Map<string, EncodedNode>>();
@@ -95,7 +97,9 @@ export class Replica {
     for (const node of nodes.values()) {
       this.#attachNode(node);
     }
-    return clearsReplica ? "all" : changedIds;
+    const result = clearsReplica ? "all" : changedIds;
+    this.indexes.update(result);
+    return result;
   }
 
   #markRemoved(id: NodeId, nodes: ReplicaPatch["nodes"]): void {

@@ -1,8 +1,15 @@
 import type { NodeId, Timestamp } from "../model/ids.js";
 import type { Scope } from "../model/scope.js";
 import type { Value } from "../model/values.js";
+import {
+  createEntry,
+  listIndexFields,
+  NODE_NAME,
+  selectPage,
+  type ChildQuery,
+} from "../query/child-query.js";
 import type { ReplicaNodes } from "./replica-nodes.js";
-import { BASE_INCARNATION, type Position, type ViewNode } from "./view-node.js";
+import { BASE_INCARNATION, getName, type Position, type ViewNode } from "./view-node.js";
 
 /**
  * A node that took a name, and those that had it then. Effects are applied without their guards, so
@@ -88,6 +95,25 @@ export class Overlay {
     }
     const position = this.#createPosition(parent, "");
     return candidates.filter((child) => isChild(child, position));
+  }
+
+  /** Returns one page of the children of a parent that has not ended. */
+  queryChildren(parent: NodeId, query: ChildQuery): { ids: NodeId[]; next: string | undefined } {
+    const fields = listIndexFields(query);
+    const position = this.#createPosition(parent, "");
+    const local = [];
+    for (const node of this.#changedNodes.values()) {
+      if (isChild(node, position)) {
+        const getValue = (field: string) =>
+          field === NODE_NAME ? getName(node) : (node.fields.get(field) ?? null);
+        local.push(createEntry(node.id, fields.map(getValue)));
+      }
+    }
+    const stored =
+      position.parentIncarnation === BASE_INCARNATION
+        ? this.replicaNodes.replica.indexes.getEntries(parent, fields)
+        : [];
+    return selectPage(query, stored, local, (id) => this.#changedNodes.has(id));
   }
 
   /**

@@ -3,6 +3,7 @@ import { parseNodeId, ROOT_ID, ZERO_TIMESTAMP, type NodeId } from "../model/ids.
 import { selectSpelling } from "../model/node-names.js";
 import { formatPath, parsePath } from "../model/paths.js";
 import { compareText } from "../model/values.js";
+import type { ChildPage, ChildQuery } from "../query/child-query.js";
 import type { Overlay } from "./overlay.js";
 import { createNotCarried, TreeNode } from "./tree-node.js";
 import { getPresentFields, type ViewNode } from "./view-node.js";
@@ -21,6 +22,8 @@ export interface TreeReader {
   getNode(address: NodeAddress): TreeNode;
   /** Returns the carried children, by name (UTF-8 bytes) and then by ID. */
   getChildren(parent: NodeAddress): TreeNode[];
+  /** Returns one page of the carried children. It uses an index, and decodes only that page. */
+  queryChildren(parent: NodeAddress, query?: ChildQuery): ChildPage;
 }
 
 export class OverlayReader implements TreeReader {
@@ -46,6 +49,11 @@ export class OverlayReader implements TreeReader {
       .getChildren(this.getViewNode(parent).id)
       .map(toTreeNode)
       .sort((left, right) => compareText(left.name, right.name) || (left.id < right.id ? -1 : 1));
+  }
+
+  queryChildren(parent: NodeAddress, query: ChildQuery = {}): ChildPage {
+    const { ids, next } = this.overlay.queryChildren(this.getViewNode(parent).id, query);
+    return { nodes: ids.flatMap((id) => this.overlay.findNode(id) ?? []).map(toTreeNode), next };
   }
 
   getViewNode(address: NodeAddress): ViewNode {

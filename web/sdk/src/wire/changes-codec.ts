@@ -2,20 +2,17 @@
  * Reads and writes `Changes` messages without decoding the nodes' fields. The generated decoder
  * took most of the time of a large first sync or restart; see journal/typescript-store.md.
  */
-import { BinaryReader, BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { ChangesSchema, NodeSchema, NodeUpdateSchema } from "../generated/nomadtree/v1/tree_pb.js";
 import type { NodeId } from "../model/ids.js";
 import { EncodedNode, type EncodedUpdate } from "./encoded-node.js";
-import { decodeUtf8 } from "./text-encoding.js";
-import { decodeNodeId } from "./value-codec.js";
+import { Scanner, toTag } from "./scanner.js";
 
 export interface Changes {
   readonly removed: NodeId[];
   readonly nodes: EncodedNode[];
   readonly updates: EncodedUpdate[];
 }
-
-const toTag = (field: { number: number }) => (field.number << 3) | WireType.LengthDelimited;
 
 const REMOVED_TAG = toTag(ChangesSchema.field.removed);
 const NODE_TAG = toTag(ChangesSchema.field.nodes);
@@ -33,7 +30,7 @@ const UPDATE_TAGS = {
 
 export function decodeChanges(chunk: Uint8Array): Changes {
   const changes: Changes = { removed: [], nodes: [], updates: [] };
-  const scanner = new Scanner(chunk);
+  const scanner = new ChangesScanner(chunk);
   while (scanner.pos < chunk.length) {
     const tag = scanner.uint32();
     if (tag === REMOVED_TAG) {
@@ -57,13 +54,8 @@ export function encodeNodes(nodes: readonly EncodedNode[]): Uint8Array {
   return writer.finish();
 }
 
-/** A reader that creates no view of the chunk for each field. */
-class Scanner extends BinaryReader {
+class ChangesScanner extends Scanner {
   #lastParent: NodeId | undefined;
-
-  constructor(private readonly chunk: Uint8Array) {
-    super(chunk);
-  }
 
   /** Reads the ID, parent and name of an embedded message, and skips its other fields. */
   readHeader(tags: typeof NODE_TAGS) {
@@ -79,7 +71,7 @@ class Scanner extends BinaryReader {
         const nextParent = this.readNodeId();
         parent = this.#lastParent = nextParent === this.#lastParent ? this.#lastParent : nextParent;
       } else if (tag === tags.name) {
-        name = decodeUtf8(this.bytes());
+        name = this.readText();
       } else {
         this.skipField(tag);
       }
@@ -88,28 +80,5 @@ class Scanner extends BinaryReader {
       throw new RangeError(`the node at offset ${start} has no ID, or a wrong length`);
     }
     return { id, parent, name, start };
-  }
-
-  readNodeId(): NodeId {
-    const start = this.#skipBytes();
-    return decodeNodeId(this.chunk, start, this.pos);
-  }
-
-  skipField(tag: number): void {
-    // eslint-disable-next-line @typescript-eslint/no-unsafe-enum-assignment -- skip() checks it.
-    const wireType: WireType = tag & 7;
-    if (wireType === WireType.LengthDelimited) {
-      this.#skipBytes();
-    } else {
-      this.skip(wireType);
-    }
-  }
-
-  /** Returns the offset of the bytes. */
-  #skipBytes(): number {
-    const byteCount = this.uint32();
-    this.pos += byteCount;
-    this.assertBounds();
-    return this.pos - byteCount;
   }
 }

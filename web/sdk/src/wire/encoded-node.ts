@@ -2,6 +2,7 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { NodeSchema, NodeUpdateSchema, type Node } from "../generated/nomadtree/v1/tree_pb.js";
 import { ROOT_ID, toTimestamp, type NodeId, type Timestamp } from "../model/ids.js";
 import type { Value } from "../model/values.js";
+import type { FieldSelector } from "./field-selector.js";
 import { decodeFields, encodeNodeId } from "./value-codec.js";
 
 /** A serialized `NodeUpdate`, with what the replica's indexes need of it. */
@@ -33,6 +34,12 @@ export class EncodedNode {
   decodeContent(): { validFrom: Timestamp; fields: Map<string, Value> } {
     const { validFrom, fields } = this.#decodeMessage();
     return { validFrom: toTimestamp(validFrom), fields: decodeFields(fields) };
+  }
+
+  selectValues(selector: FieldSelector): Value[] {
+    const values = selector.readNode(this.name, this.chunk, this.start, this.end);
+    this.updates.forEach((update) => selector.readUpdate(update, values));
+    return values;
   }
 
   /** Returns the serialized `Node`, with the updates applied. */

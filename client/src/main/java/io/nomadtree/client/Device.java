@@ -4,6 +4,7 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.client.connection.HomeRouter;
 import io.nomadtree.client.state.ChangeCause;
+import io.nomadtree.client.state.LiveQuery;
 import io.nomadtree.client.state.LocalState;
 import io.nomadtree.client.state.SavedTransaction;
 import io.nomadtree.client.state.SyncState;
@@ -114,6 +115,21 @@ public final class Device implements AutoCloseable {
   /** Runs {@code query} on a local view that does not change meanwhile. */
   public <T extends @Nullable Object> T read(Function<TreeReader, T> query) {
     return local.read(query);
+  }
+
+  /**
+   * Starts a live query. It calls {@code resultListener} with the result of {@code query} now, and
+   * after each change that makes the result unequal to the last one.
+   *
+   * @param errorListener gets what {@code query} throws. The query runs again at the next change
+   * @return an action that ends the query
+   */
+  public <T extends @Nullable Object> Runnable watch(
+      Function<TreeReader, T> query,
+      Consumer<T> resultListener,
+      Consumer<RuntimeException> errorListener) {
+    return new LiveQuery<>(local.changeListeners, () -> read(query), resultListener, errorListener)
+        ::close;
   }
 
   /**

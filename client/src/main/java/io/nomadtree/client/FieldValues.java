@@ -8,11 +8,14 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the Java objects that {@link TransactionBuilder} accepts to field values. */
-final class FieldValues {
+/**
+ * Converts the Java objects that {@link TransactionBuilder} accepts to field values. Internal to
+ * the SDK.
+ */
+public final class FieldValues {
   private FieldValues() {}
 
-  static Value toValue(@Nullable Object object) {
+  public static Value toValue(@Nullable Object object) {
     if (object == null) {
       return Values.ABSENT;
     } else if (object instanceof Value value) {

@@ -3,6 +3,7 @@ package io.nomadtree.client.state;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The listeners of one kind of event. Thread-safe. */
 public final class Listeners<T> {
@@ -14,18 +15,20 @@ public final class Listeners<T> {
     return () -> listeners.remove(listener);
   }
 
+  void publish(T event) {
+    listeners.forEach(listener -> callListener(listener, event));
+  }
+
   /**
    * A listener's exception goes to the thread's uncaught exception handler. If it propagated, a
    * saved order would look unsaved to the caller, who would place it again.
    */
-  void publish(T event) {
-    for (Consumer<T> listener : listeners) {
-      try {
-        listener.accept(event);
-      } catch (RuntimeException e) {
-        Thread thread = Thread.currentThread();
-        thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
-      }
+  static <E extends @Nullable Object> void callListener(Consumer<E> listener, E event) {
+    try {
+      listener.accept(event);
+    } catch (RuntimeException e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.nomadtree.client.store;
 
+import io.nomadtree.client.query.ChildIndex;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import java.util.List;
@@ -14,4 +15,9 @@ public interface Replica {
 
   /** Returns the children of {@code parent} in any order. */
   List<Node> getChildren(NodeId parent);
+
+  /** Returns the children of {@code parent} by {@code fields}. The default sorts them each time. */
+  default ChildIndex getIndex(NodeId parent, List<String> fields) {
+    return ChildIndex.build(getChildren(parent), fields);
+  }
 }

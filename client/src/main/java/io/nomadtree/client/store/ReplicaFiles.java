@@ -108,7 +108,9 @@ final class ReplicaFiles implements AutoCloseable {
     try {
       main.runTransaction(
           () -> {
-            main.update("DELETE FROM sqlite_schema WHERE tbl_name IN ('nodes', 'staged_chunks')");
+            main.update(
+                "DELETE FROM sqlite_schema WHERE tbl_name IN "
+                    + "('nodes', 'staged_chunks', 'child_indexes', 'index_changes')");
             main.setPragma("writable_schema = RESET");
             main.update("CREATE TABLE staged_chunks (id INTEGER PRIMARY KEY)");
           });

@@ -1,6 +1,7 @@
 package io.nomadtree.client.store;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.client.query.ChildIndex;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Transaction;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class SqliteStore implements DeviceStore {
   private final SqliteDatabase main;
   private final ReplicaFiles replicas;
   private final StagedDownload download;
+  private final SqliteIndexes indexes = new SqliteIndexes();
   private StateRow current;
   private boolean isVerified;
 
@@ -133,6 +136,12 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public ChildIndex getIndex(NodeId parent, List<String> fields) {
+    ChildIndex index = readDatabase(database -> indexes.getIndex(database, parent, fields));
+    return index != null ? index : ChildIndex.EMPTY;
+  }
+
+  @Override
   public void verifyReplica() {
     SqliteDatabase database = replicas.findDatabase();
     if (!isVerified && database != null && !new SqliteReplica(database).isIntact()) {
@@ -217,14 +226,24 @@ public final class SqliteStore implements DeviceStore {
             current = next;
           }
         });
+    refreshIndexes();
     if (download.exists()) {
       download.delete();
+    }
+  }
+
+  private void refreshIndexes() {
+    try {
+      indexes.refresh(Objects.requireNonNull(replicas.findDatabase()));
+    } catch (StoreException e) {
+      // The download is durable. The next query meets the failure again, and reports it.
     }
   }
 
   /** It deletes the files first, so that it works on a full disk. */
   @Override
   public void eraseReplica(DeviceState state) {
+    indexes.clear();
     download.delete();
     replicas.select(ReplicaFiles.NO_FILE);
     current = new StateRow(current.revision(), state);
@@ -252,6 +271,7 @@ public final class SqliteStore implements DeviceStore {
       reserve.refill();
       write.run();
     } catch (StoreException e) {
+      indexes.clear();
       deleteStagedChunks();
       replicas.deleteOtherFiles();
       SqliteDatabase database = replicas.findDatabase();
@@ -289,9 +309,13 @@ public final class SqliteStore implements DeviceStore {
 
   /** Returns null if the replica is empty. */
   private <T> @Nullable T readReplica(Function<SqliteReplica, @Nullable T> query) {
+    return readDatabase(database -> query.apply(new SqliteReplica(database)));
+  }
+
+  private <T> @Nullable T readDatabase(Function<SqliteDatabase, @Nullable T> query) {
     SqliteDatabase database = replicas.findDatabase();
     try {
-      return database == null ? null : query.apply(new SqliteReplica(database));
+      return database == null ? null : query.apply(database);
     } catch (StoreException e) {
       throw e.getKind() == StoreException.Kind.DAMAGED ? reportDamage(e) : e;
     }

@@ -1,6 +1,8 @@
 package io.nomadtree.client.view;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.client.query.ChildPage;
+import io.nomadtree.client.query.ChildQuery;
 import io.nomadtree.client.store.Replica;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
@@ -112,6 +114,11 @@ public final class LocalView implements TreeReader {
         .map(ViewNode::toTreeNode)
         .sorted(CHILD_ORDER)
         .collect(Collectors.toList());
+  }
+
+  @Override
+  public ChildPage queryChildren(NodeId parent, ChildQuery query) {
+    return overlay.queryChildren(getLiveNode(parent), query);
   }
 
   String selectChildName(NodeId parent, String name) {

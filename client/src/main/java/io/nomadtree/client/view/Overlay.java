@@ -1,14 +1,19 @@
 package io.nomadtree.client.view;
 
+import io.nomadtree.client.query.ChildIndex;
+import io.nomadtree.client.query.ChildPage;
+import io.nomadtree.client.query.ChildQuery;
 import io.nomadtree.client.view.ViewNode.Position;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +119,31 @@ final class Overlay {
     children.removeIf(
         child -> !isAt(child, new Position(parent.id, parent.incarnation, child.getName())));
     return children;
+  }
+
+  /** Returns one page of the children of a parent that has not ended. */
+  ChildPage queryChildren(ViewNode parent, ChildQuery query) {
+    List<String> fields = query.listIndexFields();
+    List<ChildIndex.Entry> local = new ArrayList<>();
+    for (ViewNode node : changedNodes.values()) {
+      if (isAt(node, new Position(parent.id, parent.incarnation, node.getName()))) {
+        local.add(
+            ChildIndex.Entry.of(
+                node.id,
+                node.getName(),
+                field -> node.fields.getOrDefault(field, Values.ABSENT),
+                fields));
+      }
+    }
+    ChildIndex stored =
+        parent.incarnation == ViewNode.BASE_INCARNATION
+            ? replica.getIndex(parent.id, fields)
+            : ChildIndex.EMPTY;
+    return stored.selectPage(
+        query,
+        local,
+        changedNodes::containsKey,
+        id -> Objects.requireNonNull(findNode(id)).toTreeNode());
   }
 
   /**

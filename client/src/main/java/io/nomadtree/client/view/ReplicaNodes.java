@@ -1,5 +1,6 @@
 package io.nomadtree.client.view;
 
+import io.nomadtree.client.query.ChildIndex;
 import io.nomadtree.client.store.Replica;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
@@ -44,6 +45,10 @@ final class ReplicaNodes {
     List<ViewNode> children = new ArrayList<>();
     replica.getChildren(parent).forEach(node -> children.add(convertNode(node)));
     return children;
+  }
+
+  ChildIndex getIndex(NodeId parent, List<String> fields) {
+    return replica.getIndex(parent, fields);
   }
 
   private ViewNode cacheNode(ViewNode node) {

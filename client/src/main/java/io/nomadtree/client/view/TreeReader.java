@@ -1,5 +1,7 @@
 package io.nomadtree.client.view;
 
+import io.nomadtree.client.query.ChildPage;
+import io.nomadtree.client.query.ChildQuery;
 import io.nomadtree.core.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,4 +24,7 @@ public interface TreeReader {
 
   /** Returns the carried children, by name (UTF-8 bytes) and then by ID. */
   List<TreeNode> getChildren(NodeId parent);
+
+  /** Returns one page of the carried children. It uses an index, and loads only that page. */
+  ChildPage queryChildren(NodeId parent, ChildQuery query);
 }

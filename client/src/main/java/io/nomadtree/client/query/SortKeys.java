@@ -1,0 +1,79 @@
+package io.nomadtree.client.query;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Value;
+import java.math.BigDecimal;
+import java.text.Normalizer;
+import java.util.Locale;
+
+/** The order and the text matching of queries. conformance/queries.json holds both SDKs to it. */
+public final class SortKeys {
+  private static final int EXPONENT_BIAS = 500_000_000;
+
+  private SortKeys() {}
+
+  /**
+   * Returns {@code text} in lower case and without accents, as a query sorts and searches it. A
+   * control character becomes a space.
+   */
+  public static String foldText(String text) {
+    String lowerCase = Normalizer.normalize(text, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
+    StringBuilder folded = new StringBuilder(lowerCase.length());
+    for (int i = 0; i < lowerCase.length(); i++) {
+      char character = lowerCase.charAt(i);
+      switch (character) {
+        // The Latin and Greek letters that have variants which NFKD does not separate.
+        case 'ß' -> folded.append("ss");
+        case 'æ' -> folded.append("ae");
+        case 'œ' -> folded.append("oe");
+        case 'þ' -> folded.append("th");
+        case 'ø' -> folded.append('o');
+        case 'ð', 'đ' -> folded.append('d');
+        case 'ħ' -> folded.append('h');
+        case 'ł' -> folded.append('l');
+        case 'ı' -> folded.append('i');
+        case 'ς' -> folded.append('σ');
+        default -> {
+          boolean isCombiningAccent = character >= 0x300 && character <= 0x36f;
+          if (!isCombiningAccent) {
+            folded.append(character < ' ' ? ' ' : character);
+          }
+        }
+      }
+    }
+    return folded.toString();
+  }
+
+  /** Returns a string that sorts as {@code value} does. Its first character stands for the type. */
+  static String toSortKey(Value value) {
+    return switch (value.getKindCase()) {
+      case KIND_NOT_SET -> "0";
+      case BOOLEAN -> value.getBoolean() ? "11" : "10";
+      case DECIMAL -> "2" + encodeNumber(Values.toNumber(value));
+      case TEXT -> "3" + foldText(value.getText());
+      case REFERENCE -> "4" + NodeId.of(value.getReference().getNode());
+    };
+  }
+
+  /** Returns the folded text of a string or a decimal, and otherwise the empty string. */
+  static String toSearchText(Value value) {
+    return value.hasDecimal() ? Values.toNumber(value).toPlainString() : foldText(value.getText());
+  }
+
+  /** Encodes the sign, the exponent and the significant digits. A negative number inverts them. */
+  private static String encodeNumber(BigDecimal number) {
+    if (number.signum() == 0) {
+      return "1";
+    }
+    String magnitude =
+        (EXPONENT_BIAS + number.precision() - number.scale())
+            + number.stripTrailingZeros().unscaledValue().abs().toString();
+    if (number.signum() > 0) {
+      return "2" + magnitude;
+    }
+    StringBuilder inverted = new StringBuilder("0");
+    magnitude.chars().forEach(digit -> inverted.append('9' - digit));
+    return inverted.append('~').toString();
+  }
+}

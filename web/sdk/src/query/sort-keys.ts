@@ -1,0 +1,70 @@
+/** The order and the text matching of queries. conformance/queries.json holds both SDKs to it. */
+import { Decimal } from "../model/decimal.js";
+import type { Value } from "../model/values.js";
+
+/** The lower-case Latin and Greek letters that have variants which NFKD does not separate. */
+const BASE_LETTERS: Record<string, string | undefined> = {
+  ß: "ss",
+  æ: "ae",
+  œ: "oe",
+  þ: "th",
+  ø: "o",
+  ð: "d",
+  đ: "d",
+  ħ: "h",
+  ł: "l",
+  ı: "i",
+  ς: "σ",
+};
+const EXPONENT_BIAS = 500_000_000;
+
+/**
+ * Returns `text` in lower case and without accents, as a query sorts and searches it. A control
+ * character becomes a space.
+ */
+export function foldText(text: string): string {
+  if (/^[ -~]*$/.test(text)) {
+    return text.toLowerCase();
+  }
+  return text
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[^ -~]/g, (character) => {
+      if (character >= "\u0300" && character <= "\u036f") {
+        return "";
+      }
+      return character < " " ? " " : (BASE_LETTERS[character] ?? character);
+    });
+}
+
+/** Returns a string that sorts as `value` does. Its first character stands for the type. */
+export function toSortKey(value: Value): string {
+  if (value === null) {
+    return "0";
+  } else if (typeof value === "string") {
+    return `3${foldText(value)}`;
+  } else if (typeof value === "boolean") {
+    return value ? "11" : "10";
+  }
+  return value instanceof Decimal ? `2${encodeNumber(value)}` : `4${value.ref}`;
+}
+
+/** Returns the folded text of a string or a decimal, and otherwise the empty string. */
+export function toSearchText(value: Value): string {
+  if (typeof value === "string") {
+    return foldText(value);
+  }
+  return value instanceof Decimal ? value.toString() : "";
+}
+
+/** Encodes the sign, the exponent and the significant digits. A negative number inverts them. */
+function encodeNumber({ unscaled, scale }: Decimal): string {
+  if (unscaled === 0n) {
+    return "1";
+  }
+  const digits = String(unscaled < 0n ? -unscaled : unscaled);
+  const magnitude = `${EXPONENT_BIAS + digits.length - scale}${digits.replace(/0+$/, "")}`;
+  return unscaled > 0n
+    ? `2${magnitude}`
+    : `0${magnitude.replace(/\d/g, (digit) => String(9 - Number(digit)))}~`;
+}
