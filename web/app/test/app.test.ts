@@ -501,7 +501,7 @@ test("a search ignores accents, and the order form of a large catalog fits 360 p
   const clipped = await ana.main.evaluate((main) =>
     [main, ...main.querySelectorAll("*")]
       .filter((each) => each.scrollWidth > each.clientWidth + 1 && each.clientWidth > 0)
-      .map((each) => each.outerHTML.slice(0, 80)),
+      .map((each) => `${each.tagName} ${each.textContent}`),
   );
   expect(clipped).toEqual([]);
 

@@ -94,10 +94,28 @@ test("uploads the outbox in one request after an outage, which ends during a pro
     },
   });
   await queueOrders(rep, acme, 20, 1000);
-  remainingFailureCount = 6;
+  // Probes follow the second and the fifth failure.
+  remainingFailureCount = 5;
 
   expect(await syncDevice(rep)).toHaveLength(20);
   expect(link.requests.at(-1)?.transactions).toHaveLength(20);
+});
+
+test("backs off after a connection that was closed while it waited for its handshake", async () => {
+  const { openRep } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  let resetMillis = 0;
+  link.nextFaults.push(async () => {
+    await sleep(600);
+    resetMillis = performance.now();
+    throw new TypeError("connection reset");
+  });
+
+  await syncDevice(rep);
+
+  // The backoff is at least half of five times the wait.
+  expect(performance.now() - resetMillis).toBeGreaterThan(1400);
 });
 
 test("waits for as long as a queue status announces", async () => {

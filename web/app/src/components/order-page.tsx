@@ -156,34 +156,37 @@ function ProductRow(props: { product: Product; text: string; onChange: (text: st
       <div>
         <strong>{product.title}</strong>
         <small>
-          {product.unit} · {product.available.toString()} in stock{" "}
+          {product.unit && `${product.unit} · `}
+          {product.available.toString()} in stock{" "}
           {product.available.compare(quantity ?? 0) < 0 && <em>Backorder</em>}
         </small>
       </div>
       <span class="price">{formatMoney(product.price)}</span>
-      <button
-        aria-label={`Fewer ${product.title}`}
-        disabled={!quantity}
-        onClick={() => addQuantity(-1)}
-      >
-        −
-      </button>
-      <input
-        inputMode="numeric"
-        autocomplete="off"
-        aria-label={`Quantity of ${product.title}`}
-        aria-invalid={quantity === undefined}
-        placeholder="0"
-        value={text}
-        onInput={(event) => onChange(event.currentTarget.value)}
-      />
-      <button
-        aria-label={`More ${product.title}`}
-        disabled={quantity === undefined || quantity === MAX_QUANTITY}
-        onClick={() => addQuantity(1)}
-      >
-        +
-      </button>
+      <span class="stepper">
+        <button
+          aria-label={`Fewer ${product.title}`}
+          disabled={!quantity}
+          onClick={() => addQuantity(-1)}
+        >
+          −
+        </button>
+        <input
+          inputMode="numeric"
+          autocomplete="off"
+          aria-label={`Quantity of ${product.title}`}
+          aria-invalid={quantity === undefined}
+          placeholder="0"
+          value={text}
+          onInput={(event) => onChange(event.currentTarget.value)}
+        />
+        <button
+          aria-label={`More ${product.title}`}
+          disabled={quantity === undefined || quantity === MAX_QUANTITY}
+          onClick={() => addQuantity(1)}
+        >
+          +
+        </button>
+      </span>
     </article>
   );
 }
