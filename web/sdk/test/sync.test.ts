@@ -303,6 +303,20 @@ test("an edit on top of one made during a download overwrites no hidden value, a
   expect(readField(rep, acme, "phone")).toBe("office");
 });
 
+test("rejects an ensure of a name whose downloaded holder a pending ensure hides", async () => {
+  const { rep, office, link, acme } = await createSetup();
+  await commitTransaction(office, (tx) => tx.insert(acme, "totals", {}));
+  link.nextFaults.push(async (send) => {
+    await rep.transact((tx) => tx.ensure(acme, "totals"));
+    return send();
+  });
+  await rep.sync();
+
+  await expect(rep.transact((tx) => tx.ensure(acme, "totals"))).rejects.toThrow(
+    'already has a child named "totals"',
+  );
+});
+
 test("shows the predicted outcome of an otherwise until its verdict", async () => {
   const { rep, office, link, acme } = await createSetup();
   await commitTransaction(office, (tx) => tx.add(acme, "total", 5));

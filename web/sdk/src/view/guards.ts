@@ -103,8 +103,7 @@ export class Guards {
   }
 
   #checkNameFree(parent: NodeId | undefined, name: string, allowedHolder: NodeId | undefined) {
-    const holder = parent && name !== "" ? this.overlay.findChild(parent, name) : undefined;
-    if (parent && holder && holder.id !== allowedHolder) {
+    if (parent && name !== "" && this.overlay.findChild(parent, name, allowedHolder)) {
       throw new GuardError("NAME_TAKEN", `node ${parent} already has a child named "${name}"`);
     }
   }

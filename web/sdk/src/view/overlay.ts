@@ -75,12 +75,12 @@ export class Overlay {
   }
 
   /** Returns the child of a parent that has not ended. A local child hides a downloaded one. */
-  findChild(parent: NodeId, name: string): ViewNode | undefined {
+  findChild(parent: NodeId, name: string, excludedId?: NodeId): ViewNode | undefined {
     const position = this.#createPosition(parent, name);
     const candidateIds = [
-      this.#findHolder(position)?.id,
+      this.#findHolder(position, excludedId)?.id,
       this.replicaNodes.replica.findChild(parent, name)?.id,
-    ];
+    ].filter((id) => id !== excludedId);
     return candidateIds.map((id) => id && this.findNode(id)).find((child) => isAt(child, position));
   }
 
@@ -136,7 +136,7 @@ export class Overlay {
     const previous = node.position;
     const position = this.#createPosition(parent, name);
     if (name !== "") {
-      const holder = { id: node.id, hidden: this.#findHolder(position) };
+      const holder = { id: node.id, hidden: this.#findHolder(position, node.id) };
       this.#putEntry(this.#holdersByPosition, getPositionKey(position), holder);
     }
     node.position = position;
@@ -195,9 +195,12 @@ export class Overlay {
   }
 
   /** Returns the last holder that is still at `position`. */
-  #findHolder(position: Position): Holder | undefined {
+  #findHolder(position: Position, excludedId: NodeId | undefined): Holder | undefined {
     let holder = this.#holdersByPosition.get(getPositionKey(position));
-    while (holder && !isAt(this.#changedNodes.get(holder.id), position)) {
+    while (
+      holder &&
+      (holder.id === excludedId || !isAt(this.#changedNodes.get(holder.id), position))
+    ) {
       holder = holder.hidden;
     }
     return holder;

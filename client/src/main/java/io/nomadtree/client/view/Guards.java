@@ -150,8 +150,7 @@ final class Guards {
   }
 
   private void checkNameFree(NodeId parent, String name, @Nullable NodeId allowedHolder) {
-    ViewNode holder = name.isEmpty() ? null : overlay.findChild(parent, name);
-    if (holder != null && !holder.id.equals(allowedHolder)) {
+    if (!name.isEmpty() && overlay.findOtherChild(parent, name, allowedHolder) != null) {
       throw new GuardException(
           GuardFailure.NAME_TAKEN,
           "node " + parent + " already has a child named \"" + name + "\"");

@@ -94,12 +94,20 @@ final class Overlay {
 
   /** Returns the child of a parent that has not ended. A local child hides a downloaded one. */
   @Nullable ViewNode findChild(NodeId parent, String name) {
+    return findOtherChild(parent, name, null);
+  }
+
+  /** Like {@link #findChild}, but it also finds a child that {@code excludedId} hides. */
+  @Nullable ViewNode findOtherChild(NodeId parent, String name, @Nullable NodeId excludedId) {
     Position position = createPosition(parent, name);
-    Holder holder = findHolder(position);
+    Holder holder = findHolder(position, excludedId);
     ViewNode child = holder == null ? null : changedNodes.get(holder.id);
     if (child == null && position.parentIncarnation() == ViewNode.BASE_INCARNATION) {
       ViewNode stored = replica.findChild(parent, name);
-      child = stored == null ? null : changedNodes.getOrDefault(stored.id, stored);
+      child =
+          stored == null || stored.id.equals(excludedId)
+              ? null
+              : changedNodes.getOrDefault(stored.id, stored);
     }
     return isAt(child, position) ? child : null;
   }
@@ -166,7 +174,7 @@ final class Overlay {
     Position previous = node.position;
     Position position = createPosition(parent, name);
     if (!name.isEmpty()) {
-      putEntry(holdersByPosition, position, new Holder(node.id, findHolder(position)));
+      putEntry(holdersByPosition, position, new Holder(node.id, findHolder(position, node.id)));
     }
     node.position = position;
     undoLog.add(() -> node.position = previous);
@@ -217,10 +225,11 @@ final class Overlay {
         parent, changed == null ? ViewNode.BASE_INCARNATION : changed.incarnation, name);
   }
 
-  /** Returns the last holder that is still at {@code position}, or null. */
-  private @Nullable Holder findHolder(Position position) {
+  /** Returns the last other holder that is still at {@code position}, or null. */
+  private @Nullable Holder findHolder(Position position, @Nullable NodeId excludedId) {
     Holder holder = holdersByPosition.get(position);
-    while (holder != null && !isAt(changedNodes.get(holder.id), position)) {
+    while (holder != null
+        && (holder.id.equals(excludedId) || !isAt(changedNodes.get(holder.id), position))) {
       holder = holder.hidden;
     }
     return holder;

@@ -1,5 +1,7 @@
 package io.nomadtree.simulator.deterministic;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
@@ -48,6 +50,16 @@ class OrderCauseScriptTest extends ScriptedTestBase {
               tx.insert(NodeId.ROOT, "west", Map.of());
             }),
         ErrorCode.GUARD_FALSE_AT_BASE);
+  }
+
+  @Test
+  void sdkRejectsAnEnsureOfANameWhoseHolderAPendingEnsureHides() {
+    TransactionId insert = commit(office, tx -> tx.insert(acme, "totals", Map.of()));
+    TransactionId first = queueDuringSync(tx -> tx.ensure(acme, "totals"));
+
+    assertThatThrownBy(() -> queue(tx -> tx.ensure(acme, "totals")))
+        .hasMessageContaining("already has a child named \"totals\"");
+    assertRefused(first, GuardFailure.NAME_TAKEN, insert);
   }
 
   private void renameAndRestore(NodeId node, String name) {
