@@ -63,8 +63,13 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         failed.guard == GuardFailure.NODE_ENDED || failed.guard == GuardFailure.NODE_MISSING;
     Set<Fact> changedFacts = needsLiveNode ? Set.of() : new HashSet<>(failed.facts);
     Set<Fact> facts = new LinkedHashSet<>(failed.facts);
+    List<NodeId> nodes = new ArrayList<>(involvedNodes);
+    if (failed.guard == GuardFailure.NAME_TAKEN) {
+      // The first fact is the holder's. A rename does not name the parent.
+      nodes.add(tree.getHeader(failed.facts.getFirst().node()).parent());
+    }
     MissingFact.forEach(
-        involvedNodes,
+        nodes,
         node -> history.listEnsuredPath(node).forEach(step -> facts.add(Fact.ofExistence(step))));
 
     Set<Fact> expectedFacts = new LinkedHashSet<>();

@@ -62,6 +62,17 @@ class OrderCauseScriptTest extends ScriptedTestBase {
     assertRefused(first, GuardFailure.NAME_TAKEN, insert);
   }
 
+  @Test
+  void renameDependsOnTheFailedDeleteThatHidTheHolderOfTheName() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.insert(orders, "4711", Map.of()));
+    TransactionId delete = queueRefused(tx -> tx.delete(orders));
+
+    assertDepends(
+        queue(tx -> tx.rename(tx.insert(tx.ensure(acme, "orders"), "draft", Map.of()), "4711")),
+        delete);
+  }
+
   private void renameAndRestore(NodeId node, String name) {
     commit(office, tx -> tx.rename(node, "temporary"));
     commit(office, tx -> tx.rename(node, name));
