@@ -67,7 +67,12 @@ final class CauseSearch {
         node.listEnsuredPath().forEach(step -> facts.add(Fact.ofExistence(step.getId())));
       }
     }
-    evaluation.getPassedNodes().stream()
+    List<ModelNode> otherNodes = new ArrayList<>(evaluation.getPassedNodes());
+    if (failure.kind() == GuardFailure.NAME_TAKEN) {
+      ModelNode holder = tree.getNode(failure.facts().iterator().next().nodeId());
+      otherNodes.add(Objects.requireNonNull(holder.getParent()));
+    }
+    otherNodes.stream()
         .flatMap(node -> node.listEnsuredPath().stream())
         .forEach(node -> facts.add(Fact.ofExistence(node.getId())));
   }
