@@ -78,24 +78,37 @@ final class BackupOperator {
     BackupRequest.Builder settings =
         BackupRequest.newBuilder()
             .setReadPage(ReadBackupPage.newBuilder().setSection(BackupSection.SETTINGS));
-    addPage(runStep(settings).getFirst(), pages);
+    BackupResponse response = runStep(settings).getFirst();
+    assertThat(response.getNextPosition()).isEmpty();
+    addPage(response, pages);
     return new Backup(timestamp, horizon, new Epochs(state), pages);
   }
 
   private static void addPage(BackupResponse response, List<BackupPage> pages) {
-    assertThat(response.getNextPosition()).isEmpty();
     if (!response.getPage().isEmpty()) {
       pages.add(
           Messages.parse(BackupPage.parser(), Zstd.decompress(response.getPage().toByteArray())));
     }
   }
 
-  /** Returns the highest horizon. Each shard's section fits in one page. */
   private long readSection(ReadBackupPage.Builder request, List<BackupPage> pages) {
+    return readPages(request.build(), 0, -1, pages);
+  }
+
+  /** Reads a key range from the position of {@code request}, and returns the highest horizon. */
+  private long readPages(
+      ReadBackupPage request, long firstKey, long lastKey, List<BackupPage> pages) {
     long horizon = 0;
-    for (BackupResponse response : runStep(BackupRequest.newBuilder().setReadPage(request))) {
+    long startKey = firstKey;
+    for (BackupResponse response :
+        runStep(BackupRequest.newBuilder().setReadPage(request), firstKey, lastKey)) {
       addPage(response, pages);
       horizon = Math.max(horizon, response.getHorizon());
+      if (!response.getNextPosition().isEmpty()) {
+        ReadBackupPage next = request.toBuilder().setPosition(response.getNextPosition()).build();
+        horizon = Math.max(horizon, readPages(next, startKey, response.getLastKey(), pages));
+      }
+      startKey = response.getLastKey() + 1;
     }
     return horizon;
   }
@@ -141,15 +154,19 @@ final class BackupOperator {
 
   /** Runs {@code action} on all keys. */
   private List<BackupResponse> runStep(BackupRequest.Builder action) {
+    return runStep(action, 0, -1);
+  }
+
+  private List<BackupResponse> runStep(BackupRequest.Builder action, long firstKey, long lastKey) {
     List<BackupResponse> responses = new ArrayList<>();
     do {
       BackupRequest request =
           action
-              .setFirstKey(responses.isEmpty() ? 0 : responses.getLast().getLastKey() + 1)
-              .setLastKey(-1)
+              .setFirstKey(responses.isEmpty() ? firstKey : responses.getLast().getLastKey() + 1)
+              .setLastKey(lastKey)
               .build();
       responses.add(call(node -> node.runBackupStep(SimulatedCluster.OPERATOR, request)));
-    } while (responses.getLast().getLastKey() != -1);
+    } while (responses.getLast().getLastKey() != lastKey);
     return responses;
   }
 
