@@ -100,7 +100,9 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
     MissingFact.forEach(
         facts,
         fact -> {
-          if (!isWrittenByChain(fact, 0)) {
+          // An earlier interval of a reopened ID holds nothing, and no pin covers its history.
+          long creation = tree.getHeader(fact.node()).creator().timestamp();
+          if (!isWrittenByChain(fact, creation - 1)) {
             String problem = "a withdrawn grant does not cover others' data in node " + fact.node();
             throw chain.hasLostView()
                 ? Failure.createBaseLost(GuardFailure.GUARD_FAILURE_UNSPECIFIED, problem)

@@ -6,8 +6,10 @@ import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +132,21 @@ class RetentionScriptTest extends ScriptedTestBase {
     restoreBackup(backup);
 
     assertCommitted(draft);
+  }
+
+  @Test
+  void withdrawnGrantCoversAnEditOfAReopenedNodeWhoseMergeIsPruned() {
+    restrictRepToWest();
+    commit(rep, tx -> tx.set(tx.ensure(acme, "totals"), "count", 1));
+    commit(rep, tx -> tx.merge(NodeId.ofEnsured(acme, "totals"), contact));
+    for (int i = 0; i < 16; i++) {
+      runWhileOfficeWorks(5);
+      sync(rep);
+    }
+    TransactionId edit = queue(tx -> tx.set(tx.ensure(acme, "totals"), "count", 2));
+    rep.setPrincipal(new Principal("west-rep", false, List.of(), List.of("/east"), List.of()));
+
+    assertCommitted(edit);
   }
 
   @Override
