@@ -11,7 +11,8 @@ type Step = JsonObject & { device: Role; reply?: JsonObject };
 
 const DIRECTORY = new URL("../../../../conformance/", import.meta.url);
 const SETUP_FILE = "setup.json";
-const HASHES_FILE = "hashes.json";
+/** These have no steps, and tests of their own. */
+const OTHER_FILES = ["hashes.json", "queries.json"];
 
 function readFile(name: string): unknown {
   return parse(readFileSync(new URL(name, DIRECTORY), "utf8"));
@@ -83,7 +84,7 @@ describe.each([
   }
 
   const fileNames = readdirSync(DIRECTORY).filter(
-    (name) => ![SETUP_FILE, HASHES_FILE].includes(name),
+    (name) => ![SETUP_FILE, ...OTHER_FILES].includes(name),
   );
   describe.each(fileNames)("%s", (fileName) => {
     test.each(Object.entries(readFile(fileName) as Record<string, Step[]>))(
