@@ -2,61 +2,67 @@ import type { NodeId } from "../model/ids.js";
 import type { Replica } from "../store/replica.js";
 import type { EncodedNode } from "../wire/encoded-node.js";
 import { FieldSelector } from "../wire/field-selector.js";
-import { comparePositions, createEntry, type IndexEntry } from "./child-query.js";
+import { ChildIndex, createEntry, getEntryId, type IndexEntry } from "./child-index.js";
 
 /** Fewer children are sorted for each query. */
 const MIN_INDEXED_CHILD_COUNT = 256;
 const MAX_INDEX_COUNT = 16;
 
-interface ChildIndex {
+interface Registration {
   readonly parent: NodeId;
   readonly selector: FieldSelector;
-  entries: IndexEntry[];
+  index: ChildIndex;
 }
 
-/** The sorted children of a replica's large nodes. The first query that needs an index builds it. */
+/** The indexes of a replica's large nodes. The first query that needs one builds it. */
 export class ChildIndexes {
   /** The least recently used comes first. */
-  readonly #indexes = new Map<string, ChildIndex>();
+  readonly #registrations = new Map<string, Registration>();
 
   constructor(private readonly replica: Replica) {}
 
   /** @param fields as from `listIndexFields` */
-  getEntries(parent: NodeId, fields: readonly string[]): readonly IndexEntry[] {
+  getIndex(parent: NodeId, fields: readonly string[]): ChildIndex {
     const name = parent + JSON.stringify(fields);
-    const index = this.#indexes.get(name) ?? this.#buildIndex(parent, new FieldSelector(fields));
-    this.#indexes.delete(name);
+    const known = this.#registrations.get(name);
+    const selector = known?.selector ?? new FieldSelector(fields);
+    const index = known?.index ?? this.#buildIndex(parent, selector);
+    this.#registrations.delete(name);
     if (index.entries.length >= MIN_INDEXED_CHILD_COUNT) {
-      this.#indexes.set(name, index);
-      for (const obsoleteName of [...this.#indexes.keys()].slice(0, -MAX_INDEX_COUNT)) {
-        this.#indexes.delete(obsoleteName);
+      this.#registrations.set(name, { parent, selector, index });
+      for (const obsoleteName of [...this.#registrations.keys()].slice(0, -MAX_INDEX_COUNT)) {
+        this.#registrations.delete(obsoleteName);
       }
     }
-    return index.entries;
+    return index;
   }
 
   /** @param changedIds the nodes that a download changed, and their former and new parents */
   update(changedIds: ReadonlySet<NodeId> | "all"): void {
-    for (const [name, index] of this.#indexes) {
+    for (const registration of this.#registrations.values()) {
+      const { parent, selector, index } = registration;
       if (changedIds === "all") {
-        this.#indexes.set(name, this.#buildIndex(index.parent, index.selector));
-      } else if (changedIds.has(index.parent)) {
-        index.entries = index.entries.filter(({ id }) => !changedIds.has(id));
-        for (const id of changedIds) {
-          const node = this.replica.findNode(id);
-          if (node?.parent === index.parent) {
-            index.entries.push(toEntry(node, index.selector));
-          }
+        registration.index = this.#buildIndex(parent, selector);
+      } else if (changedIds.has(parent)) {
+        const children = [...changedIds]
+          .flatMap((id) => this.replica.findNode(id) ?? [])
+          .filter((node) => node.parent === parent);
+        const entries = children.map((node) => toEntry(node, selector));
+        // Most downloads change only other fields, such as a price.
+        const isUnchanged =
+          this.replica.countChildren(parent) === index.entries.length &&
+          entries.every((entry) => index.hasEntry(entry));
+        if (!isUnchanged) {
+          const kept = index.entries.filter((entry) => !changedIds.has(getEntryId(entry)));
+          registration.index = new ChildIndex(kept.concat(entries));
         }
-        // The engine's merge sort takes linear time for the part that is still in order.
-        index.entries.sort(comparePositions);
       }
     }
   }
 
   #buildIndex(parent: NodeId, selector: FieldSelector): ChildIndex {
-    const entries = Array.from(this.replica.getChildren(parent), (node) => toEntry(node, selector));
-    return { parent, selector, entries: entries.sort(comparePositions) };
+    const children = this.replica.getChildren(parent);
+    return new ChildIndex(Array.from(children, (node) => toEntry(node, selector)));
   }
 }
 

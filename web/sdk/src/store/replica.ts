@@ -40,6 +40,10 @@ export class Replica {
     return this.#childrenByParent.get(parent)?.values() ?? [];
   }
 
+  countChildren(parent: NodeId): number {
+    return this.#childrenByParent.get(parent)?.size ?? 0;
+  }
+
   listNodes(): EncodedNode[] {
     return [...this.#nodes.values()].filter((node) => node !== undefined);
   }

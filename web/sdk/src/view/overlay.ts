@@ -1,13 +1,8 @@
 import type { NodeId, Timestamp } from "../model/ids.js";
 import type { Scope } from "../model/scope.js";
 import type { Value } from "../model/values.js";
-import {
-  createEntry,
-  listIndexFields,
-  NODE_NAME,
-  selectPage,
-  type ChildQuery,
-} from "../query/child-query.js";
+import { ChildIndex, createEntry } from "../query/child-index.js";
+import { listIndexFields, NODE_NAME, selectPage, type ChildQuery } from "../query/child-query.js";
 import type { ReplicaNodes } from "./replica-nodes.js";
 import { BASE_INCARNATION, getName, type Position, type ViewNode } from "./view-node.js";
 
@@ -111,9 +106,9 @@ export class Overlay {
     }
     const stored =
       position.parentIncarnation === BASE_INCARNATION
-        ? this.replicaNodes.replica.indexes.getEntries(parent, fields)
-        : [];
-    return selectPage(query, stored, local, (id) => this.#changedNodes.has(id));
+        ? this.replicaNodes.replica.indexes.getIndex(parent, fields)
+        : new ChildIndex([]);
+    return selectPage(query, stored, new ChildIndex(local), (id) => this.#changedNodes.has(id));
   }
 
   /**

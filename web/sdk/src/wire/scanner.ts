@@ -3,6 +3,8 @@ import type { NodeId } from "../model/ids.js";
 import { decodeUtf8 } from "./text-encoding.js";
 import { decodeNodeId } from "./value-codec.js";
 
+const CODES_BY_LENGTH = Array.from({ length: 100 }, (_, length) => Array.from({ length }, () => 0));
+
 /** Returns the tag of a length-delimited field. */
 export function toTag(field: { number: number }): number {
   return (field.number << 3) | WireType.LengthDelimited;
@@ -19,8 +21,17 @@ export class Scanner extends BinaryReader {
     return decodeNodeId(this.chunk, start, this.pos);
   }
 
+  /** Chromium's `TextDecoder` takes a microsecond for each call, so short ASCII text avoids it. */
   readText(): string {
-    return decodeUtf8(this.bytes());
+    const start = this.skipBytes();
+    const codes = CODES_BY_LENGTH[this.pos - start];
+    let allBits = 0;
+    for (let index = 0; codes && index < codes.length; index++) {
+      allBits |= codes[index] = this.chunk[start + index] ?? 0;
+    }
+    return codes && allBits < 0x80
+      ? String.fromCharCode(...codes)
+      : decodeUtf8(this.chunk.subarray(start, this.pos));
   }
 
   skipField(tag: number): void {

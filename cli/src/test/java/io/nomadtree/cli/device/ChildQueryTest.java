@@ -82,9 +82,14 @@ final class ChildQueryTest extends ClusterTestBase {
       }
       sync(tablet);
       sync(writer);
-      // Over 1,000 changes replace the stored snapshot.
       int changeCount = round == 5 || round == 7 ? 1200 : 20;
       commitChanges(tx -> changeProducts(tx, changeCount));
+      // These change no entry of the index by name.
+      commitChanges(
+          tx ->
+              tx.snapshot().getChildren(products).stream()
+                  .limit(changeCount)
+                  .forEach(node -> tx.add(node.id(), "price", 1)));
       if (round == 8) {
         tablet.resetCache();
         sync(tablet);

@@ -8,6 +8,7 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Value;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,13 +18,16 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** The children of one node, sorted by a field. Internal to the SDK; immutable. */
+/**
+ * The children of one node, sorted by a field. It packs them into two strings, which load and are
+ * searched many times faster than an object for each child. Internal to the SDK; immutable.
+ */
 public final class ChildIndex {
   /**
-   * One child. Neither string has a line feed.
+   * One child.
    *
    * @param position the sort key, U+0000 and the node ID, which is also a page's cursor
-   * @param text the folded search fields
+   * @param text the folded search fields, each followed by a space
    */
   public record Entry(String position, String text) {
     /** {@code fields} are those of {@link ChildQuery#listIndexFields}. */
@@ -31,134 +35,130 @@ public final class ChildIndex {
         NodeId id, String name, Function<String, Value> getValue, List<String> fields) {
       Function<String, Value> read =
           field -> field.equals(ChildQuery.NODE_NAME) ? Values.ofText(name) : getValue.apply(field);
-      List<String> texts = new ArrayList<>();
-      fields.stream().skip(1).forEach(field -> texts.add(SortKeys.toSearchText(read.apply(field))));
-      return new Entry(
-          SortKeys.toSortKey(read.apply(fields.get(0))) + '\0' + id, String.join(" ", texts));
-    }
-
-    private String getIdText() {
-      return position.substring(position.lastIndexOf('\0') + 1);
+      StringBuilder text = new StringBuilder();
+      for (String field : fields.subList(1, fields.size())) {
+        text.append(SortKeys.toSearchText(read.apply(field))).append(' ');
+      }
+      return new Entry(SortKeys.toSortKey(read.apply(fields.get(0))) + '\0' + id, text.toString());
     }
   }
 
-  public static final ChildIndex EMPTY = new ChildIndex(new ArrayList<>());
+  public static final ChildIndex EMPTY = of(new ArrayList<>());
 
-  private static final Comparator<Entry> ORDER = Comparator.comparing(Entry::position);
+  private final PackedStrings positions;
+  private final PackedStrings texts;
 
-  private final List<Entry> entries;
+  private ChildIndex(PackedStrings positions, PackedStrings texts) {
+    this.positions = positions;
+    this.texts = texts;
+  }
 
-  private ChildIndex(List<Entry> entries) {
-    this.entries = entries;
+  /** Sorts {@code entries}, in linear time for a part that is in order. */
+  public static ChildIndex of(List<Entry> entries) {
+    entries.sort(Comparator.comparing(Entry::position));
+    return new ChildIndex(
+        PackedStrings.pack(entries, Entry::position), PackedStrings.pack(entries, Entry::text));
   }
 
   public static ChildIndex build(List<Node> children, List<String> fields) {
-    return EMPTY.replace(Collections.emptyList(), children, fields);
+    return of(createEntries(children, fields));
   }
 
   /** Reads the result of {@link #serialize}. */
   public static ChildIndex parse(byte[] bytes) {
-    String lines = new String(bytes, UTF_8);
-    List<Entry> entries = new ArrayList<>();
-    for (int start = 0; start < lines.length(); ) {
-      int middle = lines.indexOf('\n', start);
-      int end = lines.indexOf('\n', middle + 1);
-      entries.add(new Entry(lines.substring(start, middle), lines.substring(middle + 1, end)));
-      start = end + 1;
-    }
-    return new ChildIndex(entries);
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    return new ChildIndex(PackedStrings.read(input), PackedStrings.read(input));
   }
 
   public byte[] serialize() {
-    StringBuilder lines = new StringBuilder();
-    for (Entry entry : entries) {
-      lines.append(entry.position).append('\n').append(entry.text).append('\n');
-    }
-    return lines.toString().getBytes(UTF_8);
+    return positions.serialize().concat(texts.serialize()).toByteArray();
   }
 
   public int getEntryCount() {
-    return entries.size();
+    return positions.getCount();
   }
 
   /** Returns the index without the entries of {@code removedIds}, and then with {@code added}. */
   public ChildIndex replace(List<NodeId> removedIds, List<Node> added, List<String> fields) {
     Set<String> removed = new HashSet<>();
     removedIds.forEach(id -> removed.add(id.toString()));
-    List<Entry> result = new ArrayList<>(entries);
-    result.removeIf(entry -> removed.contains(entry.getIdText()));
-    for (Node node : added) {
-      result.add(
-          Entry.of(NodeId.of(node.getId()), node.getName(), name -> getValue(node, name), fields));
+    List<Entry> entries = createEntries(added, fields);
+    // Most downloads change only other fields, such as a price.
+    if (entries.size() == removed.size() && entries.stream().allMatch(this::hasEntry)) {
+      return this;
     }
-    // The merge sort takes linear time for the part that is still in order.
-    result.sort(ORDER);
-    return new ChildIndex(result);
+    for (int i = 0; i < getEntryCount(); i++) {
+      String position = positions.get(i);
+      if (!removed.contains(getIdText(position))) {
+        entries.add(new Entry(position, texts.get(i)));
+      }
+    }
+    return of(entries);
   }
 
   /**
    * Returns one page of {@code query}.
    *
-   * @param local the entries of the children that local transactions changed. It sorts them
+   * @param local the children that local transactions changed
    * @param isChanged whether local transactions changed a node, so that its entry here is obsolete
    */
   public ChildPage selectPage(
       ChildQuery query,
-      List<Entry> local,
+      ChildIndex local,
       Predicate<NodeId> isChanged,
       Function<NodeId, TreeNode> loadNode) {
-    local.sort(ORDER);
-    List<Entry> matches = collectMatches(query, entries, isChanged);
-    matches.addAll(collectMatches(query, local, id -> false));
-    matches.sort(query.isDescending ? Collections.reverseOrder(ORDER) : ORDER);
+    List<String> matches = findMatches(query, isChanged);
+    matches.addAll(local.findMatches(query, id -> false));
+    matches.sort(query.isDescending ? Comparator.reverseOrder() : Comparator.naturalOrder());
     List<TreeNode> nodes = new ArrayList<>();
-    for (Entry entry : matches.subList(0, Math.min(query.limit, matches.size()))) {
-      nodes.add(loadNode.apply(NodeId.parse(entry.getIdText())));
+    for (String position : matches.subList(0, Math.min(query.limit, matches.size()))) {
+      nodes.add(loadNode.apply(NodeId.parse(getIdText(position))));
     }
-    return new ChildPage(
-        nodes, matches.size() > query.limit ? matches.get(query.limit - 1).position : null);
+    return new ChildPage(nodes, matches.size() > query.limit ? matches.get(query.limit - 1) : null);
   }
 
-  /** Returns the matches of one page, and one more if there is one. */
-  private static List<Entry> collectMatches(
-      ChildQuery query, List<Entry> sorted, Predicate<NodeId> isHidden) {
-    int start = 0;
-    int end = sorted.size();
-    String bound = query.minKey != null ? query.minKey : query.maxKey;
-    if (bound != null) {
-      // U+0001 follows the separator of each position with that key.
-      String nextType = String.valueOf((char) (bound.charAt(0) + 1));
-      start = countBelow(sorted, query.minKey != null ? query.minKey : bound.substring(0, 1));
-      end = countBelow(sorted, query.maxKey != null ? query.maxKey + '\1' : nextType);
-    }
-    if (query.cursor != null && query.isDescending) {
-      end = Math.min(end, countBelow(sorted, query.cursor));
-    } else if (query.cursor != null) {
-      start = Math.max(start, countBelow(sorted, query.cursor + '\0'));
-    }
-    String[] words = SortKeys.foldText(query.searchText).split(" ", -1);
-    List<Entry> matches = new ArrayList<>();
-    for (int i = start; i < end && matches.size() <= query.limit; i++) {
-      Entry entry = sorted.get(query.isDescending ? start + end - 1 - i : i);
-      if (containsAll(entry.text, words) && !isHidden.test(NodeId.parse(entry.getIdText()))) {
-        matches.add(entry);
+  /** Returns the positions of one page, and one more if there is one. */
+  private List<String> findMatches(ChildQuery query, Predicate<NodeId> isHidden) {
+    int start = positions.countBelow(query.getLowerBound());
+    int end = positions.countBelow(query.getUpperBound());
+    List<String> words = query.listWords();
+    List<String> matches = new ArrayList<>();
+    int index = query.isDescending ? end - 1 : start;
+    while (index >= start && index < end && matches.size() <= query.limit) {
+      // The words take turns to skip the entries that lack them, until all agree on one.
+      int next = index;
+      for (int i = 0; i < words.size() && next >= 0; i++) {
+        next = texts.findNext(words.get(i), next, query.isDescending);
       }
+      if (next == index) {
+        if (!isHidden.test(NodeId.parse(getIdText(positions.get(index))))) {
+          matches.add(positions.get(index));
+        }
+        next += query.isDescending ? -1 : 1;
+      }
+      index = next;
     }
     return matches;
   }
 
-  private static int countBelow(List<Entry> sorted, String position) {
-    int index = Collections.binarySearch(sorted, new Entry(position, ""), ORDER);
-    return index >= 0 ? index : -index - 1;
+  private boolean hasEntry(Entry entry) {
+    int index = positions.countBelow(entry.position);
+    return index < getEntryCount()
+        && entry.position.equals(positions.get(index))
+        && entry.text.equals(texts.get(index));
   }
 
-  private static boolean containsAll(String text, String[] words) {
-    for (String word : words) {
-      if (!text.contains(word)) {
-        return false;
-      }
+  private static String getIdText(String position) {
+    return position.substring(position.indexOf('\0') + 1);
+  }
+
+  private static List<Entry> createEntries(List<Node> nodes, List<String> fields) {
+    List<Entry> entries = new ArrayList<>();
+    for (Node node : nodes) {
+      entries.add(
+          Entry.of(NodeId.of(node.getId()), node.getName(), name -> getValue(node, name), fields));
     }
-    return true;
+    return entries;
   }
 
   private static Value getValue(Node node, String name) {

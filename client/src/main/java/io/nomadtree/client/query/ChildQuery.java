@@ -20,12 +20,12 @@ public final class ChildQuery {
 
   private final String sortField;
   private @Nullable List<String> searchFields;
-  String searchText = "";
+  private String searchText = "";
   boolean isDescending;
-  @Nullable String minKey;
-  @Nullable String maxKey;
+  private @Nullable String minKey;
+  private @Nullable String maxKey;
   int limit = DEFAULT_LIMIT;
-  @Nullable String cursor;
+  private @Nullable String cursor;
 
   private ChildQuery(String sortField) {
     this.sortField = sortField;
@@ -82,6 +82,26 @@ public final class ChildQuery {
     fields.add(sortField);
     fields.addAll(searchFields != null ? searchFields : Arrays.asList(sortField));
     return fields;
+  }
+
+  /** Returns the folded words of the search. */
+  List<String> listWords() {
+    List<String> words = new ArrayList<>(Arrays.asList(SortKeys.foldText(searchText).split(" ")));
+    words.removeIf(String::isEmpty);
+    return words;
+  }
+
+  /** Returns the inclusive bound on the positions of the page. */
+  String getLowerBound() {
+    String bound = minKey != null ? minKey : maxKey != null ? maxKey.substring(0, 1) : "";
+    return cursor != null && !isDescending && cursor.compareTo(bound) >= 0 ? cursor + '\0' : bound;
+  }
+
+  /** Returns the exclusive bound. U+0001 follows the separator of each position with a key. */
+  String getUpperBound() {
+    char nextType = minKey != null ? (char) (minKey.charAt(0) + 1) : '9';
+    String bound = maxKey != null ? maxKey + '\1' : String.valueOf(nextType);
+    return cursor != null && isDescending && cursor.compareTo(bound) < 0 ? cursor : bound;
   }
 
   private ChildQuery copyWith(Consumer<ChildQuery> change) {

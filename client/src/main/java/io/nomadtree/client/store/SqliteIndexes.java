@@ -20,8 +20,8 @@ final class SqliteIndexes {
 
   private static final int MAX_INDEX_COUNT = 16;
 
-  /** Above it, the snapshot is written again. Loading an index reads each changed child. */
-  private static final int MAX_CHANGE_COUNT = 1000;
+  /** Above it, even an unchanged snapshot is written again. Loading an index reads each changed child. */
+  private static final int MAX_CHANGE_COUNT = 500;
 
   private record Definition(NodeId parent, List<String> fields) {
     String formatName() {
@@ -118,7 +118,9 @@ final class SqliteIndexes {
       return loaded;
     }
     ChildIndex index = loaded.index.replace(changedIds, children, definition.fields);
-    return changes.size() > MAX_CHANGE_COUNT && tryWriteSnapshot(database, definition, index)
+    // Otherwise each start-up would have to pack the changed index again.
+    boolean isSnapshotDue = !index.equals(loaded.index) || changes.size() > MAX_CHANGE_COUNT;
+    return isSnapshotDue && tryWriteSnapshot(database, definition, index)
         ? new Loaded(index, 0, true)
         : new Loaded(index, changes.get(changes.size() - 1).row, true);
   }

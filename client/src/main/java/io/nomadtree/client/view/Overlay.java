@@ -149,7 +149,7 @@ final class Overlay {
             : ChildIndex.EMPTY;
     return stored.selectPage(
         query,
-        local,
+        ChildIndex.of(local),
         changedNodes::containsKey,
         id -> Objects.requireNonNull(findNode(id)).toTreeNode());
   }
