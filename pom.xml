@@ -20,6 +20,7 @@
     <module>protocol</module>
     <module>core</module>
     <module>client</module>
+    <module>android</module>
     <module>server</module>
     <module>simulator</module>
     <module>cli</module>
@@ -30,6 +31,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
+    <okhttp.version>5.5.1</okhttp.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.options>
   </properties>
 
@@ -131,7 +133,7 @@
       <dependency>
         <groupId>com.squareup.okhttp3</groupId>
         <artifactId>okhttp-jvm</artifactId>
-        <version>5.5.1</version>
+        <version>${okhttp.version}</version>
       </dependency>
       <dependency>
         <groupId>ch.qos.logback</groupId>

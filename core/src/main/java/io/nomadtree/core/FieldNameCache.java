@@ -28,7 +28,7 @@ final class FieldNameCache {
       if (encoded == null) {
         return null;
       }
-      if (Arrays.equals(encoded, 0, encoded.length, bytes, start, end)) {
+      if (ByteRanges.areEqual(encoded, 0, encoded.length, bytes, start, end)) {
         return names[slot];
       }
     }

@@ -5,7 +5,6 @@ import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Value;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +69,7 @@ public final class InsertedFields {
     }
 
     private boolean hasName(byte[] name) {
-      return Arrays.equals(input.bytes, nameStart, nameEnd, name, 0, name.length);
+      return ByteRanges.areEqual(input.bytes, nameStart, nameEnd, name, 0, name.length);
     }
   }
 

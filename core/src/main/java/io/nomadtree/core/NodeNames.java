@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Unicode normalization of the names and paths that callers supply. A new name is in NFC. The
@@ -63,7 +64,7 @@ public final class NodeNames {
                 .filter(exclusion -> TreePaths.startsWith(exclusion, path))
                 .map(TreePaths::format)
                 .distinct()
-                .toList();
+                .collect(Collectors.toList());
         expanded.add(
             subscription.toBuilder()
                 .setPath(TreePaths.format(path))

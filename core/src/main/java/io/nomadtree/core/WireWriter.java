@@ -147,7 +147,7 @@ public final class WireWriter {
 
   /** Returns whether the bytes written from {@code offset} on equal a part of {@code source}. */
   public boolean hasContent(int offset, byte[] source, int start, int length) {
-    return Arrays.equals(
+    return ByteRanges.areEqual(
         bytes, offset, Math.min(offset + length, position), source, start, start + length);
   }
 

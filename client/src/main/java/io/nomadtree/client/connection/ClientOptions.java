@@ -34,7 +34,7 @@ public record ClientOptions(
 
   /** Returns the current token without surrounding white space. */
   public String getToken() {
-    return tokens.get().strip();
+    return tokens.get().trim();
   }
 
   public ClientOptions withConnection(Connection newConnection) {

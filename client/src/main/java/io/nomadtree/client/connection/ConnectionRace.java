@@ -6,9 +6,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import okhttp3.EventListener;
@@ -28,12 +29,9 @@ final class ConnectionRace extends EventListener {
   private static final long HANDSHAKE_DELAY_MILLIS = 500;
 
   private static final Executor PROBE_POOL =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "nomadtree-connect");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newCachedThreadPool(ConnectionRace::createThread);
+  private static final ScheduledExecutorService TIMER =
+      Executors.newSingleThreadScheduledExecutor(ConnectionRace::createThread);
 
   private enum Stage {
     IDLE,
@@ -99,8 +97,9 @@ final class ConnectionRace extends EventListener {
       stage = next;
       long delayMillis =
           Math.max(MIN_DELAY_MILLIS, Math.min(2 * roundTripMillis.get(), MAX_DELAY_MILLIS));
-      CompletableFuture.delayedExecutor(delayMillis + extraDelayMillis, MILLISECONDS, Runnable::run)
-          .execute(() -> startProbeIfLate(next, call));
+      ScheduledFuture<?> unused =
+          TIMER.schedule(
+              () -> startProbeIfLate(next, call), delayMillis + extraDelayMillis, MILLISECONDS);
     }
   }
 
@@ -129,5 +128,11 @@ final class ConnectionRace extends EventListener {
       stage = Stage.LOST;
     }
     call.cancel();
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task, "nomadtree-connect");
+    thread.setDaemon(true);
+    return thread;
   }
 }

@@ -1,0 +1,199 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.nomadtree</groupId>
+    <artifactId>nomadtree-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>nomadtree-android</artifactId>
+  <description>The classes of the Java SDK, with native libraries and dependencies for Android</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <!-- Both are older than the server's, whose versions have no published Android build. -->
+    <android.sqlite.version>3.53.4.0</android.sqlite.version>
+    <android.zstd.version>1.5.7-6</android.zstd.version>
+  </properties>
+
+  <dependencies>
+    <!-- The jar has their classes, so an app does not get them or their desktop dependencies. -->
+    <dependency>
+      <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-protocol</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-core</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-client</artifactId>
+      <scope>provided</scope>
+    </dependency>
+
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <!-- Gradle resolves it to okhttp-android. -->
+    <dependency>
+      <groupId>com.squareup.okhttp3</groupId>
+      <artifactId>okhttp</artifactId>
+      <version>${okhttp.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.squareup.okio</groupId>
+      <artifactId>okio</artifactId>
+      <version>3.18.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
+      <version>${android.sqlite.version}</version>
+      <classifier>without-natives</classifier>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>${android.zstd.version}</version>
+      <type>aar</type>
+    </dependency>
+
+    <!-- The desktop builds of the same versions, for the tests. -->
+    <dependency>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
+      <version>${android.sqlite.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>${android.zstd.version}</version>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${project.build.outputDirectory}</outputDirectory>
+          <overWriteReleases>true</overWriteReleases>
+        </configuration>
+        <executions>
+          <execution>
+            <id>unpack-sdk</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>io.nomadtree</includeGroupIds>
+              <includes>**/*.class</includes>
+              <!-- This module has its own versions of these. -->
+              <excludes>io/nomadtree/core/BigEndian.class,io/nomadtree/core/ByteRanges.class</excludes>
+            </configuration>
+          </execution>
+          <!-- The Android Gradle plugin copies lib/ABI/*.so from a jar into the app. -->
+          <execution>
+            <id>unpack-sqlite</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.xerial</groupId>
+                  <artifactId>sqlite-jdbc</artifactId>
+                  <version>${android.sqlite.version}</version>
+                  <classifier>natives-android</classifier>
+                  <includes>**/*.so</includes>
+                  <fileMappers>
+                    <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                      <pattern>^org/sqlite/native/Linux-Android/</pattern>
+                      <replacement>lib/</replacement>
+                    </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                    <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                      <pattern>/arm/</pattern>
+                      <replacement>/armeabi-v7a/</replacement>
+                    </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                    <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                      <pattern>/aarch64/</pattern>
+                      <replacement>/arm64-v8a/</replacement>
+                    </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  </fileMappers>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>animal-sniffer-maven-plugin</artifactId>
+        <version>1.28</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>check</goal>
+            </goals>
+            <configuration>
+              <!-- Android 8's API, and the methods that every app's build adds to it. -->
+              <signature>
+                <groupId>com.toasttab.android</groupId>
+                <artifactId>gummy-bears-api-26</artifactId>
+                <version>0.12.0</version>
+              </signature>
+              <!-- The Android Gradle plugin rewrites records. -->
+              <ignores>java.lang.Record</ignores>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+        </configuration>
+        <executions>
+          <execution>
+            <id>native-libraries</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <systemPropertyVariables>
+                <zstdArchive>${settings.localRepository}/com/github/luben/zstd-jni/${android.zstd.version}/zstd-jni-${android.zstd.version}.aar</zstdArchive>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+          <!-- Runs the SDK's own tests on the jar, with the versions of its dependencies. -->
+          <execution>
+            <id>sdk-tests</id>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+            <configuration>
+              <testClassesDirectory>${project.basedir}/../client/target/test-classes</testClassesDirectory>
+              <includes>**/*Test.java</includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
