@@ -56,3 +56,40 @@ pauses, but needed 15% more CPU at 500 syncs/s than the tuned G1, and had no bet
 - About 180 CPU seconds and 300 MB of scratch files at each start. On 12 cores that three nodes share, it takes 30 s.
 - Nodes on one machine compete: a restarted node warms up on the cores that the others need for a storm.
 - Local clusters have it off, because most of them live for seconds.
+
+## Starting without a warm-up
+
+The goal was 80% of the speed within 10 s, after which the scratch nodes could be deleted, and the full rate
+within 5 s of a restart into a backlog. **Both are missed, and the warm-up stays.**
+
+`bench/run-nomadtree` with `restart=true,interval=5,connections=96` kills three nodes on six cores, so each JVM has two, and starts them under a
+warm client. Warm nodes gave about 600 syncs/s. These runs were on the old data path, one after the other, and
+the two runs of the default show the machine's drift. The cache was trained by the warm-up, which took 64 s and gave 90 MB.
+
+| Option | Syncs/s in the 5 s up to 5, 10, ... 40 s |
+|---|---|
+| Default | 0, 45, 151, 208, 274, 314, 419, 626 |
+| Default, 25 minutes later | 0, 37, 133, 202, 244, 270, 334, 457 |
+| AOT cache with classes and method profiles | 0, 81, 157, 212, 269, 365, 372, 551 |
+| … with a pre-touched heap | 0, 68, 122, 199, 300, 349, 365, 558 |
+| … with `AOTCompileEagerly` instead | 0, 9, 41, 66, 99, 112, 146, 175 |
+| … with C1 only instead | 27, 262, 254, 250, 258, 268, 311, 320 |
+| C1 only | 0, 217, 322, 296, 338, 385, 420, 398 |
+| A pre-touched heap | 0, 40, 144, 203, 261, 337, 408, 516 |
+| 12 compiler threads from the start | 0, 0, 71, 169, 249, 303, 370, 458 |
+| Tier 4 thresholds at 30% | 0, 54, 140, 176, 228, 250, 324, 369 |
+| Tier 3 and tier 4 thresholds at 3 to 7 times | 0, 54, 150, 194, 248, 258, 295, 362 |
+| `Tier3DelayOn=1`, so that C1 profiles less while C2 is busy | 0, 34, 119, 168, 206, 242, 251, 336 |
+| Half the inlining again, in both compilers | 0, 17, 119, 193, 251, 253, 325, 365 |
+| C2 without escape analysis and most loop optimizations | 0, 26, 109, 145, 194, 262, 269, 332 |
+
+The arithmetic shows why no option can work. C1's code reaches two thirds of the speed, so 80% needs C2. In the first 20 s
+of syncs, C2 had 32% of the samples and C1 9%, and a JVM used about 70 CPU seconds before it reached 80%. On four cores, 10 s are 40
+CPU seconds. JDK 25's cache holds profiles but no compiled methods, so it saves the loading of classes, about a second,
+and none of the compilation. That second is not worth a training run for each build and JDK, so the nodes have no cache.
+
+C1 alone serves twice as much in the first 20 s, and a third less for ever. A running JVM cannot switch from it to both
+compilers. Measure again when a JDK's cache holds compiled code.
+
+**Wrong guesses:** that replayed profiles would let C2 start at once and end sooner, and that more compiler threads would
+shorten the ramp. They only delayed the first sync.
