@@ -10,7 +10,7 @@ import io.nomadtree.simulator.checker.DeviceRecorder;
 import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Records each upload before it is sent, and each verdict when it arrives. */
+/** Records each upload before it is sent, and each verdict and epoch when it arrives. */
 record RecordingConnection(Connection connection, DeviceRecorder recorder) implements Connection {
   @Override
   public void sync(Call call, SyncRequest request, Consumer<SyncFrame> frameConsumer)
@@ -22,6 +22,8 @@ record RecordingConnection(Connection connection, DeviceRecorder recorder) imple
         frame -> {
           if (frame.hasVerdicts()) {
             recorder.recordVerdicts(frame.getVerdicts());
+          } else if (frame.getEnd().getWatermark() != 0 && !request.getSkipDownload()) {
+            recorder.recordEpoch(frame.getEnd());
           }
           frameConsumer.accept(frame);
         });
