@@ -1,5 +1,8 @@
 package io.nomadtree.cli.backup;
 
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.BackupPage;
 import io.nomadtree.server.proto.BackupRecord;
@@ -7,9 +10,11 @@ import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.storage.Messages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -72,15 +77,22 @@ final class BackupLoader {
         .build();
   }
 
-  private void sendPage(BackupPage page) {
-    page.getRecordsList().stream()
-        .collect(Collectors.groupingBy(this::getRange))
-        .forEach(
-            (range, records) ->
-                client.callAllShards(
-                    range,
-                    BackupRequest.newBuilder()
-                        .setRestorePage(BackupPage.newBuilder().addAllRecords(records))));
+  /** A page for one shard goes as it is, because compression is most of this command's work. */
+  private void sendPage(ByteString compressedPage) {
+    Map<KeyRange, List<BackupRecord>> recordsByRange =
+        Messages.parse(BackupPage.parser(), Zstd.decompress(compressedPage.toByteArray()))
+            .getRecordsList()
+            .stream()
+            .collect(Collectors.groupingBy(this::getRange));
+    recordsByRange.forEach(
+        (range, records) -> {
+          ByteString part =
+              recordsByRange.size() == 1
+                  ? compressedPage
+                  : Chunks.compress(
+                      BackupPage.newBuilder().addAllRecords(records).build().toByteArray());
+          client.callAllShards(range, BackupRequest.newBuilder().setRestorePage(part));
+        });
   }
 
   private KeyRange getRange(BackupRecord record) {

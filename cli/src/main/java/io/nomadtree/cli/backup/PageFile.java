@@ -1,12 +1,10 @@
 package io.nomadtree.cli.backup;
 
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.server.proto.BackupPage;
-import io.nomadtree.server.storage.Messages;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,15 +64,17 @@ record PageFile(String name, long byteCount, String sha256) {
     readVerified(directory, input -> input.transferTo(OutputStream.nullOutputStream()));
   }
 
-  /** Passes each page to {@code consumer}, and then throws as {@link #verifyContent} does. */
-  void readPages(Path directory, Consumer<BackupPage> consumer) throws IOException {
+  /**
+   * Passes each compressed page to {@code consumer}, and then throws as {@link #verifyContent}
+   * does.
+   */
+  void readPages(Path directory, Consumer<ByteString> consumer) throws IOException {
     readVerified(
         directory,
         input -> {
           CodedInputStream pages = CodedInputStream.newInstance(input);
           while (!pages.isAtEnd()) {
-            consumer.accept(
-                Messages.parse(BackupPage.parser(), Zstd.decompress(pages.readByteArray())));
+            consumer.accept(pages.readBytes());
           }
         });
   }

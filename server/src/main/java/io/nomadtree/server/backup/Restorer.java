@@ -1,6 +1,10 @@
 package io.nomadtree.server.backup;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
@@ -80,10 +84,11 @@ final class Restorer {
   }
 
   /** Has no effect after the restore, because devices may have changed the same records. */
-  CompletableFuture<Void> restorePage(BackupPage page, KeyRange range) {
+  CompletableFuture<Void> restorePage(ByteString compressedPage, KeyRange range) {
     checkBegun();
     return CompletableFuture.supplyAsync(
-            () -> createEntry(page, range), leadership.getEnvironment().getBulkPool())
+            () -> createEntry(decodePage(compressedPage), range),
+            leadership.getEnvironment().getBulkPool())
         .thenComposeAsync(this::appendPage, leadership.getExecutor());
   }
 
@@ -133,6 +138,22 @@ final class Restorer {
   private void checkBegun() {
     if (!state.getEpochs().isRestored()) {
       throw createError("no restore has begun on shard " + leadership.getShardId());
+    }
+  }
+
+  private static BackupPage decodePage(ByteString compressedPage) {
+    byte[] frame = compressedPage.toByteArray();
+    long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
+    if (size < 0 || size > Limits.MAX_REQUEST_BYTES) {
+      throw createError(
+          "restore_page is not a zstd frame that declares at most "
+              + Limits.MAX_REQUEST_BYTES
+              + " bytes");
+    }
+    try {
+      return BackupPage.parseFrom(Zstd.decompress(frame, (int) size));
+    } catch (InvalidProtocolBufferException | ZstdException e) {
+      throw createError("restore_page is corrupt: " + e.getMessage());
     }
   }
 

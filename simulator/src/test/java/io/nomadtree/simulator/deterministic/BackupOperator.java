@@ -2,7 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.EpochOrigin;
@@ -13,7 +13,6 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.server.proto.BackupPage;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.BackupSection;
@@ -22,7 +21,6 @@ import io.nomadtree.server.proto.ReadBackupPage;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.simulation.Simulation;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.sync.NodeCore;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +34,7 @@ final class BackupOperator {
   private static final int MAX_ATTEMPTS_WITH_FAULTS = 100;
   private static final long CALL_TIMEOUT_MILLIS = 20_000;
 
-  record Backup(long timestamp, long horizon, Epochs epochs, List<BackupPage> pages) {}
+  record Backup(long timestamp, long horizon, Epochs epochs, List<ByteString> pages) {}
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -61,7 +59,7 @@ final class BackupOperator {
 
   /** The backup is not reported as complete, so devices retain what an earlier one lacks. */
   Backup createBackup(Runnable beforeTimestamp, Runnable afterSection) {
-    List<BackupPage> pages = new ArrayList<>();
+    List<ByteString> pages = new ArrayList<>();
     readSection(ReadBackupPage.newBuilder().setSection(BackupSection.DEVICES), pages);
     beforeTimestamp.run();
     long timestamp = call(node -> node.getReadServices().clock().probeAll());
@@ -84,20 +82,19 @@ final class BackupOperator {
     return new Backup(timestamp, horizon, new Epochs(state), pages);
   }
 
-  private static void addPage(BackupResponse response, List<BackupPage> pages) {
+  private static void addPage(BackupResponse response, List<ByteString> pages) {
     if (!response.getPage().isEmpty()) {
-      pages.add(
-          Messages.parse(BackupPage.parser(), Zstd.decompress(response.getPage().toByteArray())));
+      pages.add(response.getPage());
     }
   }
 
-  private long readSection(ReadBackupPage.Builder request, List<BackupPage> pages) {
+  private long readSection(ReadBackupPage.Builder request, List<ByteString> pages) {
     return readPages(request.build(), 0, -1, pages);
   }
 
   /** Reads a key range from the position of {@code request}, and returns the highest horizon. */
   private long readPages(
-      ReadBackupPage request, long firstKey, long lastKey, List<BackupPage> pages) {
+      ReadBackupPage request, long firstKey, long lastKey, List<ByteString> pages) {
     long horizon = 0;
     long startKey = firstKey;
     for (BackupResponse response :
