@@ -2,7 +2,6 @@ package io.nomadtree.server.storage;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +27,9 @@ final class LogRecord {
 
   private final ByteBuffer content;
 
-  LogRecord(byte[] content) {
-    this(content, content.length);
-  }
-
-  private LogRecord(byte[] buffer, int length) {
-    content = ByteBuffer.wrap(buffer, 0, length);
+  /** The record is all of {@code content}. */
+  LogRecord(ByteBuffer content) {
+    this.content = content;
   }
 
   /**
@@ -41,9 +37,9 @@ final class LogRecord {
    *
    * @param firstPosition the start of the oldest segment that recovery needs
    */
-  static LogRecord encode(WriteBatch batch, long firstPosition, byte[] buffer) {
+  static LogRecord encode(WriteBatch batch, long firstPosition, ByteBuffer buffer) {
     int length = Math.toIntExact(HEADER_BYTES + computeOperationBytes(batch));
-    ByteBuffer output = ByteBuffer.wrap(length <= buffer.length ? buffer : new byte[length]);
+    ByteBuffer output = length <= buffer.capacity() ? buffer.clear() : ByteBuffer.allocate(length);
     output.putInt(0).putInt(length).putLong(firstPosition);
     for (int i = 0; i < batch.size(); i++) {
       byte[] key = batch.getKey(i);
@@ -53,7 +49,7 @@ final class LogRecord {
         value.copyTo(output);
       }
     }
-    return new LogRecord(output.array(), length);
+    return new LogRecord(output.flip());
   }
 
   static long computeOperationBytes(WriteBatch batch) {
@@ -75,9 +71,9 @@ final class LogRecord {
     return content.limit();
   }
 
-  /** Returns an array that begins with the record. */
-  byte[] getBytes() {
-    return content.array();
+  /** Returns a view with its own position and limit. */
+  ByteBuffer getContent() {
+    return content.duplicate();
   }
 
   long getFirstPosition() {
@@ -99,7 +95,7 @@ final class LogRecord {
   int computeChecksum(long position, int previousChecksum) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(12).putLong(position).putInt(previousChecksum).flip());
-    checksum.update(getBytes(), LENGTH_OFFSET, getLength() - LENGTH_OFFSET);
+    checksum.update(getContent().position(LENGTH_OFFSET));
     return (int) checksum.getValue();
   }
 
@@ -109,12 +105,14 @@ final class LogRecord {
       int keyOffset = offset + OPERATION_HEADER_BYTES;
       int valueOffset = keyOffset + content.getInt(offset);
       int valueLength = content.getInt(offset + Integer.BYTES);
+      byte[] key = new byte[valueOffset - keyOffset];
+      content.get(keyOffset, key);
       action.accept(
           new Operation(
-              Arrays.copyOfRange(getBytes(), keyOffset, valueOffset),
+              key,
               valueLength == DELETE
                   ? null
-                  : ByteBuffer.wrap(getBytes(), valueOffset, valueLength)));
+                  : getContent().position(valueOffset).limit(valueOffset + valueLength)));
       offset = valueOffset + Math.max(valueLength, 0);
     }
   }

@@ -62,7 +62,7 @@ final class LogSegment {
     if (length < LogRecord.HEADER_BYTES || length > remainingBytes) {
       return null;
     }
-    LogRecord record = new LogRecord(read(endPosition, length));
+    LogRecord record = new LogRecord(ByteBuffer.wrap(read(endPosition, length)));
     if (record.getChecksum() != record.computeChecksum(endPosition, lastChecksum)) {
       return null;
     }
@@ -81,9 +81,7 @@ final class LogSegment {
     record.setChecksum(record.computeChecksum(endPosition, lastChecksum));
     for (int offset = 0; offset < record.getLength(); ) {
       offset +=
-          channel.write(
-              slice(record.getBytes(), offset, record.getLength()),
-              endPosition - startPosition + offset);
+          channel.write(slice(record.getContent(), offset), endPosition - startPosition + offset);
     }
     channel.force(false);
     advancePast(record);
@@ -92,7 +90,8 @@ final class LogSegment {
   byte[] read(long position, int length) throws IOException {
     byte[] bytes = new byte[length];
     for (int offset = 0; offset < length; ) {
-      int byteCount = channel.read(slice(bytes, offset, length), position - startPosition + offset);
+      int byteCount =
+          channel.read(slice(ByteBuffer.wrap(bytes), offset), position - startPosition + offset);
       if (byteCount < 0) {
         throw new EOFException("The segment ends before position=" + (position + length));
       }
@@ -110,7 +109,7 @@ final class LogSegment {
     lastChecksum = record.getChecksum();
   }
 
-  private static ByteBuffer slice(byte[] bytes, int offset, int endOffset) {
-    return ByteBuffer.wrap(bytes, offset, Math.min(endOffset - offset, MAX_TRANSFER_BYTES));
+  private static ByteBuffer slice(ByteBuffer bytes, int offset) {
+    return bytes.slice(offset, Math.min(bytes.limit() - offset, MAX_TRANSFER_BYTES));
   }
 }

@@ -1,13 +1,12 @@
 package io.nomadtree.server.storage;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +45,24 @@ final class SegmentedLog implements LogStore {
   /** So are those of an oldest segment that is emptier than this fraction, as for an idle group. */
   private static final int SPARSE_DIVISOR = 32;
 
+  /** Keys that end in a counter collide in the usual hash code, whose multiplier is only 31. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Key(byte[] bytes) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      int hash = 0;
+      for (byte value : bytes) {
+        hash = 257 * hash + Byte.toUnsignedInt(value);
+      }
+      return hash;
+    }
+  }
+
   private record Location(LogSegment segment, long position, int length, int checksum) {}
 
   private final Path directory;
@@ -56,10 +73,10 @@ final class SegmentedLog implements LogStore {
   private final Deque<LogSegment> segments = new ArrayDeque<>();
 
   /** In log order. The committing thread changes it under {@code this}. */
-  private final SequencedMap<ByteString, Location> locationsByKey = new LinkedHashMap<>();
+  private final SequencedMap<Key, Location> locationsByKey = new LinkedHashMap<>();
 
   /** Holds the record of the current commit, unless that is larger. */
-  private final byte[] encodeBuffer = new byte[1 << 20];
+  private final ByteBuffer encodeBuffer = ByteBuffer.allocateDirect(1 << 20);
 
   private long liveBytes;
   private boolean hasReplenishedForSegment;
@@ -88,7 +105,7 @@ final class SegmentedLog implements LogStore {
 
   @Override
   public synchronized byte @Nullable [] get(byte[] key) {
-    Location location = locationsByKey.get(UnsafeByteOperations.unsafeWrap(key));
+    Location location = locationsByKey.get(new Key(key));
     return location == null ? null : readValue(location);
   }
 
@@ -169,7 +186,7 @@ final class SegmentedLog implements LogStore {
     long recordPosition = segment.getEndPosition() - record.getLength();
     record.forEachOperation(
         operation -> {
-          ByteString key = UnsafeByteOperations.unsafeWrap(operation.key());
+          Key key = new Key(operation.key());
           Location previous = locationsByKey.remove(key);
           if (previous != null) {
             addLiveBytes(previous.segment, -computeStoredBytes(key, previous));
@@ -200,11 +217,11 @@ final class SegmentedLog implements LogStore {
     }
     WriteBatch copies = new WriteBatch();
     long byteCount = 0;
-    for (Map.Entry<ByteString, Location> entry : locationsByKey.entrySet()) {
+    for (Map.Entry<Key, Location> entry : locationsByKey.entrySet()) {
       if (entry.getValue().position >= minPosition || byteCount >= maxBytes) {
         break;
       }
-      copies.put(entry.getKey().toByteArray(), readValue(entry.getValue()));
+      copies.put(entry.getKey().bytes, readValue(entry.getValue()));
       byteCount += computeStoredBytes(entry.getKey(), entry.getValue());
     }
     return copies;
@@ -258,8 +275,8 @@ final class SegmentedLog implements LogStore {
     }
   }
 
-  private static long computeStoredBytes(ByteString key, Location location) {
-    return (long) LogRecord.OPERATION_HEADER_BYTES + key.size() + location.length;
+  private static long computeStoredBytes(Key key, Location location) {
+    return (long) LogRecord.OPERATION_HEADER_BYTES + key.bytes.length + location.length;
   }
 
   private static int computeChecksum(ByteBuffer value) {

@@ -13,8 +13,9 @@ import io.nomadtree.server.rpc.LocalReplica;
 import io.nomadtree.server.rpc.NotLeaderException;
 import io.nomadtree.server.runtime.Scheduler;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -37,7 +38,7 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
 
   /** By arrival number, so that they fail in a deterministic order. */
   private final Map<Long, CompletableFuture<ShardResponse>> pendingResponses =
-      new ConcurrentSkipListMap<>();
+      new ConcurrentHashMap<>();
 
   private volatile long servingTerm;
   private final AtomicLong requestCount = new AtomicLong();
@@ -100,7 +101,7 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
   public final void onLeadershipLost() {
     servingTerm = 0;
     endTerm();
-    pendingResponses
+    new TreeMap<>(pendingResponses)
         .values()
         .forEach(
             response -> response.completeExceptionally(new NotLeaderException(context.groupId)));
