@@ -27,11 +27,15 @@ final class SpareFiles {
   private static final String ZERO_FILE_NAME = "zeros";
   private static final int MAX_RECYCLED_COUNT = 4;
 
+  /** With less free space, in files, a fill could take what the next commit or flush needs. */
+  private static final int MIN_FREE_FACTOR = 8;
+
   private static final int WRITE_BYTES = 256 << 10;
 
   /** A fill is synced in parts, so that a commit never queues behind a long write. */
   private static final int SYNC_BYTES = 4 * WRITE_BYTES;
 
+  private final Path directory;
   private final Path zeroFile;
   private final long fileBytes;
   private final Executor fillExecutor;
@@ -43,6 +47,7 @@ final class SpareFiles {
   private volatile boolean isClosed;
 
   SpareFiles(Path directory, List<Path> recycledFiles, long fileBytes, Executor fillExecutor) {
+    this.directory = directory;
     zeroFile = directory.resolve(ZERO_FILE_NAME);
     this.recycledFiles = new ArrayDeque<>(recycledFiles);
     this.fileBytes = fileBytes;
@@ -86,6 +91,9 @@ final class SpareFiles {
   }
 
   private boolean fillZeroFile() {
+    if (directory.toFile().getUsableSpace() < MIN_FREE_FACTOR * fileBytes) {
+      return false;
+    }
     ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(WRITE_BYTES, fileBytes));
     try (FileChannel channel = FileChannel.open(zeroFile, CREATE, WRITE)) {
       while (!isClosed && channel.position() < fileBytes) {
