@@ -63,7 +63,9 @@ public final class RelayTransport implements Transport {
   @Override
   public void send(int targetNodeId, Channel channel, ByteString message) {
     PeerRoute route = getRoute(targetNodeId);
-    route.recordSend();
+    if (isAcknowledged(channel)) {
+      route.recordSend();
+    }
     int hopNodeId = route.getNextHopNodeId();
     if (hopNodeId == targetNodeId) {
       direct.send(targetNodeId, channel, message);
@@ -77,7 +79,7 @@ public final class RelayTransport implements Transport {
   @Override
   public void send(int targetNodeId, Channel channel, MessageLite message) {
     PeerRoute route = getRoute(targetNodeId);
-    if (route.isRelayed()) {
+    if (route.isRelayed() || !isAcknowledged(channel)) {
       send(targetNodeId, channel, message.toByteString());
     } else {
       route.recordSend();
@@ -93,7 +95,9 @@ public final class RelayTransport implements Transport {
         new Receiver() {
           @Override
           public void onMessage(int senderNodeId, ByteString message) {
-            getRoute(senderNodeId).recordReceipt(senderNodeId);
+            if (isAcknowledged(channel)) {
+              getRoute(senderNodeId).recordReceipt(senderNodeId);
+            }
             receiver.onMessage(senderNodeId, message);
           }
 
@@ -105,6 +109,14 @@ public final class RelayTransport implements Transport {
             }
           }
         });
+  }
+
+  /**
+   * Clock readings go to every node in turn, and need only a majority. Their acks would be most of
+   * the packets of a quiet cluster.
+   */
+  private static boolean isAcknowledged(Channel channel) {
+    return channel != Channel.CLOCK;
   }
 
   private PeerRoute getRoute(int peerNodeId) {
