@@ -277,10 +277,12 @@ final class DisplayChecker {
     boolean wasToBeMovedOut = isBelowFailedExpansion(chain, id);
     return !isNamesake(operation, id)
         && (!display.isCarried(Fact.ofExistence(id)) || isCreatedOutsideView(chain, display, id))
-        // No view can show what an own mergeWithChildren does with uncarried nodes.
-        && Stream.of(
-                OperationFilter.ALL,
-                wasToBeMovedOut ? OperationFilter.ALL : OperationFilter.WITHOUT_EXPANSIONS)
+        // No view can show what an own delete or merge does with uncarried nodes.
+        && (wasToBeMovedOut ? Stream.of(OperationFilter.ALL) : Stream.of(OperationFilter.values()))
+            .filter(
+                filter ->
+                    filter != OperationFilter.WITHOUT_ENDINGS
+                        || isKnownAt(chain, id, chain.getBase()))
             .map(filter -> display.reconstructView(chain.getBase(), true, filter))
             .anyMatch(state -> display.losesFact(state, id));
   }
@@ -301,24 +303,26 @@ final class DisplayChecker {
             .takeWhile(step -> !step.equals(topId))
             .map(step -> Fact.of(step, Aspect.PARENT))
             .collect(Collectors.toSet());
-    // Another device can have ensured the same ID again.
-    Write creation = tree.getNode(id).getCreation();
-    boolean isKnown =
-        creation.getTimestamp() <= chain.getEffectiveBase()
-            || chain.isOwn(creation)
-            || chain.listOwnOperations().stream()
-                .filter(own -> own.entry().getTimestamp() > creation.getTimestamp())
-                .anyMatch(
-                    own -> own.getOperation().hasEnsure() && own.getOutcome().nodeId().equals(id));
     return !chain.isReplayed()
         && !isNamesake(operation, id)
-        && isKnown
+        && isKnownAt(chain, id, chain.getEffectiveBase())
         && chain.findFailedWriter(parents, Operation::hasMove) == null
         && !isBelowFailedExpansion(chain, id)
         && !display.getView().isLive(topId)
         && !display.getView().isLive(id)
         && Stream.of(reconstructView(chain, display), reconstructWithoutEndings(chain, display))
             .anyMatch(state -> display.losesFact(state, id));
+  }
+
+  /** Returns false if only another device has created the node, or ensured it again, above base. */
+  private boolean isKnownAt(Chain chain, ByteString id, long base) {
+    Write creation = tree.getNode(id).getCreation();
+    return creation.getTimestamp() <= base
+        || chain.isOwn(creation)
+        || chain.listOwnOperations().stream()
+            .filter(own -> own.entry().getTimestamp() > creation.getTimestamp())
+            .anyMatch(
+                own -> own.getOperation().hasEnsure() && own.getOutcome().nodeId().equals(id));
   }
 
   /** A namesake that the view lacked was never shown as a duplicate. */

@@ -85,6 +85,18 @@ class ForgedExcuseTest {
   }
 
   @Test
+  void reportsDeleteOfUncarriedNodeThatWasEnsuredAgainAfterAnOwnDelete() {
+    office.commit(ensure(BOLT, "orders"));
+    rep.advanceBase();
+    rep.evictEast();
+    rep.commit(delete(getEnsuredId(BOLT, "orders")));
+    office.advanceBase();
+    office.commit(ensure(BOLT, "orders"));
+    rep.commit(delete(BOLT));
+    scenario.assertLoses("discards the existence");
+  }
+
+  @Test
   void reportsObservedMergeThatCopiesFailedAddition() {
     office.commit(add(ACME_ORDERS, "count", 3));
     rep.advanceBase();
