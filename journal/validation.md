@@ -69,7 +69,19 @@ found this. It came from reasoning about the neighbouring order loss, and a dire
 | Lower it for the references of a delete or merge only | Chosen. 1,500 conflict seeds pass |
 | Keep a delete out of the view once a download shows that its subtree has changed | Not tried. It removes the cause, but only for new SDKs |
 
-This is the third clause for what an own ending hides, so the first or the last option is probably the right rule.
+That made three clauses for what an own ending hides, so the first option replaced it later: each committed delete or merge
+in the view lowers the effective base. Overwrites that pass by equality still load nothing. Three things followed.
+
+| Finding | Change |
+|---|---|
+| 19 seeds in a million stored another effective base, because a pruned predecessor no longer showed its delete | Pruning keeps a flag. The checker's exception for `HISTORY_PRUNED` is gone |
+| The fear about the pin was right: 2 seeds in 122,000 got `HISTORY_PRUNED` with a live pin | Both SDKs pin the bases of all decided work that a pending transaction had in its view. The first attempt pinned only the present view, and missed a delete that the next download had covered |
+| **Wrong guess:** that the rule replaces the last sentence of clause (c). A model's review forged two deletes that hide an order in turn, so that the effective base reaches only the second | The sentence stays |
+
+Making the rule transitive would have closed that last case too. It was rejected: a device that saves a delete during every
+sync would never raise its effective base or its pin, and each of its deletes would load its whole chain. Lowering the base for
+every predecessor, with or without a delete, needs no flag, but refuses deletes on partial replicas after any save during a sync.
+Neither was run.
 
 ## Causes that touched an order
 
@@ -78,3 +90,26 @@ explanation was poor. One general rule, to skip every fact that has the value wh
 26 of the 28 seeds that were tried. It was dropped for narrower preferences, because each broken bound would have
 needed another round for the value at the base, and shared counter locks would have loosened the checker. Putting all of step 2
 before undone writes, for a forwarded own move, changed two correct causes in `MergeScriptTest`, and was dropped too.
+
+Those preferences still left 4 such orders in the next two million seeds, and 9 seeds in which server and checker read the
+preference differently. All were taken names. The general rule is affordable there, because a node's position has no counter and
+its history is already loaded: step 1 now leaves out each position that has the value which the author expected.
+
+| Change | Seeds that it fixed |
+|---|---|
+| Leave out expected positions, in place of the preference | Conflict 20092103, full 10252894, and the 9 |
+| Step 4 needs a forwarded operation on the failed facts, not any | Conflict 20222911, full 20243837 |
+| The SDKs reject an `ensure` whose name a hidden child holds | Full 31018223 |
+| The parent of a taken name is searched too | Conflict 40042081, 40428651, 40507826 |
+
+Such orders are too rare to guide a change. With the check widened to every failed `insert`, `ensure` and `add`, 28,000 seeds
+had 2 hits, both behind a `mergeWithChildren` of the same transaction.
+
+## History that no pin covers
+
+Two guards read history from timestamp 0, and gave `HISTORY_PRUNED` to work that had to commit.
+
+| Guard | Seeds | Rule now |
+|---|---|---|
+| A resend with a lost view searched its whole chain for a `mergeWithChildren` | 4 in 246,000 | A replayed operation counts only its own transaction's merges |
+| A withdrawn grant checked a field's versions from before its node was reopened | 1 in 285,000 | Only the node's current interval counts |
