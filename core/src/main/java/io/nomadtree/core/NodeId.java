@@ -109,10 +109,11 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
   /** The generated method goes through method handles, which are slow unless they are inlined. */
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof NodeId node
-        && ordinal == node.ordinal
-        && group == node.group
-        && placementKey == node.placementKey;
+    return this == other
+        || (other instanceof NodeId node
+            && ordinal == node.ordinal
+            && group == node.group
+            && placementKey == node.placementKey);
   }
 
   @Override

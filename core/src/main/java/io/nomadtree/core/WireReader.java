@@ -3,6 +3,7 @@ package io.nomadtree.core;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.nomadtree.protocol.Value;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 
@@ -100,6 +101,10 @@ public final class WireReader {
 
   public NodeId getNodeId() {
     return NodeId.read(bytes, start);
+  }
+
+  public Value getValue() {
+    return EncodedValues.decode(bytes, start, position);
   }
 
   public WireReader openMessage() {

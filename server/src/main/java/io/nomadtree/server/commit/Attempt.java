@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +69,7 @@ final class Attempt {
     }
   }
 
-  private record Answer(PrepareRequest request, int shardId, PrepareResponse response) {}
+  private record Answer(int shardId, PrepareResponse response) {}
 
   private final AttemptKey key;
   private final Upload upload;
@@ -83,6 +85,9 @@ final class Attempt {
   private final Map<Integer, Integer> roundsByShard = new TreeMap<>();
   private final Map<Integer, Long> tokensByShard = new TreeMap<>();
   private final CompletableFuture<Proposal> result = new CompletableFuture<>();
+
+  /** The parts of the round in progress. */
+  private Map<Integer, ShardRound> shardRounds = Map.of();
 
   Attempt(
       AttemptKey key,
@@ -109,7 +114,10 @@ final class Attempt {
     if (earlierLocks != null) {
       plan.widenLocks(earlierLocks);
     }
-    return createRound(plan, earlierLocks != null);
+    // The authorizer follows paths at the bases, unless the token may write everywhere.
+    long parentsThrough =
+        upload.context().grants().allows(Grants.Right.WRITE) ? 0 : getHighestBase();
+    return createRound(plan, parentsThrough, earlierLocks != null);
   }
 
   CompletableFuture<Proposal> getResult() {
@@ -125,11 +133,14 @@ final class Attempt {
     return roundsByShard.keySet();
   }
 
-  private Supplier<CompletableFuture<?>> createRound(Needs needs, boolean isOrdered) {
+  private Supplier<CompletableFuture<?>> createRound(
+      Needs needs, long parentsThrough, boolean isOrdered) {
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
-    for (Map.Entry<Integer, Needs.ShardRound> round : needs.encodeByShard(shardMap).entrySet()) {
+    shardRounds = needs.encodeByShard(shardMap);
+    for (Map.Entry<Integer, ShardRound> round : shardRounds.entrySet()) {
       int shardId = round.getKey();
       ByteString locks = round.getValue().getLocks();
+      round.getValue().query.setParentsThrough(parentsThrough);
       PrepareRequest request =
           PrepareRequest.newBuilder()
               .setAttempt(key)
@@ -137,7 +148,7 @@ final class Attempt {
               .setLocks(locks)
               .setLockTimeoutMillis(
                   isOrdered ? ORDERED_LOCK_TIMEOUT_MILLIS : SHORT_LOCK_TIMEOUT_MILLIS)
-              .setQuery(round.getValue().getQuery())
+              .setQuery(round.getValue().buildQuery())
               .build();
       requests.put(shardId, request);
     }
@@ -167,7 +178,6 @@ final class Attempt {
               () -> {
                 ancestors.join().forEach(facts.ancestors::putAll);
                 received.forEach(this::addAnswer);
-                facts.reserveAbsentChildren(needs);
                 evaluate(timestamps);
               },
               leadership.getEnvironment().getCommitPool(),
@@ -198,7 +208,7 @@ final class Attempt {
                 answer.getOutcome(),
                 "another commit holds a conflicting lock on shard " + shardId);
           }
-          return new Answer(request, shardId, answer);
+          return new Answer(shardId, answer);
         });
   }
 
@@ -258,20 +268,25 @@ final class Attempt {
             });
   }
 
-  /** Issues consecutive timestamps above the proposals, the bases and all earlier verdicts. */
-  private long[] issueTimestamps() {
+  /** A base in the future counts as the present. */
+  private long getHighestBase() {
     long highestBase = 0;
     for (QueuedTransaction queued : upload.chunk()) {
       highestBase = Math.max(highestBase, queued.base());
     }
-    leadership.observe(Math.min(highestBase, upload.context().request().getKnownPast()));
+    return Math.min(highestBase, upload.context().request().getKnownPast());
+  }
+
+  /** Issues consecutive timestamps above the proposals, the bases and all earlier verdicts. */
+  private long[] issueTimestamps() {
+    leadership.observe(getHighestBase());
     long[] timestamps = new long[upload.chunk().size()];
     Arrays.setAll(timestamps, _ -> leadership.issueTimestamp());
     return timestamps;
   }
 
   private void addAnswer(Answer answer) {
-    facts.add(answer.request.getQuery(), answer.response.getFacts());
+    Objects.requireNonNull(shardRounds.get(answer.shardId)).addAnswers(answer.response.getFacts());
     if (answer.shardId != key.getShardId()) {
       tokensByShard.put(answer.shardId, answer.response.getToken());
     }
@@ -285,7 +300,7 @@ final class Attempt {
     }
     Needs needs = evaluator.getNeeds();
     if (needs.planNextRound()) {
-      var _ = createRound(needs, false).get();
+      var _ = createRound(needs, /* parentsThrough= */ 0, /* isOrdered= */ false).get();
       return;
     }
     DeviceRecord device =

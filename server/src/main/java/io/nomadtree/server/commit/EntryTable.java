@@ -15,10 +15,16 @@ final class EntryTable<E extends EntryTable.Entry> {
   static class Entry {
     final NodeId node;
     final String name;
+    private final int hash;
 
     Entry(NodeId node, String name) {
       this.node = node;
       this.name = name;
+      hash = computeHash(node, name);
+    }
+
+    public final NodeId getNode() {
+      return node;
     }
   }
 
@@ -52,9 +58,11 @@ final class EntryTable<E extends EntryTable.Entry> {
   @SuppressWarnings("unchecked") // Only add stores entries.
   @Nullable E find(NodeId node, String name) {
     int mask = buckets.length - 1;
-    for (int bucket = computeHash(node, name) & mask; ; bucket = (bucket + 1) & mask) {
+    int hash = computeHash(node, name);
+    for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
       Entry entry = buckets[bucket];
-      if (entry == null || (entry.node.equals(node) && entry.name.equals(name))) {
+      if (entry == null
+          || (entry.hash == hash && entry.node.equals(node) && entry.name.equals(name))) {
         return (E) entry;
       }
     }
@@ -72,7 +80,7 @@ final class EntryTable<E extends EntryTable.Entry> {
 
   private void addToBuckets(Entry entry) {
     int mask = buckets.length - 1;
-    int bucket = computeHash(entry.node, entry.name) & mask;
+    int bucket = entry.hash & mask;
     while (buckets[bucket] != null) {
       bucket = (bucket + 1) & mask;
     }

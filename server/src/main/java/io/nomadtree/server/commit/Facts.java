@@ -4,20 +4,13 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ChildrenFact;
 import io.nomadtree.server.proto.DetailFact;
-import io.nomadtree.server.proto.FactQuery;
-import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.LockTarget;
-import io.nomadtree.server.proto.SinceQuery;
-import io.nomadtree.server.proto.SlotFact;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
-import io.nomadtree.server.shard.PackedHistories;
-import io.nomadtree.server.shard.PackedReader;
 import io.nomadtree.server.tree.Cell;
-import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.server.validation.TreeFacts;
 import java.util.HashMap;
@@ -25,14 +18,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The locks that an attempt holds, and the committed state that it has read under them. */
 final class Facts {
   /** The lock on a block of IDs, whose node is the first of them. */
-  static final class BlockState extends LockState {
+  static final class BlockState extends LockState implements Query {
     /** Whether the block exists, or null if no round has read that. */
     @Nullable Boolean isTaken;
 
@@ -43,12 +35,9 @@ final class Facts {
     }
   }
 
-  /** A field as it was at a timestamp. */
-  record PastField(Cell cell, long timestamp) {}
-
   final EntryTable<NodeState> nodes;
   final EntryTable<FieldState> fields;
-  final Map<PastField, FieldFact> pastFields = new LinkedHashMap<>();
+  final Map<Query.PastField, FieldFact> pastFields = new LinkedHashMap<>();
   final Map<Cell, TreeFacts.Slot> slots = new HashMap<>();
   final Map<Needs.Since, SubtreeFact> subtrees = new HashMap<>();
   final Map<Needs.Since, ChildrenFact> children = new HashMap<>();
@@ -140,65 +129,5 @@ final class Facts {
       }
     }
     return locks;
-  }
-
-  /**
-   * Takes note of the {@code ENSURE} locks of an answered round that turned out to be exclusive.
-   */
-  void reserveAbsentChildren(Needs round) {
-    round.ensuredChildren.forEach(
-        (slot, child) -> {
-          if (Objects.requireNonNull(child.stored).isEmpty()) {
-            reservedNodes.add(child.node);
-            getLock(LockKey.ofSlot(slot)).held = Lock.EXCLUSIVE;
-          }
-        });
-  }
-
-  void add(FactQuery query, FactSet answers) {
-    horizon = Math.max(horizon, answers.getHorizon());
-    PackedHistories.decode(
-        answers.getHistories(), (node, history) -> getNode(node).stored = history);
-    for (PackedReader input = new PackedReader(answers.getFields()); input.hasNext(); ) {
-      addField(FieldFact.read(input, answers.getBatchNumber()));
-    }
-    for (SlotFact fact : answers.getSlotsList()) {
-      NodeId child = fact.getChild().isEmpty() ? null : NodeId.of(fact.getChild());
-      slots.put(
-          new Cell(NodeId.of(fact.getParent()), fact.getName()),
-          new TreeFacts.Slot(child, fact.getPresent()));
-    }
-    for (int i = 0; i < answers.getSubtreesCount(); i++) {
-      subtrees.put(toKey(query.getSubtrees(i)), answers.getSubtrees(i));
-    }
-    for (int i = 0; i < answers.getChildrenCount(); i++) {
-      children.put(toKey(query.getChildren(i)), answers.getChildren(i));
-    }
-    for (int i = 0; i < answers.getDetailsCount(); i++) {
-      details.put(toKey(query.getDetails(i)), answers.getDetails(i));
-    }
-    for (int i = 0; i < answers.getGroupsCount(); i++) {
-      getBlock(NodeId.of(query.getGroups(i))).isTaken = answers.getGroups(i);
-    }
-    for (int i = 0; i < answers.getTransactionsCount(); i++) {
-      transactions.put(query.getTransactions(i), answers.getTransactions(i));
-    }
-  }
-
-  private void addField(FieldFact fact) {
-    Cell cell = fact.cell();
-    if (fact.timestamp() != NodeHistory.LATEST) {
-      pastFields.put(new PastField(cell, fact.timestamp()), fact);
-      return;
-    }
-    FieldState field = fields.find(cell.node(), cell.name());
-    field = field != null ? field : getField(getNode(cell.node()), cell.name());
-    if (field.stored == null || fact.isMoreCompleteThan(field.stored)) {
-      field.stored = fact;
-    }
-  }
-
-  private static Needs.Since toKey(SinceQuery query) {
-    return new Needs.Since(NodeId.of(query.getNode()), query.getSince());
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an attempt holds and knows of one field. */
-final class FieldState extends LockState {
+final class FieldState extends LockState implements Query {
   final NodeState owner;
 
   /** The newest committed versions, or null if no round has read them. */
@@ -24,5 +24,12 @@ final class FieldState extends LockState {
   FieldState(NodeState owner, String name) {
     super(LockTarget.FIELD, owner.node, name);
     this.owner = owner;
+  }
+
+  /** Keeps {@code fact} unless an earlier answer tells as much. */
+  void addFact(FieldFact fact) {
+    if (stored == null || fact.isMoreCompleteThan(stored)) {
+      stored = fact;
+    }
   }
 }

@@ -1,21 +1,17 @@
 package io.nomadtree.server.commit;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.SinceQuery;
-import io.nomadtree.server.proto.SlotFact;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.FieldQuery;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
-import io.nomadtree.server.shard.PackedLocks;
-import io.nomadtree.server.shard.PackedWriter;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,29 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Needs {
   record Since(NodeId node, long timestamp) {}
 
-  /** One shard's part of a round. */
-  static final class ShardRound {
-    private final PackedWriter locks = new PackedWriter();
-    private final PackedWriter nodes = new PackedWriter();
-    private final PackedWriter fields = new PackedWriter();
-    private final FactQuery.Builder query = FactQuery.newBuilder();
-
-    /** The result is empty if the round only reads on this shard. */
-    ByteString getLocks() {
-      return locks.build();
-    }
-
-    FactQuery.Builder getQuery() {
-      return query.setNodes(nodes.build()).setFields(fields.build());
-    }
-  }
-
-  final Set<Cell> slots = new LinkedHashSet<>();
-
-  /** The child that each planned ensure gets or creates. */
-  final Map<Cell, NodeState> ensuredChildren = new LinkedHashMap<>();
-
-  final Set<Facts.PastField> pastFields = new LinkedHashSet<>();
   final Set<Since> subtrees = new LinkedHashSet<>();
   final Set<Since> children = new LinkedHashSet<>();
   final Set<Since> details = new LinkedHashSet<>();
@@ -66,16 +39,18 @@ final class Needs {
 
   private final Facts facts;
   private final List<LockState> locks;
-  private final List<NodeState> nodes;
-  private final List<FieldState> fields;
-  private final List<Facts.BlockState> blocks = new ArrayList<>();
+
+  /** In the order of the operations, which keeps those of one node and partition together. */
+  private final List<Query> items;
+
+  /** Those of the items that have no entry to mark. */
+  private final Set<Query> unmarkedItems = new HashSet<>();
 
   /** Allocates for about {@code operationCount} needs. */
   Needs(Facts facts, int operationCount) {
     this.facts = facts;
     locks = new ArrayList<>(operationCount);
-    nodes = new ArrayList<>(operationCount);
-    fields = new ArrayList<>(operationCount);
+    items = new ArrayList<>(operationCount * 5 / 4);
   }
 
   /** Adds the lock of one more operation, unless the held one covers it. */
@@ -118,15 +93,25 @@ final class Needs {
   private void addHistory(NodeState node) {
     if (!node.isQueried) {
       node.isQueried = true;
-      nodes.add(node);
+      items.add(node);
     }
   }
 
   /** Asks for all that an ensure needs, whether or not {@code child} has ever existed. */
   void addEnsure(Cell slot, NodeState child) {
-    if (ensuredChildren.putIfAbsent(slot, child) == null) {
-      addLock(LockKey.ofSlot(slot), Lock.ENSURE);
-      addHistory(child);
+    if (!child.isEnsurePlanned) {
+      LockState state = facts.getLock(LockKey.ofSlot(slot));
+      child.isEnsurePlanned = true;
+      child.isQueried = true;
+      addLock(state, Lock.ENSURE);
+      items.add(new Query.Ensure(state, child));
+    }
+  }
+
+  /** Asks for a past field or a slot. */
+  void addQuery(Query query) {
+    if (unmarkedItems.add(query)) {
+      items.add(query);
     }
   }
 
@@ -134,14 +119,14 @@ final class Needs {
   void addBlock(Facts.BlockState block) {
     if (!block.isQueried) {
       block.isQueried = true;
-      blocks.add(block);
+      items.add(block);
     }
   }
 
   /** Asks for the newest versions. {@code limit} and {@code base} are as in {@link FieldQuery}. */
   void addField(FieldState field, int limit, long base) {
     if (field.queryLimit == 0) {
-      fields.add(field);
+      items.add(field);
     }
     if (field.queryLimit < limit) {
       field.queryLimit = limit;
@@ -150,14 +135,10 @@ final class Needs {
   }
 
   boolean hasFactQueries() {
-    return !(nodes.isEmpty()
-        && fields.isEmpty()
-        && pastFields.isEmpty()
-        && slots.isEmpty()
+    return !(items.isEmpty()
         && subtrees.isEmpty()
         && children.isEmpty()
         && details.isEmpty()
-        && blocks.isEmpty()
         && transactions.isEmpty()
         && ancestors.isEmpty());
   }
@@ -198,10 +179,10 @@ final class Needs {
         addField(field, 1, NodeHistory.LATEST);
       }
     }
-    for (Facts.PastField past : List.copyOf(facts.pastFields.keySet())) {
+    for (Query.PastField past : List.copyOf(facts.pastFields.keySet())) {
       if (isUnstable(facts.getField(facts.getNode(past.cell().node()), past.cell().name()))) {
         facts.pastFields.remove(past);
-        pastFields.add(past);
+        addQuery(past);
       }
     }
   }
@@ -219,47 +200,20 @@ final class Needs {
    * first needs {@link #planNextRound} before.
    */
   SortedMap<Integer, ShardRound> encodeByShard(ShardMap shardMap) {
-    RoundsByShard rounds = new RoundsByShard(shardMap);
+    RoundsByShard rounds = new RoundsByShard(facts, shardMap);
     for (LockState state : locks) {
       state.held = Objects.requireNonNull(state.needed);
       state.needed = null;
-      PackedLocks.write(rounds.get(state.node).locks, state.getKey(), state.held);
+      rounds.get(state.node).addLock(state.getKey(), state.held);
     }
-    for (NodeState node : nodes) {
-      node.isQueried = false;
-      rounds.get(node.node).nodes.writeNode(node.node);
+    for (Query item : items) {
+      rounds.get(item.getNode()).addItem(item);
     }
-    for (FieldState field : fields) {
-      Cell cell = new Cell(field.node, field.name);
-      new FieldQuery(cell, NodeHistory.LATEST, field.queryLimit, field.queryBase)
-          .writeTo(rounds.get(field.node).fields);
-      field.queryLimit = 0;
-    }
-    for (Facts.BlockState block : blocks) {
-      block.isQueried = false;
-      rounds.get(block.node).query.addGroups(block.node.toBytes());
-    }
-    encodeRareQueries(rounds);
-    return rounds.byShardId;
-  }
-
-  private void encodeRareQueries(RoundsByShard rounds) {
-    for (Facts.PastField past : pastFields) {
-      new FieldQuery(past.cell(), past.timestamp(), 1)
-          .writeTo(rounds.get(past.cell().node()).fields);
-    }
-    slots.forEach(slot -> rounds.get(slot.node()).query.addSlots(toQuery(slot)));
-    ensuredChildren.forEach(
-        (slot, child) ->
-            rounds.get(child.node).query.addSlots(toQuery(slot).setChild(child.node.toBytes())));
     subtrees.forEach(since -> rounds.get(since.node).query.addSubtrees(toQuery(since)));
     children.forEach(since -> rounds.get(since.node).query.addChildren(toQuery(since)));
     details.forEach(since -> rounds.get(since.node).query.addDetails(toQuery(since)));
     transactions.forEach(id -> rounds.get(id.getHomeKey()).query.addTransactions(id));
-  }
-
-  private static SlotFact.Builder toQuery(Cell slot) {
-    return SlotFact.newBuilder().setParent(slot.node().toBytes()).setName(slot.name());
+    return rounds.byShardId;
   }
 
   private static SinceQuery toQuery(Since since) {
@@ -269,11 +223,13 @@ final class Needs {
   /** Finds the part of the shard that owns a key. Consecutive items are usually on one shard. */
   private static final class RoundsByShard {
     final SortedMap<Integer, ShardRound> byShardId = new TreeMap<>();
+    private final Facts facts;
     private final ShardMap shardMap;
     private KeyRange lastRange = KeyRange.ALL;
     private @Nullable ShardRound lastRound;
 
-    RoundsByShard(ShardMap shardMap) {
+    RoundsByShard(Facts facts, ShardMap shardMap) {
+      this.facts = facts;
       this.shardMap = shardMap;
     }
 
@@ -285,7 +241,7 @@ final class Needs {
       if (lastRound == null || !lastRange.contains(placementKey)) {
         ShardMap.Shard shard = shardMap.getOwner(placementKey);
         lastRange = shard.range();
-        lastRound = byShardId.computeIfAbsent(shard.id(), _ -> new ShardRound());
+        lastRound = byShardId.computeIfAbsent(shard.id(), _ -> new ShardRound(facts));
       }
       return lastRound;
     }

@@ -6,7 +6,7 @@ import io.nomadtree.server.tree.NodeHistory;
 import org.jspecify.annotations.Nullable;
 
 /** What an attempt knows about one node ID. */
-final class NodeState extends EntryTable.Entry {
+final class NodeState extends EntryTable.Entry implements Query {
   final LockState partition;
 
   /** The committed history, or null if no round has read it. */
@@ -14,6 +14,9 @@ final class NodeState extends EntryTable.Entry {
 
   /** Whether {@link Needs} asks for it in the next round. */
   boolean isQueried;
+
+  /** Whether the first round has a {@link Query.Ensure} for it. */
+  boolean isEnsurePlanned;
 
   // Each evaluation's WorkingTree initializes the rest.
 
@@ -29,5 +32,16 @@ final class NodeState extends EntryTable.Entry {
   NodeState(NodeId node, LockState partition) {
     super(node, "");
     this.partition = partition;
+  }
+
+  /**
+   * Keeps the first answer. Under a shared lock, a commit can create the node between two reads.
+   * The fields, names and children that were read in between then lack what that commit wrote, and
+   * only the empty history makes the evaluation lock the partition and read them again.
+   */
+  void addHistory(NodeHistory history) {
+    if (stored == null) {
+      stored = history;
+    }
   }
 }

@@ -140,7 +140,7 @@ final class Planner {
     if (!name.isEmpty() && !isNew(parent)) {
       Cell slot = new Cell(parent, name);
       needs.addLock(LockKey.ofSlot(slot), Lock.EXCLUSIVE);
-      needs.slots.add(slot);
+      needs.addQuery(new Query.Slot(slot));
     }
   }
 

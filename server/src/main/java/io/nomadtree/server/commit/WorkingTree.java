@@ -222,7 +222,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
       // child's shard first. A slot counts only once its parent exists.
       getHeader(slot.node());
       needs.addLock(LockKey.ofSlot(slot), isTaking ? Lock.EXCLUSIVE : Lock.READ);
-      holder = holder != null ? holder : require(facts.slots, slot, needs.slots);
+      holder =
+          holder != null
+              ? holder
+              : require(facts.slots, slot, () -> needs.addQuery(new Query.Slot(slot)));
     }
     // An edge from an earlier validity interval of an ensured parent has ended with it.
     boolean isStale =
@@ -331,12 +334,13 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private <V> V requireStored(
       NodeId node, long since, Map<Needs.Since, V> known, Set<Needs.Since> missing, V ofNewNode) {
     lockStructure(node);
-    return isNew(node) ? ofNewNode : require(known, new Needs.Since(node, since), missing);
+    Needs.Since key = new Needs.Since(node, since);
+    return isNew(node) ? ofNewNode : require(known, key, () -> missing.add(key));
   }
 
   TransactionFact getTransaction(TransactionId id) {
     needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
-    return require(facts.transactions, id, needs.transactions);
+    return require(facts.transactions, id, () -> needs.transactions.add(id));
   }
 
   @Override
@@ -385,10 +389,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     FieldFact page =
         timestamp == NodeHistory.LATEST
             ? field.stored
-            : require(
-                facts.pastFields,
-                new Facts.PastField(new Cell(field.node, field.name), timestamp),
-                needs.pastFields);
+            : getPastField(new Query.PastField(new Cell(field.node, field.name), timestamp));
     if (page != null && age < page.versions().size()) {
       return page.versions().get(age);
     }
@@ -399,6 +400,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     }
     needs.addField(field, age == 0 ? 1 : PAGE_GROWTH_FACTOR * age, NodeHistory.LATEST);
     throw new MissingFact();
+  }
+
+  private FieldFact getPastField(Query.PastField past) {
+    return require(facts.pastFields, past, () -> needs.addQuery(past));
   }
 
   private @Nullable FieldVersion createInitialVersion(FieldState field, Value value) {
@@ -514,10 +519,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     effects.addReferences(target, sources, writer);
   }
 
-  private static <K, V> V require(Map<K, V> known, K key, Set<K> missing) {
+  private static <K, V> V require(Map<K, V> known, K key, Runnable request) {
     V fact = known.get(key);
     if (fact == null) {
-      missing.add(key);
+      request.run();
       throw new MissingFact();
     }
     return fact;

@@ -11,10 +11,11 @@ import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SinceQuery;
-import io.nomadtree.server.proto.SlotFact;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.EdgeReader;
@@ -29,12 +30,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link FactQuery} from the latest state. The attempt's locks keep the answers true. */
 final class FactReader {
-  private static final int ESTIMATED_BYTES_PER_NODE = 4;
+  private static final int RECENT_NODE_COUNT = 64;
 
   /** Usually enough to tell whether a contested field has changed, and to name who changed it. */
   private static final int CONTESTED_VERSION_COUNT = 4;
@@ -46,17 +47,27 @@ final class FactReader {
 
   private final TreeReader reader;
   private final FactSet.Builder facts = FactSet.newBuilder();
-  private final PackedWriter fields = new PackedWriter();
-  private final Map<NodeId, NodeHistory> histories;
+  private final PackedWriter answers = new PackedWriter();
 
-  private FactReader(TreeReader reader, FactQuery query) {
+  /** The fields and nodes that no item asks for. */
+  private final PackedWriter fields = new PackedWriter();
+
+  private final Map<NodeId, NodeHistory> histories = new LinkedHashMap<>();
+  private final Map<NodeId, NodeHistory> parents = new LinkedHashMap<>();
+  private final @Nullable KeyRange parentRange;
+
+  /** A direct-mapped cache of answered nodes. A parent that has left it is answered again. */
+  private final @Nullable NodeId[] recentNodes = new NodeId[RECENT_NODE_COUNT];
+
+  private FactReader(TreeReader reader, @Nullable KeyRange parentRange) {
     this.reader = reader;
-    histories = LinkedHashMap.newLinkedHashMap(query.getNodes().size() / ESTIMATED_BYTES_PER_NODE);
+    this.parentRange = parentRange;
   }
 
-  static FactSet read(ShardState state, FactQuery query) {
+  /** {@code parentRange} is the shard's, or null to answer without parents in other partitions. */
+  static FactSet read(ShardState state, FactQuery query, @Nullable KeyRange parentRange) {
     try (TreeReader reader = state.getTree().openReader()) {
-      FactSet.Builder facts = new FactReader(reader, query).readTreeFacts(query);
+      FactSet.Builder facts = new FactReader(reader, parentRange).readTreeFacts(query);
       TransactionStore transactions = new TransactionStore(state.getStore());
       for (TransactionId id : query.getTransactionsList()) {
         facts.addTransactions(readTransaction(transactions, id));
@@ -66,24 +77,74 @@ final class FactReader {
   }
 
   private FactSet.Builder readTreeFacts(FactQuery query) {
-    for (PackedReader input = new PackedReader(query.getNodes()); input.hasNext(); ) {
-      reader.collectAncestry(input.readNode(), histories);
+    for (PackedReader input = new PackedReader(query.getItems()); input.hasNext(); ) {
+      readItem(input);
     }
-    for (PackedReader input = new PackedReader(query.getFields()); input.hasNext(); ) {
-      readField(FieldQuery.read(input));
-    }
-    query.getSlotsList().forEach(this::readSlot);
+    histories.forEach(this::collectOuterParents);
     query.getSubtreesList().forEach(this::readSubtree);
     query.getChildrenList().forEach(this::readChildren);
     query.getDetailsList().forEach(this::readDetails);
-    query.getGroupsList().forEach(node -> facts.addGroups(reader.hasBlock(NodeId.of(node))));
     return facts
+        .setItems(answers.build())
+        .setParents(PackedHistories.encode(parents))
         .setHistories(PackedHistories.encode(histories))
         .setFields(fields.build())
         .setBatchNumber(reader.getBatchNumber());
   }
 
-  private void readField(FieldQuery query) {
+  private void readItem(PackedReader input) {
+    switch (QueryKind.read(input)) {
+      case HISTORY -> readHistory(input.readNode());
+      case FIELD -> readField(FieldQuery.read(input), answers);
+      case BLOCK -> answers.writeBoolean(reader.hasBlock(input.readNode()));
+      case SLOT -> readSlot(input.readNode(), input.readText());
+      case ENSURE -> {
+        boolean isAbsent = readHistory(input.readNode()).isEmpty();
+        NodeId parent = input.readNode();
+        String name = input.readText();
+        if (isAbsent) {
+          readSlot(parent, name);
+        }
+      }
+    }
+  }
+
+  private NodeHistory readHistory(NodeId node) {
+    NodeHistory history = reader.getHistory(node);
+    PackedHistories.write(answers, node, history);
+    recentNodes[node.hashCode() & (RECENT_NODE_COUNT - 1)] = node;
+    for (int i = 0; i < history.headers().size(); i++) {
+      collectAncestry(Ancestry.getLocalParent(node, history.headers().get(i)));
+    }
+    if (!history.forwardings().isEmpty()) {
+      collectAncestry(history.forwardings().getFirst().parent());
+    }
+    collectOuterParents(node, history);
+    return history;
+  }
+
+  private void collectAncestry(@Nullable NodeId node) {
+    if (node != null
+        && !node.equals(recentNodes[node.hashCode() & (RECENT_NODE_COUNT - 1)])
+        && !histories.containsKey(node)) {
+      reader.collectAncestry(node, histories);
+    }
+  }
+
+  /** Spares the authorizer a round for the parent of a {@code near} partition. */
+  private void collectOuterParents(NodeId node, NodeHistory history) {
+    for (int i = 0; parentRange != null && i < history.headers().size(); i++) {
+      NodeId parent = history.headers().get(i).parent();
+      if (parent.placementKey() != node.placementKey()
+          && parentRange.contains(parent.placementKey())
+          && !parent.isRoot()
+          && !parents.containsKey(parent)) {
+        reader.collectAncestry(parent, parents);
+      }
+    }
+  }
+
+  private void readField(FieldQuery query, PackedWriter output) {
     Cell cell = query.cell();
     List<ByteString> versions =
         reader.readSerializedVersions(cell, query.timestamp(), query.limit());
@@ -98,23 +159,17 @@ final class FactReader {
               cell, query.timestamp(), reachesBase ? versions.size() : CONTESTED_VERSION_COUNT);
     }
     FieldFact.write(
-        fields,
-        query,
+        output,
         versions,
         versions.size() < query.limit() ? reader.getSerializedInitialValue(cell) : null);
   }
 
-  private void readSlot(SlotFact query) {
-    if (!query.getChild().isEmpty()
-        && !Objects.requireNonNull(histories.get(NodeId.of(query.getChild()))).isEmpty()) {
-      return;
-    }
-    Edge holder = reader.getEdges().findLastHolder(NodeId.of(query.getParent()), query.getName());
-    SlotFact.Builder fact = query.toBuilder().clearChild();
+  private void readSlot(NodeId parent, String name) {
+    Edge holder = reader.getEdges().findLastHolder(parent, name);
+    answers.writeOptionalNode(holder == null ? null : holder.child());
     if (holder != null) {
-      fact.setChild(holder.child().toBytes()).setPresent(holder.isPresent());
+      answers.writeBoolean(holder.isPresent());
     }
-    facts.addSlots(fact);
   }
 
   private void readSubtree(SinceQuery query) {
@@ -127,7 +182,9 @@ final class FactReader {
       subtree.addAllReferences(reader.readReferences(root, query.getSince()));
     }
     while (!stack.isEmpty()) {
-      if (fields.getSize() + (long) histories.size() * ESTIMATED_BYTES_PER_HISTORY
+      if (answers.getSize()
+              + fields.getSize()
+              + (long) histories.size() * ESTIMATED_BYTES_PER_HISTORY
           > MAX_SUBTREE_BYTES) {
         subtree.clear().setIsTruncated(true);
         break;
@@ -179,8 +236,11 @@ final class FactReader {
               }
             });
     long base = since == 0 ? NodeHistory.LATEST : since;
-    names.forEach(
-        name -> readField(new FieldQuery(new Cell(node, name), NodeHistory.LATEST, 1, base)));
+    for (String name : names) {
+      fields.writeNode(node);
+      fields.writeText(name);
+      readField(new FieldQuery(new Cell(node, name), NodeHistory.LATEST, 1, base), fields);
+    }
     return names;
   }
 

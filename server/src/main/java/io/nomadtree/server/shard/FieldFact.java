@@ -2,11 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Value;
-import io.nomadtree.server.proto.StoredFieldVersion;
-import io.nomadtree.server.storage.Messages;
-import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,38 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param batchNumber the answer includes at least this many of the tree's write batches
  */
 public record FieldFact(
-    Cell cell,
-    long timestamp,
-    List<FieldVersion> versions,
-    @Nullable Value initialValue,
-    long batchNumber) {
+    List<FieldVersion> versions, @Nullable Value initialValue, long batchNumber) {
   public static FieldFact read(PackedReader input, long batchNumber) {
-    Cell cell = new Cell(input.readNode(), input.readText());
-    long timestamp = FieldQuery.readTimestamp(input);
     int versionCount = input.readInt();
-    List<FieldVersion> versions = versionCount == 0 ? List.of() : new ArrayList<>(versionCount);
-    for (int i = 0; i < versionCount; i++) {
-      versions.add(FieldVersion.of(Messages.parse(StoredFieldVersion.parser(), input.readBytes())));
+    List<FieldVersion> versions = List.of();
+    if (versionCount > 0) {
+      FieldVersion[] array = new FieldVersion[versionCount];
+      for (int i = 0; i < versionCount; i++) {
+        array[i] = FieldVersion.read(input.readMessage());
+      }
+      versions = List.of(array);
     }
-    return new FieldFact(
-        cell,
-        timestamp,
-        versions,
-        input.readBoolean() ? Messages.parse(Value.parser(), input.readBytes()) : null,
-        batchNumber);
+    return new FieldFact(versions, input.readBoolean() ? input.readValue() : null, batchNumber);
   }
 
-  /**
-   * Encodes an answer. Versions and the value are copied as stored; the coordinator parses them.
-   */
+  /** Encodes an answer. Versions and the value are copied as stored. */
   static void write(
-      PackedWriter output,
-      FieldQuery query,
-      List<ByteString> storedVersions,
-      @Nullable ByteString initialValue) {
-    output.writeNode(query.cell().node());
-    output.writeText(query.cell().name());
-    FieldQuery.writeTimestamp(output, query.timestamp());
+      PackedWriter output, List<ByteString> storedVersions, @Nullable ByteString initialValue) {
     output.writeInt(storedVersions.size());
     for (int i = 0; i < storedVersions.size(); i++) {
       output.writeBytes(storedVersions.get(i));

@@ -30,11 +30,11 @@ public record FieldQuery(Cell cell, long timestamp, int limit, long base) {
     writeTimestamp(output, base);
   }
 
-  static long readTimestamp(PackedReader input) {
+  private static long readTimestamp(PackedReader input) {
     return input.readBoolean() ? NodeHistory.LATEST : input.readLong();
   }
 
-  static void writeTimestamp(PackedWriter output, long timestamp) {
+  private static void writeTimestamp(PackedWriter output, long timestamp) {
     output.writeBoolean(timestamp == NodeHistory.LATEST);
     if (timestamp != NodeHistory.LATEST) {
       output.writeLong(timestamp);

@@ -11,21 +11,27 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The encoding of node histories between shards. */
 public final class PackedHistories {
   private PackedHistories() {}
 
   public static ByteString encode(Map<NodeId, NodeHistory> histories) {
+    if (histories.isEmpty()) {
+      return ByteString.EMPTY;
+    }
     PackedWriter output = new PackedWriter();
-    histories.forEach((node, history) -> write(output, node, history));
+    histories.forEach(
+        (node, history) -> {
+          output.writeNode(node);
+          write(output, node, history);
+        });
     return output.build();
   }
 
+  /** Writes the history without the ID of its {@code node}. */
   static void write(PackedWriter output, NodeId node, NodeHistory history) {
     List<Header> headers = history.headers();
-    output.writeNode(node);
     output.writeInt(headers.size());
     for (int i = 0; i < headers.size(); i++) {
       Header header = headers.get(i);
@@ -33,8 +39,8 @@ public final class PackedHistories {
       output.writeBoolean(header.isCreation());
       output.writeNode(header.parent());
       output.writeUniqueText(header.name());
-      writeOptionalNode(output, header.endedRoot());
-      writeOptionalNode(output, header.mergedInto());
+      output.writeOptionalNode(header.endedRoot());
+      output.writeOptionalNode(header.mergedInto());
       if (header.mergedInto() != null) {
         output.writeBoolean(header.isCombined());
       }
@@ -60,46 +66,33 @@ public final class PackedHistories {
   public static void decode(ByteString bytes, BiConsumer<NodeId, NodeHistory> sink) {
     for (PackedReader input = new PackedReader(bytes); input.hasNext(); ) {
       NodeId node = input.readNode();
-      Header[] headers = new Header[input.readInt()];
-      for (int i = 0; i < headers.length; i++) {
-        Writer writer = input.readWriter();
-        Writer creator = input.readBoolean() ? writer : headers[i - 1].creator();
-        NodeId parent = input.readNode();
-        String name = input.readUniqueText();
-        NodeId endedRoot = readOptionalNode(input);
-        NodeId into = readOptionalNode(input);
-        headers[i] =
-            new Header(
-                writer,
-                creator,
-                parent,
-                name,
-                endedRoot,
-                into,
-                into != null && input.readBoolean());
-      }
-      Header[] forwardings = new Header[node.isEnsured() ? input.readInt() : 0];
-      for (int i = 0; i < forwardings.length; i++) {
-        forwardings[i] =
-            Header.createForwarding(
-                input.readWriter(),
-                node,
-                input.readNode(),
-                input.readUniqueText(),
-                input.readNode());
-      }
-      sink.accept(node, new NodeHistory(List.of(headers), List.of(forwardings)));
+      sink.accept(node, read(input, node));
     }
   }
 
-  private static void writeOptionalNode(PackedWriter output, @Nullable NodeId node) {
-    output.writeBoolean(node != null);
-    if (node != null) {
-      output.writeNode(node);
+  public static NodeHistory read(PackedReader input, NodeId node) {
+    Header[] headers = new Header[input.readInt()];
+    for (int i = 0; i < headers.length; i++) {
+      Writer writer = input.readWriter();
+      Writer creator = input.readBoolean() ? writer : headers[i - 1].creator();
+      NodeId parent = input.readNode();
+      String name = input.readUniqueText();
+      NodeId endedRoot = input.readOptionalNode();
+      NodeId into = input.readOptionalNode();
+      boolean isCombined = into != null && input.readBoolean();
+      headers[i] = new Header(writer, creator, parent, name, endedRoot, into, isCombined);
     }
+    return new NodeHistory(
+        List.of(headers), node.isEnsured() ? readForwardings(input, node) : List.of());
   }
 
-  private static @Nullable NodeId readOptionalNode(PackedReader input) {
-    return input.readBoolean() ? input.readNode() : null;
+  private static List<Header> readForwardings(PackedReader input, NodeId node) {
+    Header[] forwardings = new Header[input.readInt()];
+    for (int i = 0; i < forwardings.length; i++) {
+      forwardings[i] =
+          Header.createForwarding(
+              input.readWriter(), node, input.readNode(), input.readUniqueText(), input.readNode());
+    }
+    return List.of(forwardings);
   }
 }

@@ -1,15 +1,18 @@
 package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.BackingArray;
 import io.nomadtree.core.BigEndian;
+import io.nomadtree.core.EncodedValues;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireReader;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the items of a {@link PackedWriter}, in the order in which they were written. */
 public final class PackedReader {
@@ -31,7 +34,7 @@ public final class PackedReader {
     return position < limit;
   }
 
-  NodeId readNode() {
+  public NodeId readNode() {
     int form = readInt();
     long placementKey =
         form == PackedWriter.OTHER_PARTITION ? readLong() : previousNode.placementKey();
@@ -40,7 +43,11 @@ public final class PackedReader {
     return previousNode;
   }
 
-  String readText() {
+  public @Nullable NodeId readOptionalNode() {
+    return readBoolean() ? readNode() : null;
+  }
+
+  public String readText() {
     int index = readInt();
     if (index == texts.size()) {
       texts.add(readUniqueText());
@@ -66,7 +73,7 @@ public final class PackedReader {
     return previousWriter;
   }
 
-  boolean readBoolean() {
+  public boolean readBoolean() {
     return readInt() != 0;
   }
 
@@ -86,10 +93,17 @@ public final class PackedReader {
     return BigEndian.getLong(buffer, position - Long.BYTES);
   }
 
-  /** The result shares this reader's buffer. */
-  ByteString readBytes() {
+  /** Reads the result of {@link PackedWriter#writeBytes} as a {@link Value}. */
+  Value readValue() {
     int byteCount = readInt();
     position += byteCount;
-    return UnsafeByteOperations.unsafeWrap(buffer, position - byteCount, byteCount);
+    return EncodedValues.decode(buffer, position - byteCount, position);
+  }
+
+  /** Reads the result of {@link PackedWriter#writeBytes} as a protobuf message. */
+  WireReader readMessage() {
+    int byteCount = readInt();
+    position += byteCount;
+    return new WireReader(buffer, position - byteCount, position);
   }
 }

@@ -57,8 +57,15 @@ public final class PackedWriter {
     previousGroup = node.group();
   }
 
+  void writeOptionalNode(@Nullable NodeId node) {
+    writeBoolean(node != null);
+    if (node != null) {
+      writeNode(node);
+    }
+  }
+
   /** Writes the index of a {@code text} that is likely to repeat, and if that is new its bytes. */
-  void writeText(String text) {
+  public void writeText(String text) {
     int slot = text.hashCode() & (RECENT_TEXT_COUNT - 1);
     if (text.equals(recentTexts[slot])) {
       writeInt(recentTextIndexes[slot]);

@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.PreparedRound;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,9 +101,11 @@ public final class Participant {
       logged = leadership.append(ShardEntry.newBuilder().setPrepare(round));
       scheduleResolve();
     }
+    KeyRange parentRange =
+        isFinal(request.getQuery().getParentsThrough()) ? leadership.getRange() : null;
     CompletableFuture<FactSet> facts =
         CompletableFuture.supplyAsync(
-            () -> FactReader.read(leadership.getState(), request.getQuery()),
+            () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange),
             leadership.getEnvironment().getCommitPool());
     Futures.onComplete(
         facts.thenCombine(logged, (factSet, _) -> factSet),
@@ -119,6 +122,23 @@ public final class Participant {
                   .build());
         },
         result::completeExceptionally);
+  }
+
+  /**
+   * Returns whether nothing can commit on this shard at or below a positive {@code timestamp} any
+   * more, so that {@link ReadGate} would admit any read at it without waiting.
+   */
+  private boolean isFinal(long timestamp) {
+    if (timestamp == 0 || timestamp > leadership.getState().getCounters().getCeiling()) {
+      return false;
+    }
+    // The asking attempt is a holder too, and all later tokens exceed its own.
+    for (LockHolder holder : lockTable.getHolders()) {
+      if (holder.token <= timestamp) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Applies or aborts an attempt of another shard, and completes once that is durable. */

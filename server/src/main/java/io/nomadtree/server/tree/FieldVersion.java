@@ -19,6 +19,22 @@ public record FieldVersion(Writer writer, Value value, Value operand) {
     return new FieldVersion(Writer.of(stored.getWriter()), stored.getValue(), stored.getOperand());
   }
 
+  /** Reads a serialized {@link StoredFieldVersion}. */
+  public static FieldVersion read(WireReader stored) {
+    Writer writer = Writer.NONE;
+    Value value = Values.ABSENT;
+    Value operand = Values.ABSENT;
+    while (stored.nextField()) {
+      switch (stored.getNumber()) {
+        case StoredFieldVersion.WRITER_FIELD_NUMBER -> writer = Writer.read(stored.openMessage());
+        case StoredFieldVersion.VALUE_FIELD_NUMBER -> value = stored.getValue();
+        case StoredFieldVersion.OPERAND_FIELD_NUMBER -> operand = stored.getValue();
+        default -> {}
+      }
+    }
+    return new FieldVersion(writer, value, operand);
+  }
+
   /** Returns the commit timestamp of a serialized {@link StoredFieldVersion}. */
   public static long readTimestamp(ByteString stored) {
     WireReader version = WireReader.of(stored);

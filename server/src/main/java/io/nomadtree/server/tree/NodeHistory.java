@@ -22,6 +22,12 @@ public record NodeHistory(List<Header> headers, List<Header> forwardings) {
   /** A timestamp above every commit. */
   public static final long LATEST = Long.MAX_VALUE;
 
+  /** With only the JDK's two immutable classes of lists, the compiler inlines every access. */
+  public NodeHistory {
+    headers = List.copyOf(headers);
+    forwardings = List.copyOf(forwardings);
+  }
+
   public NodeHistory(List<Header> headers) {
     this(headers, List.of());
   }

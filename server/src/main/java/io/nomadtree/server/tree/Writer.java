@@ -37,22 +37,26 @@ public record Writer(
         stored.getAuthor());
   }
 
-  /** Reads a {@link StoredWriter} for its transaction alone, without operation index and kind. */
+  /** Reads a serialized {@link StoredWriter}. */
   static Writer read(WireReader stored) {
     long homeKey = 0;
     long nonce = 0;
     long timestamp = 0;
+    int index = 0;
+    int kind = 0;
     String author = "";
     while (stored.nextField()) {
       switch (stored.getNumber()) {
         case StoredWriter.HOME_KEY_FIELD_NUMBER -> homeKey = stored.getScalar();
         case StoredWriter.NONCE_FIELD_NUMBER -> nonce = stored.getScalar();
         case StoredWriter.TIMESTAMP_FIELD_NUMBER -> timestamp = stored.getScalar();
+        case StoredWriter.OPERATION_INDEX_FIELD_NUMBER -> index = (int) stored.getScalar();
+        case StoredWriter.KIND_FIELD_NUMBER -> kind = (int) stored.getScalar();
         case StoredWriter.AUTHOR_FIELD_NUMBER -> author = stored.getText();
         default -> {}
       }
     }
-    return new Writer(homeKey, nonce, timestamp, 0, OperationKind.INSERT, author);
+    return new Writer(homeKey, nonce, timestamp, index, OperationKind.forNumber(kind), author);
   }
 
   /** Returns another operation of the same transaction. */

@@ -1,0 +1,35 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.tree.Cell;
+
+/** An item of a round that one shard answers in place; see {@link QueryKind}. */
+sealed interface Query
+    permits NodeState, FieldState, Facts.BlockState, Query.PastField, Query.Ensure, Query.Slot {
+  /** Returns a node of the partition that has the answer. */
+  NodeId getNode();
+
+  /** A field as it was at a timestamp. */
+  record PastField(Cell cell, long timestamp) implements Query {
+    @Override
+    public NodeId getNode() {
+      return cell.node();
+    }
+  }
+
+  /** All that an ensure needs, whether or not its child has ever existed. */
+  record Ensure(LockState slot, NodeState child) implements Query {
+    @Override
+    public NodeId getNode() {
+      return slot.node;
+    }
+  }
+
+  /** The holder of a name. */
+  record Slot(Cell cell) implements Query {
+    @Override
+    public NodeId getNode() {
+      return cell.node();
+    }
+  }
+}

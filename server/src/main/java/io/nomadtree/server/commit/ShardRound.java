@@ -1,0 +1,157 @@
+package io.nomadtree.server.commit;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.FactQuery;
+import io.nomadtree.server.proto.FactSet;
+import io.nomadtree.server.proto.SinceQuery;
+import io.nomadtree.server.shard.FieldFact;
+import io.nomadtree.server.shard.FieldQuery;
+import io.nomadtree.server.shard.Lock;
+import io.nomadtree.server.shard.LockKey;
+import io.nomadtree.server.shard.PackedHistories;
+import io.nomadtree.server.shard.PackedLocks;
+import io.nomadtree.server.shard.PackedReader;
+import io.nomadtree.server.shard.PackedWriter;
+import io.nomadtree.server.shard.QueryKind;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.validation.TreeFacts;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One shard's part of a round: it encodes the locks and queries, and decodes the answers. */
+final class ShardRound {
+  /** For the queries that are no {@link Query}. */
+  final FactQuery.Builder query = FactQuery.newBuilder();
+
+  private final Facts facts;
+  private final PackedWriter locks = new PackedWriter();
+  private final PackedWriter encodedItems = new PackedWriter();
+  private final List<Query> items = new ArrayList<>(32);
+
+  ShardRound(Facts facts) {
+    this.facts = facts;
+  }
+
+  void addLock(LockKey key, Lock lock) {
+    PackedLocks.write(locks, key, lock);
+  }
+
+  /** Encodes {@code item}, and removes the marks of {@link Needs} from it. */
+  void addItem(Query item) {
+    items.add(item);
+    switch (item) {
+      case NodeState node -> {
+        node.isQueried = false;
+        writeItem(QueryKind.HISTORY, node.node);
+      }
+      case FieldState field -> {
+        Cell cell = new Cell(field.node, field.name);
+        writeField(new FieldQuery(cell, NodeHistory.LATEST, field.queryLimit, field.queryBase));
+        field.queryLimit = 0;
+      }
+      case Facts.BlockState block -> {
+        block.isQueried = false;
+        writeItem(QueryKind.BLOCK, block.node);
+      }
+      case Query.Ensure ensure -> {
+        ensure.child().isQueried = false;
+        writeItem(QueryKind.ENSURE, ensure.child().node);
+        encodedItems.writeNode(ensure.slot().node);
+        encodedItems.writeText(ensure.slot().name);
+      }
+      case Query.Slot slot -> {
+        writeItem(QueryKind.SLOT, slot.cell().node());
+        encodedItems.writeText(slot.cell().name());
+      }
+      case Query.PastField past -> writeField(new FieldQuery(past.cell(), past.timestamp(), 1));
+    }
+  }
+
+  private void writeItem(QueryKind kind, NodeId node) {
+    kind.writeTo(encodedItems);
+    encodedItems.writeNode(node);
+  }
+
+  private void writeField(FieldQuery field) {
+    QueryKind.FIELD.writeTo(encodedItems);
+    field.writeTo(encodedItems);
+  }
+
+  /** The result is empty if the round only reads on this shard. */
+  ByteString getLocks() {
+    return locks.build();
+  }
+
+  FactQuery buildQuery() {
+    return query.setItems(encodedItems.build()).build();
+  }
+
+  /** Adds the shard's answers to the attempt's facts. */
+  void addAnswers(FactSet answers) {
+    facts.horizon = Math.max(facts.horizon, answers.getHorizon());
+    PackedReader input = new PackedReader(answers.getItems());
+    for (int i = 0; i < items.size(); i++) {
+      readAnswer(items.get(i), input, answers.getBatchNumber());
+    }
+    PackedHistories.decode(
+        answers.getHistories(), (node, history) -> facts.getNode(node).addHistory(history));
+    PackedHistories.decode(
+        answers.getParents(),
+        (node, history) ->
+            facts.ancestors.put(node, new AncestorCache.Entry(history, query.getParentsThrough())));
+    if (!answers.getFields().isEmpty()) {
+      readOtherFields(new PackedReader(answers.getFields()), answers.getBatchNumber());
+    }
+    for (int i = 0; i < answers.getSubtreesCount(); i++) {
+      facts.subtrees.put(toKey(query.getSubtrees(i)), answers.getSubtrees(i));
+    }
+    for (int i = 0; i < answers.getChildrenCount(); i++) {
+      facts.children.put(toKey(query.getChildren(i)), answers.getChildren(i));
+    }
+    for (int i = 0; i < answers.getDetailsCount(); i++) {
+      facts.details.put(toKey(query.getDetails(i)), answers.getDetails(i));
+    }
+    for (int i = 0; i < answers.getTransactionsCount(); i++) {
+      facts.transactions.put(query.getTransactions(i), answers.getTransactions(i));
+    }
+  }
+
+  private void readAnswer(Query item, PackedReader input, long batchNumber) {
+    switch (item) {
+      case NodeState node -> node.addHistory(PackedHistories.read(input, node.node));
+      case FieldState field -> field.addFact(FieldFact.read(input, batchNumber));
+      case Facts.BlockState block -> block.isTaken = input.readBoolean();
+      case Query.Ensure(LockState slot, NodeState child) -> {
+        NodeHistory history = PackedHistories.read(input, child.node);
+        child.addHistory(history);
+        if (history.isEmpty()) {
+          readSlot(new Cell(slot.node, slot.name), input);
+          // For such a child, an ENSURE lock is exclusive.
+          facts.reservedNodes.add(child.node);
+          slot.held = Lock.EXCLUSIVE;
+        }
+      }
+      case Query.Slot slot -> readSlot(slot.cell(), input);
+      case Query.PastField past -> facts.pastFields.put(past, FieldFact.read(input, batchNumber));
+    }
+  }
+
+  private void readSlot(Cell slot, PackedReader input) {
+    NodeId child = input.readOptionalNode();
+    facts.slots.put(slot, new TreeFacts.Slot(child, child != null && input.readBoolean()));
+  }
+
+  private void readOtherFields(PackedReader input, long batchNumber) {
+    while (input.hasNext()) {
+      facts
+          .getField(facts.getNode(input.readNode()), input.readText())
+          .addFact(FieldFact.read(input, batchNumber));
+    }
+  }
+
+  private static Needs.Since toKey(SinceQuery query) {
+    return new Needs.Since(NodeId.of(query.getNode()), query.getSince());
+  }
+}
