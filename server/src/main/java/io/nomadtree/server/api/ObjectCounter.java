@@ -8,10 +8,10 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
+import io.nomadtree.core.BackingArray;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -42,12 +42,14 @@ final class ObjectCounter {
 
   private static final Map<Descriptor, TagTable> TABLES_BY_TYPE = new ConcurrentHashMap<>();
 
+  private static final int WIRE_TYPE_BITS = 3;
+
   private ObjectCounter() {}
 
   static long countObjects(BodyFormat format, ByteString body, Descriptor type) throws IOException {
     return switch (format) {
       case BINARY ->
-          TABLES_BY_TYPE.computeIfAbsent(type, TagTable::new).countObjects(body.newCodedInput());
+          new BinaryWalk(body).countBody(TABLES_BY_TYPE.computeIfAbsent(type, TagTable::new));
       case JSON -> OBJECTS_PER_JSON_TOKEN * countJsonTokens(body);
     };
   }
@@ -77,7 +79,6 @@ final class ObjectCounter {
    * third of the decoding time. No request type may contain itself.
    */
   private static final class TagTable {
-    private static final int WIRE_TYPE_BITS = 3;
 
     private final int[] objectCountsByTag;
     private final @Nullable TagTable[] nestedTablesByTag;
@@ -100,23 +101,80 @@ final class ObjectCounter {
         }
       }
     }
+  }
 
-    long countObjects(CodedInputStream input) throws IOException {
+  /** One pass over a binary body. It takes half the time of one with a {@code CodedInputStream}. */
+  private static final class BinaryWalk {
+    private final byte[] bytes;
+    private final int bodyEnd;
+    private int position;
+
+    BinaryWalk(ByteString body) {
+      BackingArray array = BackingArray.of(body);
+      bytes = array.getBytes();
+      position = array.getStart();
+      bodyEnd = position + body.size();
+    }
+
+    long countBody(TagTable table) throws IOException {
+      return countMessage(table, bodyEnd);
+    }
+
+    private long countMessage(TagTable table, int end) throws IOException {
       long objectCount = 0;
-      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-        boolean isInTable = tag > 0 && tag < objectCountsByTag.length;
-        objectCount += isInTable ? objectCountsByTag[tag] : OBJECTS_PER_UNKNOWN_FIELD;
-        TagTable nestedTable = isInTable ? nestedTablesByTag[tag] : null;
+      while (position < end) {
+        int tag = readVarint(end);
+        boolean isInTable = tag >= 0 && tag < table.objectCountsByTag.length;
+        objectCount += isInTable ? table.objectCountsByTag[tag] : OBJECTS_PER_UNKNOWN_FIELD;
+        int length = readContentLength(tag, end);
+        if (length < 0 || length > end - position) {
+          throw new IOException("field " + WireFormat.getTagFieldNumber(tag) + " is truncated");
+        }
+        TagTable nestedTable = isInTable ? table.nestedTablesByTag[tag] : null;
         if (nestedTable != null) {
-          int outerLimit = input.pushLimit(input.readRawVarint32());
-          objectCount += nestedTable.countObjects(input);
-          input.popLimit(outerLimit);
-        } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP
-            || !input.skipField(tag)) {
-          throw new IOException("field " + WireFormat.getTagFieldNumber(tag) + " is a group");
+          objectCount += countMessage(nestedTable, position + length);
+        } else {
+          position += length;
         }
       }
       return objectCount;
+    }
+
+    /** Returns how many bytes of the field remain. */
+    private int readContentLength(int tag, int end) throws IOException {
+      int wireType = WireFormat.getTagWireType(tag);
+      if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        return readVarint(end);
+      }
+      return switch (wireType) {
+        case WireFormat.WIRETYPE_VARINT -> {
+          readVarint(end);
+          yield 0;
+        }
+        case WireFormat.WIRETYPE_FIXED64 -> Long.BYTES;
+        case WireFormat.WIRETYPE_FIXED32 -> Integer.BYTES;
+        default ->
+            throw new IOException(
+                "field %d is a group, or has the invalid wire type %d"
+                    .formatted(WireFormat.getTagFieldNumber(tag), wireType));
+      };
+    }
+
+    /** Returns the low 32 bits, as protobuf's parser does for a tag or a length. */
+    private int readVarint(int end) throws IOException {
+      return position < end && bytes[position] >= 0 ? bytes[position++] : readLongVarint(end);
+    }
+
+    private int readLongVarint(int end) throws IOException {
+      long value = 0;
+      for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
+        byte next = bytes[position++];
+        value |= (long) (next & 0x7f) << shift;
+        if (next >= 0) {
+          return (int) value;
+        }
+      }
+      throw new IOException("a varint is truncated or longer than 10 bytes");
     }
   }
 }
