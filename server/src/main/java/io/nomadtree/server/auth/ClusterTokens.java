@@ -1,12 +1,16 @@
 package io.nomadtree.server.auth;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jwt.JWTClaimsSet;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.text.ParseException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
 import javax.crypto.Mac;
 
 /**
@@ -16,6 +20,9 @@ import javax.crypto.Mac;
  */
 final class ClusterTokens {
   private static final String PREFIX = TokenIssuer.HEADER.toBase64URL() + ".";
+
+  /** It is faster than the JSON parser of the JWT library. */
+  private static final ObjectReader CLAIMS_READER = new ObjectMapper().readerFor(Map.class);
 
   private final Hmac hmac;
 
@@ -41,6 +48,10 @@ final class ClusterTokens {
     }
     byte[] payload =
         Base64.getUrlDecoder().decode(Arrays.copyOfRange(bytes, PREFIX.length(), signedLength));
-    return JWTClaimsSet.parse(new String(payload, StandardCharsets.UTF_8));
+    try {
+      return JWTClaimsSet.parse(CLAIMS_READER.<Map<String, Object>>readValue(payload));
+    } catch (IOException e) {
+      throw new BadJWSException("the payload is not a JSON object", e);
+    }
   }
 }
