@@ -17,11 +17,28 @@ public final class Chunks {
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
 
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  /** The output needs as much room as the input, and is usually a quarter of it. */
+  private static final ThreadLocal<byte[]> BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
+
   private Chunks() {}
 
-  /** Returns one zstd frame that declares its content size. */
   public static ByteString compress(byte[] content) {
-    return UnsafeByteOperations.unsafeWrap(COMPRESSORS.get().compress(content));
+    return compress(UnsafeByteOperations.unsafeWrap(content));
+  }
+
+  /** Returns one zstd frame that declares its content size. */
+  public static ByteString compress(ByteString content) {
+    BackingArray input = BackingArray.of(content);
+    int maxSize = Math.toIntExact(Zstd.compressBound(content.size()));
+    byte[] output = maxSize <= BUFFER_BYTES ? BUFFERS.get() : new byte[maxSize];
+    int size =
+        COMPRESSORS
+            .get()
+            .compressByteArray(output, 0, maxSize, input.bytes, input.start, content.size());
+    return ByteString.copyFrom(output, 0, size);
   }
 
   public static Changes decode(ByteString chunk) {

@@ -151,6 +151,11 @@ public final class WireWriter {
         bytes, offset, Math.min(offset + length, position), source, start, start + length);
   }
 
+  /** Drops the bytes from {@code offset} on. Later writes change the views that include them. */
+  public void truncate(int offset) {
+    position = Math.min(offset, position);
+  }
+
   /** As {@link #build}, but it never copies. */
   public ByteString buildByteString() {
     return UnsafeByteOperations.unsafeWrap(bytes, 0, position);

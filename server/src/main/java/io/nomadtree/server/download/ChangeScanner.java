@@ -5,6 +5,7 @@ import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.WireReader;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
@@ -250,7 +251,7 @@ final class ChangeScanner {
     lastFieldWrites.forEach(
         (cell, write) -> {
           if (kept.carriesFields(cell.node())) {
-            output.addEncoded(NetChanges.encodeUpdate(cell, reader.readWrittenValue(write, to)));
+            NetChanges.writeUpdate(output.getChanges(), cell, reader.readWrittenValue(write, to));
           }
         });
   }
@@ -266,9 +267,12 @@ final class ChangeScanner {
       isOutOfScope &= scope == null || !scope.carriesAnyChild();
     }
     if (isCarriedWhole && !mayHaveMovedInserts) {
-      output.addEncoded(new EncodedBlockWrite(write, item).unpackNodes());
+      new EncodedBlockWrite(write, item).unpackNodes(output.getChanges());
     } else if (!isOutOfScope) {
-      ByteString nodes = new EncodedBlockWrite(write, item).unpackNodes();
+      ByteString nodes =
+          new EncodedBlockWrite(write, item)
+              .unpackNodes(new WireWriter(2 * item.getLength()))
+              .buildByteString();
       for (Node node : Messages.parse(Changes.parser(), nodes).getNodesList()) {
         Scope scope = kept.getScope(NodeId.of(node.getId()));
         if (scope != null) {

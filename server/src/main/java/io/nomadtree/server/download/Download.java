@@ -352,18 +352,16 @@ public final class Download {
   }
 
   private void addResponses(ScanRound round) {
-    List<ByteString> uncompressed = new ArrayList<>(4);
+    ByteString uncompressed = ByteString.EMPTY;
     for (ScanResponse scan : round.takeResponses(tasks)) {
       scan.getChunksList().forEach(this::addChunk);
-      if (!scan.getUncompressedChanges().isEmpty()) {
-        uncompressed.add(scan.getUncompressedChanges());
-      }
+      uncompressed = uncompressed.concat(scan.getUncompressedChanges());
       paths.addResolved(scan.getAnchorsList());
       ScanTask.decode(scan.getRemainingTasks()).reversed().forEach(tasks::addFirst);
       unsentByteCount += scan.getByteCount();
     }
     if (!uncompressed.isEmpty()) {
-      addChunk(ChunkEncoder.compress(uncompressed));
+      addChunk(Chunks.compress(uncompressed));
     }
     hasScanned = true;
     round

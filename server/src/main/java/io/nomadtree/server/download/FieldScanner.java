@@ -105,14 +105,14 @@ final class FieldScanner {
               ? kept.getScope(node)
               : kept.getChildScope(change.header().parent(), change.header().name());
       if (scope != null && scope.carriesFields()) {
-        output.addEncoded(change.update());
+        output.getChanges().addContent(change.update());
       }
       return;
     }
     for (StoredFieldVersion version : reader.readFieldVersions(change.cell(), to, 1)) {
       if (isNeeded.test(version.getWriter().getTimestamp()) && kept.carriesFields(node)) {
-        output.addEncoded(
-            NetChanges.encodeUpdate(change.cell(), version.getValue().toByteString()));
+        NetChanges.writeUpdate(
+            output.getChanges(), change.cell(), version.getValue().toByteString());
       }
     }
   }

@@ -1,6 +1,8 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
@@ -27,6 +29,8 @@ final class Scan {
   /** Smaller results are compressed by the caller, together with those of other shards. */
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
 
+  private static final int EXPECTED_TASK_BYTES = 4 << 10;
+
   private final ScanRequest request;
   private final ShardState state;
   private final StepCache cache;
@@ -35,12 +39,13 @@ final class Scan {
   private final Deque<ScanTask> tasks;
   private final List<ScanTask> foreignTasks = new ArrayList<>();
   private final ScanResponse.Builder response = ScanResponse.newBuilder();
-  private final List<ByteString> uncompressedPieces = new ArrayList<>();
+
+  /** The results of private steps that are in no chunk yet. */
+  private WireWriter changes = new WireWriter(0);
 
   /** Whether a commit above the watermark can have been acknowledged before the sync began. */
   private final boolean mayHaveLaterCommits;
 
-  private long uncompressedByteCount;
   private long byteCount;
 
   /** The partition whose permit this scan holds, or will hold once {@link #permit} completes. */
@@ -88,6 +93,9 @@ final class Scan {
         task ->
             isOnThisShard.test(task.node().placementKey())
                 && DeltaScanner.isUnchanged(task, filter, request.getFrom()));
+    if (changes.getSize() == 0 && !isSnapshotRead()) {
+      changes = new WireWriter(Math.min(tasks.size() * EXPECTED_TASK_BYTES, MIN_COMPRESSED_BYTES));
+    }
     return !tasks.isEmpty();
   }
 
@@ -132,7 +140,7 @@ final class Scan {
     ChangeFilter filter = state.getTree().getChangeFilter();
     try (TreeReader reader = state.getTree().openReader()) {
       checkAccess();
-      StepRunner runner = new StepRunner(request, state, reader, cache);
+      StepRunner runner = new StepRunner(request, state, reader, cache, changes);
       while (!tasks.isEmpty()
           && !isQueued
           && !isFull()
@@ -156,9 +164,10 @@ final class Scan {
           }
         }
       }
+    } finally {
+      // Pruning can have passed the range during the reads, and made one of them fail.
+      checkAccess();
     }
-    // Pruning can have passed the range during the reads.
-    checkAccess();
     deferredTasks.reversed().forEach(tasks::addFirst);
     if (isQueued) {
       return new Queued(permit);
@@ -184,8 +193,8 @@ final class Scan {
   }
 
   ScanResponse finish() {
-    if (request.getAcceptsUncompressed() && uncompressedByteCount < MIN_COMPRESSED_BYTES) {
-      response.setUncompressedChanges(ChunkEncoder.join(uncompressedPieces));
+    if (request.getAcceptsUncompressed() && changes.getSize() < MIN_COMPRESSED_BYTES) {
+      response.setUncompressedChanges(changes.buildByteString());
     } else {
       flushChunk();
     }
@@ -209,24 +218,20 @@ final class Scan {
   private void runSnapshotStep(TreeReader reader, ScanTask task, ReadGate.Admission admission) {
     StepOutput output =
         new StepOutput(
-            request.getPageBytes(), request.getMaxNodeCount() - response.getNodesCount());
+            request.getPageBytes(), request.getMaxNodeCount() - response.getNodesCount(), null);
     SubtreeWalker.forSnapshot(
             reader,
             request.getTo(),
             output,
             key -> isOnThisShard.test(key) && admission.allows(key))
         .run(task);
-    response.addAllNodes(output.changes.getNodesList());
+    response.addAllNodes(output.nodes);
     addResult(output.getByteCount(), output.nextTasks, List.of());
   }
 
   private void runDownloadStep(StepRunner runner, ScanTask task) {
     switch (runner.run(task)) {
       case StepRunner.Private(StepOutput output) -> {
-        for (ByteString piece : output.serialize()) {
-          uncompressedPieces.add(piece);
-          uncompressedByteCount += piece.size();
-        }
         response.addAllChangedAnchors(output.changedAnchors);
         addResult(output.getByteCount(), output.nextTasks, output.anchors);
       }
@@ -269,10 +274,9 @@ final class Scan {
   }
 
   private void flushChunk() {
-    if (!uncompressedPieces.isEmpty()) {
-      response.addChunks(ChunkEncoder.compress(uncompressedPieces));
-      uncompressedByteCount = 0;
-      uncompressedPieces.clear();
+    if (changes.getSize() > 0) {
+      response.addChunks(Chunks.compress(changes.buildByteString()));
+      changes.truncate(0);
     }
   }
 }

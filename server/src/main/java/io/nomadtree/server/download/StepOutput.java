@@ -1,7 +1,9 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
@@ -9,8 +11,13 @@ import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** What running one {@link ScanTask} yields. */
+/**
+ * What running one {@link ScanTask} yields. Its changes go to the end of a buffer that the steps of
+ * a scan share, since a concatenation of serialized {@link Changes} is their merger.
+ */
 final class StepOutput {
   /** What a follow-up task, or a node that is visited and not sent, counts toward the budget. */
   static final int OVERHEAD_BYTES = 32;
@@ -21,37 +28,43 @@ final class StepOutput {
   /** A result below the page size divided by this compresses badly by itself. */
   private static final int OWN_CHUNK_BYTES_DIVISOR = 128;
 
-  final Changes.Builder changes = Changes.newBuilder();
+  /** Those that were passed to {@link #addNode}. */
+  final List<Node> nodes = new ArrayList<>(0);
 
-  private final List<ByteString> encodedChanges = new ArrayList<>(0);
   final List<ScanTask> nextTasks = new ArrayList<>(0);
   final List<Anchor> anchors = new ArrayList<>(0);
   final List<Anchor> changedAnchors = new ArrayList<>(0);
   private final int maxBytes;
   private final int maxNodeCount;
-  private long byteCount;
+  private final @Nullable WireWriter changes;
+  private final int changesStart;
+  private long workBytes;
   private long lowestWatermark = NodeHistory.LATEST;
 
-  StepOutput(int maxBytes, int maxNodeCount) {
+  /** {@code changes} is null in a snapshot read, which yields only nodes and tasks. */
+  StepOutput(int maxBytes, int maxNodeCount, @Nullable WireWriter changes) {
     this.maxBytes = maxBytes;
     this.maxNodeCount = maxNodeCount;
+    this.changes = changes;
+    changesStart = changes == null ? 0 : changes.getSize();
+  }
+
+  /** Returns the buffer, to which the caller appends fields of {@link Changes}. */
+  WireWriter getChanges() {
+    return Objects.requireNonNull(changes);
   }
 
   void addNode(Node node) {
-    changes.addNodes(node);
-    byteCount += node.getSerializedSize();
+    nodes.add(node);
+    if (changes != null) {
+      changes.addField(Changes.NODES_FIELD_NUMBER, node);
+    } else {
+      workBytes += node.getSerializedSize();
+    }
   }
 
-  void addUpdate(NodeUpdate.Builder builder) {
-    NodeUpdate update = builder.build();
-    changes.addUpdates(update);
-    byteCount += update.getSerializedSize();
-  }
-
-  /** Adds a serialized {@link Changes}. */
-  void addEncoded(ByteString encoded) {
-    encodedChanges.add(encoded);
-    byteCount += encoded.size();
+  void addUpdate(NodeUpdate.Builder update) {
+    getChanges().addField(Changes.UPDATES_FIELD_NUMBER, update.build());
   }
 
   /** Declares that the task yields this result for every watermark from {@code timestamp} on. */
@@ -64,13 +77,12 @@ final class StepOutput {
   }
 
   void addRemoval(NodeId node) {
-    changes.addRemoved(node.toBytes());
-    byteCount += NodeId.BYTE_COUNT;
+    getChanges().addField(Changes.REMOVED_FIELD_NUMBER, node);
   }
 
   void addTask(ScanTask task) {
     nextTasks.add(task);
-    byteCount += OVERHEAD_BYTES;
+    workBytes += OVERHEAD_BYTES;
   }
 
   void addAnchor(NodeId parent, String name, NodeId node) {
@@ -87,25 +99,24 @@ final class StepOutput {
   }
 
   void addWork(long bytes) {
-    byteCount += bytes;
+    workBytes += bytes;
   }
 
   /** Returns the bytes produced, plus an equivalent for the work that produced none. */
   long getByteCount() {
-    return byteCount;
+    return workBytes + getChangeByteCount();
   }
 
-  /** Returns the bytes that were passed to {@link #addEncoded}. */
-  long getEncodedByteCount() {
-    return encodedChanges.stream().mapToLong(ByteString::size).sum();
+  int getChangeByteCount() {
+    return changes == null ? 0 : changes.getSize() - changesStart;
   }
 
   boolean isLarge() {
-    return byteCount >= maxBytes / LARGE_BYTES_DIVISOR;
+    return getByteCount() >= maxBytes / LARGE_BYTES_DIVISOR;
   }
 
   boolean isWorthOwnChunk() {
-    return isWorthOwnChunk(byteCount);
+    return isWorthOwnChunk(getByteCount());
   }
 
   boolean isWorthOwnChunk(long resultByteCount) {
@@ -117,15 +128,13 @@ final class StepOutput {
   }
 
   boolean isFull() {
-    return byteCount >= maxBytes || changes.getNodesCount() >= maxNodeCount;
+    return getByteCount() >= maxBytes || nodes.size() >= maxNodeCount;
   }
 
-  /** Returns pieces whose concatenation is a serialized {@link Changes}. */
-  List<ByteString> serialize() {
-    List<ByteString> pieces = new ArrayList<>(encodedChanges);
-    if (changes.getNodesCount() + changes.getUpdatesCount() + changes.getRemovedCount() > 0) {
-      pieces.add(changes.build().toByteString());
-    }
-    return pieces;
+  /** Removes the step's changes from the buffer, and returns them as a chunk. */
+  ByteString takeChunk() {
+    ByteString chunk = Chunks.compress(getChanges().buildByteString().substring(changesStart));
+    getChanges().truncate(changesStart);
+    return chunk;
   }
 }

@@ -1,7 +1,7 @@
 package io.nomadtree.server.download;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.shard.ShardState;
@@ -32,9 +32,17 @@ final class StepRunner {
   private final ShardState state;
   private final TreeReader reader;
   private final StepCache cache;
+  private final WireWriter changes;
   private final int pageBytes;
 
-  StepRunner(ScanRequest request, ShardState state, TreeReader reader, StepCache cache) {
+  /** The changes of a {@link Private} result remain in {@code changes}. */
+  StepRunner(
+      ScanRequest request,
+      ShardState state,
+      TreeReader reader,
+      StepCache cache,
+      WireWriter changes) {
+    this.changes = changes;
     this.request = request;
     this.state = state;
     this.reader = reader;
@@ -122,12 +130,11 @@ final class StepRunner {
   }
 
   private List<Page> encodePages(StepOutput output) {
-    List<ByteString> pieces = output.serialize();
-    if (pieces.isEmpty()) {
+    if (output.getChangeByteCount() == 0) {
       return List.of();
     }
     cache.pages.countEvent(PageCache.Event.ENCODED);
-    return List.of(Page.of(ChunkEncoder.compress(pieces)));
+    return List.of(Page.of(output.takeChunk()));
   }
 
   /** A change of a price costs a first sync only the page that holds it. */
@@ -145,8 +152,7 @@ final class StepRunner {
       return new Private(output);
     }
     Shared result = share(key, output, 0);
-    cache.putWalkPage(
-        latestKey, WalkPage.of(result.entry, key.to(), output.changes.getNodesList()));
+    cache.putWalkPage(latestKey, WalkPage.of(result.entry, key.to(), output.nodes));
     return result;
   }
 
@@ -192,11 +198,11 @@ final class StepRunner {
     if (!isWorthSharing(key, output)) {
       return new Private(output);
     }
+    int rawByteCount = output.getChangeByteCount();
     Shared result = share(key, output, 0);
     for (Page page : result.entry.pages()) {
       cache.addFieldPage(
-          cellRangeKey,
-          new FieldPage(page, since, key.to(), lastCell, output.getEncodedByteCount()));
+          cellRangeKey, new FieldPage(page, since, key.to(), lastCell, rawByteCount));
     }
     return result;
   }
@@ -226,7 +232,7 @@ final class StepRunner {
   }
 
   private StepOutput createOutput() {
-    return new StepOutput(pageBytes, Integer.MAX_VALUE);
+    return new StepOutput(pageBytes, Integer.MAX_VALUE, changes);
   }
 
   private ChangeScanner createChangeScanner(ScanTask task, StepOutput output) {

@@ -39,18 +39,16 @@ public final class EncodedBlockWrite {
             blockIndex * TreeKeys.BLOCK_SIZE);
   }
 
-  /** Returns a serialized {@link Changes} with the nodes. */
-  public ByteString unpackNodes() {
+  /** Appends the nodes to a serialized {@link Changes}, and returns {@code output}. */
+  public WireWriter unpackNodes(WireWriter output) {
     if (nodesFieldNumber == BlockWrite.NODES_FIELD_NUMBER) {
-      return nodes;
+      return output.addContent(nodes);
     }
-    WireWriter output =
-        new WireWriter(nodes.size() + Math.min(transaction.getUnpackingBytes(), 2 * nodes.size()));
     for (var node = new PackedNodeReader(nodes, firstId); node.nextNode(); ) {
       output.beginField(Changes.NODES_FIELD_NUMBER, node.computeNodeSize());
       node.writeNode(output, transaction.getTimestamp());
     }
-    return output.buildByteString();
+    return output;
   }
 
   NodeId getFirstId() {

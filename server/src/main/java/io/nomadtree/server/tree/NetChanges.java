@@ -1,7 +1,6 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.WireWriter;
@@ -10,6 +9,7 @@ import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.HeaderWrite;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,19 +76,19 @@ public final class NetChanges {
     coveredTo = timestamp;
   }
 
-  /** Returns a serialized {@link Changes} that sets one field to a serialized {@link Value}. */
-  public static ByteString encodeUpdate(Cell cell, ByteString value) {
-    ByteString name = ByteString.copyFromUtf8(cell.name());
-    int fieldSize = WireWriter.computeSize(name.size()) + WireWriter.computeSize(value.size());
+  /**
+   * Appends to a serialized {@link Changes} the update of a field to a serialized {@link Value}.
+   */
+  public static void writeUpdate(WireWriter output, Cell cell, ByteString value) {
+    byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
+    int fieldSize = WireWriter.computeSize(name.length) + WireWriter.computeSize(value.size());
     int updateSize = WireWriter.computeSize(NodeId.BYTE_COUNT) + WireWriter.computeSize(fieldSize);
-    return UnsafeByteOperations.unsafeWrap(
-        new WireWriter(WireWriter.computeSize(updateSize))
-            .beginField(Changes.UPDATES_FIELD_NUMBER, updateSize)
-            .addField(NodeUpdate.ID_FIELD_NUMBER, cell.node().toBytes())
-            .beginField(NodeUpdate.FIELDS_FIELD_NUMBER, fieldSize)
-            .addField(Field.NAME_FIELD_NUMBER, name)
-            .addField(Field.VALUE_FIELD_NUMBER, value)
-            .build());
+    output
+        .beginField(Changes.UPDATES_FIELD_NUMBER, updateSize)
+        .addField(NodeUpdate.ID_FIELD_NUMBER, cell.node())
+        .beginField(NodeUpdate.FIELDS_FIELD_NUMBER, fieldSize)
+        .addField(Field.NAME_FIELD_NUMBER, name)
+        .addField(Field.VALUE_FIELD_NUMBER, value);
   }
 
   boolean isIndexed() {
@@ -140,7 +140,8 @@ public final class NetChanges {
       }
       position = page.next();
     }
-    lastWrites.forEach((cell, last) -> addField(reader, cell, last));
+    WireWriter scratch = new WireWriter(0);
+    lastWrites.forEach((cell, last) -> addField(reader, cell, last, scratch));
     if (subtrees != null && marks != null) {
       lastWrites.forEach((cell, last) -> marks.addFieldWrite(cell.node(), last.getTimestamp()));
       long previousBytes = subtrees.getHeapBytes();
@@ -242,12 +243,14 @@ public final class NetChanges {
     }
   }
 
-  private void addField(TreeReader reader, Cell cell, EncodedFieldWrite last) {
+  private void addField(TreeReader reader, Cell cell, EncodedFieldWrite last, WireWriter scratch) {
     FieldChange known = fields.get(cell);
     if (known == null || known.timestamp < last.getTimestamp()) {
       Header header =
           Objects.requireNonNull(reader.getHistory(cell.node()).getAt(last.getTimestamp()));
-      ByteString update = encodeUpdate(cell, reader.readWrittenValue(last, last.getTimestamp()));
+      scratch.truncate(0);
+      writeUpdate(scratch, cell, reader.readWrittenValue(last, last.getTimestamp()));
+      ByteString update = ByteString.copyFrom(scratch.buildByteString().asReadOnlyByteBuffer());
       fields.put(cell, new FieldChange(cell, last.getTimestamp(), header, update));
       addHeapBytes(update.size() + (known == null ? HEAP_BYTES_PER_FIELD : -known.update.size()));
     }

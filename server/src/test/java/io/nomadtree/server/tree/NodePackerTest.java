@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.WireReader;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.server.proto.BlockWrite;
@@ -66,6 +67,6 @@ class NodePackerTest {
                 .toByteString());
     WireReader item = write.openItems();
     assertThat(item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER)).isTrue();
-    return new EncodedBlockWrite(write, item).unpackNodes();
+    return new EncodedBlockWrite(write, item).unpackNodes(new WireWriter(0)).buildByteString();
   }
 }
