@@ -62,6 +62,8 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
         });
     // The first download summarizes the range for all others.
     sync(first);
+    // Followers apply entries later, and their cursors are counted too.
+    simulation.runFor(1000);
 
     for (SimulatedDevice device : devices) {
       long initialStepCount = countCursorSteps();
