@@ -61,9 +61,13 @@ final class ChangeScanner {
   /** Sends the changes above {@code from}, or adds the tasks that will. */
   void start(long from, StepCache cache) {
     if (reader.hasNetChanges(placementKey)) {
-      long firstChange = reader.getChangeLog().findFirstChange(placementKey, from);
+      NetChanges summary = loadPartitionSummary(from);
+      long firstChange =
+          summary != null
+              ? summary.findFirstChange(from)
+              : reader.getChangeLog().findFirstChange(placementKey, from);
       if (firstChange <= to) {
-        addSummaryTasks(firstChange);
+        addSummaryTasks(firstChange, summary);
       }
       return;
     }
@@ -81,7 +85,7 @@ final class ChangeScanner {
     }
     long firstChange = page.writes().getFirst().getTimestamp();
     if (page.next() != null) {
-      addSummaryTasks(firstChange);
+      addSummaryTasks(firstChange, loadPartitionSummary(from));
     } else if (output.isWorthOwnChunk(page.byteCount())
         && cache.recordDemand(task, firstChange, page.writes().getLast().getTimestamp())) {
       addLogTask(ScanTask.Kind.LOG, firstChange - 1, new ChangeLog.Position(firstChange, 0));
@@ -101,10 +105,10 @@ final class ChangeScanner {
     return false;
   }
 
-  private void addSummaryTasks(long firstChange) {
+  private void addSummaryTasks(long firstChange, @Nullable NetChanges partitionSummary) {
     // All devices whose watermark precedes the same change get the same tasks.
     long since = firstChange - 1;
-    NetChanges summary = loadSummary(since);
+    NetChanges summary = selectScope(partitionSummary, since);
     if (summary == null) {
       addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(firstChange, 0));
       return;
@@ -130,9 +134,15 @@ final class ChangeScanner {
 
   /** Returns a summary of at least the changes above {@code since} in the task's scope, or null. */
   @Nullable NetChanges loadSummary(long since) {
-    boolean isPartial = !task.carriesWholePartition(reader);
-    NetChanges summary = reader.loadNetChanges(placementKey, since, to, isPartial);
-    if (summary == null || !isPartial) {
+    return selectScope(loadPartitionSummary(since), since);
+  }
+
+  private @Nullable NetChanges loadPartitionSummary(long since) {
+    return reader.loadNetChanges(placementKey, since, to, !task.carriesWholePartition(reader));
+  }
+
+  private @Nullable NetChanges selectScope(@Nullable NetChanges summary, long since) {
+    if (summary == null || task.carriesWholePartition(reader)) {
       return summary;
     }
     KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
@@ -267,7 +277,10 @@ final class ChangeScanner {
       isOutOfScope &= scope == null || !scope.carriesAnyChild();
     }
     if (isCarriedWhole && !mayHaveMovedInserts) {
-      new EncodedBlockWrite(write, item).unpackNodes(output.getChanges());
+      EncodedBlockWrite block = new EncodedBlockWrite(write, item);
+      block.unpackNodes(output.getChanges());
+
+      kept.addWholeBlock(block.getFirstId());
     } else if (!isOutOfScope) {
       ByteString nodes =
           new EncodedBlockWrite(write, item)

@@ -5,13 +5,16 @@ import io.nomadtree.core.Scope;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.TreeKeys;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ final class KeptNodes {
   private final long from;
   private final long to;
   private final Map<NodeId, Optional<Scope>> scopes = new HashMap<>();
+  private final Set<NodeId> wholeBlocks = new HashSet<>();
 
   KeptNodes(TreeReader reader, NodeId top, Scope topScope, long from, long to) {
     this.reader = reader;
@@ -35,8 +39,19 @@ final class KeptNodes {
     scopes.put(top, Optional.of(topScope));
   }
 
+  /**
+   * Records that the nodes of a block are kept with their subtrees, which saves reading the block
+   * for the writes to their fields and children.
+   */
+  void addWholeBlock(NodeId firstId) {
+    wholeBlocks.add(firstId);
+  }
+
   /** Returns the scope of a kept node, or null. */
   @Nullable Scope getScope(NodeId node) {
+    if (!wholeBlocks.isEmpty() && wholeBlocks.contains(TreeKeys.getFirstIdOfBlock(node))) {
+      return Scope.ALL;
+    }
     Optional<Scope> known = scopes.get(node);
     return known != null ? known.orElse(null) : computeScope(node);
   }

@@ -51,7 +51,7 @@ public final class EncodedBlockWrite {
     return output;
   }
 
-  NodeId getFirstId() {
+  public NodeId getFirstId() {
     return firstId;
   }
 

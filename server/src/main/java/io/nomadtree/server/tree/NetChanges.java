@@ -12,6 +12,7 @@ import io.nomadtree.server.proto.HeaderWrite;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,11 @@ public final class NetChanges {
   private final NavigableSet<Long> structureTimestamps = new TreeSet<>();
   private final NavigableSet<Long> headerTimestamps = new TreeSet<>();
   private final @Nullable ChangedSubtrees subtrees;
+
+  /** Of all records in the range, in ascending order. */
+  private long[] timestamps = {};
+
+  private int timestampCount;
   private boolean isSelection;
   private long coveredFrom;
   private long coveredTo;
@@ -120,6 +127,7 @@ public final class NetChanges {
 
   private boolean add(TreeReader reader, long from, long to, long maxBytes) {
     Map<Cell, EncodedFieldWrite> lastWrites = new HashMap<>();
+    LongStream.Builder commits = LongStream.builder();
     ChangeLog.Position position = new ChangeLog.Position(from + 1, 0);
     ChangedSubtrees.Batch marks = subtrees == null ? null : new ChangedSubtrees.Batch();
     AtomicLong addedBytes = new AtomicLong();
@@ -127,6 +135,7 @@ public final class NetChanges {
       ChangeLog.Page page =
           reader.getChangeLog().read(placementKey, position, to, READ_BYTES, _ -> false);
       for (EncodedWrite write : page.writes()) {
+        commits.add(write.getTimestamp());
         addStructure(reader, write, marks);
         write.forEachField(
             field -> {
@@ -140,6 +149,7 @@ public final class NetChanges {
       }
       position = page.next();
     }
+    addTimestamps(commits.build().toArray());
     WireWriter scratch = new WireWriter(0);
     lastWrites.forEach((cell, last) -> addField(reader, cell, last, scratch));
     if (subtrees != null && marks != null) {
@@ -149,6 +159,28 @@ public final class NetChanges {
       addHeapBytes(subtrees.getHeapBytes() - previousBytes);
     }
     return true;
+  }
+
+  /** {@code added} is sorted, and lies entirely above or below the present timestamps. */
+  private void addTimestamps(long[] added) {
+    int count = timestampCount + added.length;
+    if (count > timestamps.length) {
+      addHeapBytes((2L * count - timestamps.length) * Long.BYTES);
+      timestamps = Arrays.copyOf(timestamps, 2 * count);
+    }
+    boolean isBelow = added.length > 0 && timestampCount > 0 && added[0] < timestamps[0];
+    if (isBelow) {
+      System.arraycopy(timestamps, 0, timestamps, added.length, timestampCount);
+    }
+    System.arraycopy(added, 0, timestamps, isBelow ? 0 : timestampCount, added.length);
+    timestampCount = count;
+  }
+
+  /** Returns the first commit above {@code from}, which is in the range, or else LATEST. */
+  public synchronized long findFirstChange(long from) {
+    int found = Arrays.binarySearch(timestamps, 0, timestampCount, from + 1);
+    int index = found >= 0 ? found : -found - 1;
+    return index < timestampCount ? timestamps[index] : NodeHistory.LATEST;
   }
 
   private void addStructure(
