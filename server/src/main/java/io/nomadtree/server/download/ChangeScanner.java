@@ -42,7 +42,7 @@ final class ChangeScanner {
   private static final int MAX_DIRECT_BYTES = 32 << 10;
 
   /** One record in 2 to this power ends a page, so that all devices reach the same pages. */
-  private static final int PAGE_BOUNDARY_BITS = 7;
+  private static final int PAGE_BOUNDARY_BITS = 5;
 
   private final TreeReader reader;
   private final ScanTask task;
