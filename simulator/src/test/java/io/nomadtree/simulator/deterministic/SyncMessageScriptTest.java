@@ -175,6 +175,25 @@ class SyncMessageScriptTest {
     simulation.getNode(getShardId(PRICES_INDEX)).start();
   }
 
+  /** Its logged ceiling lets the leader serve the watermark, but a successor could exist. */
+  @Test
+  void waitsUntilShardOutsideTheCommitConfirmsItsLeader() {
+    populate(12);
+    fleet.drain(List.of(rep));
+    commit(rep, this::addOrder);
+    long watermark = rep.getDevice().getWatermark();
+    int leaderNodeId = getShardId(PRICES_INDEX);
+    simulation.getNetwork().block(leaderNodeId, leaderNodeId + 1);
+    simulation.getNetwork().block(leaderNodeId, leaderNodeId + 2);
+    TransactionId order = rep.getDevice().transact(this::addOrder).id();
+    rep.startSync(0);
+    simulation.runFor(200);
+
+    assertThat(rep.getDevice().findVerdict(order)).isNotNull();
+    assertThat(rep.getDevice().getWatermark()).isEqualTo(watermark);
+    simulation.getNetwork().heal();
+  }
+
   private void addOrder(TransactionBuilder tx) {
     tx.insert(territory, "", Map.of("total", 1));
     tx.add(warehouse, "stock", -1);
