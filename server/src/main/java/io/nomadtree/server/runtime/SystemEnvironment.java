@@ -57,10 +57,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     // Without a limit, so that a scheduler that blocks never stops another.
     schedulerQueue = workers.addQueue(Integer.MAX_VALUE);
     // Commit tasks wait for the disk when data is cold, so they get more threads than cores.
-    commitPool = createPool(2 * coreCount);
+    commitPool = createPool(workers.addQueue(2 * coreCount).createExecutor());
     // Bulk tasks leave cores for commits and Raft.
     bulkThreadCount = Math.max(2, coreCount * 3 / 4);
-    bulkPool = createPool(bulkThreadCount);
+    bulkPool = createPool(workers.addQueue(bulkThreadCount).createLongTaskExecutor());
     var _ =
         timers.scheduleWithFixedDelay(
             () -> runTask(workers::checkProgress),
@@ -166,8 +166,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     return timers.awaitTermination(deadlineMillis - getMonotonicMillis(), TimeUnit.MILLISECONDS);
   }
 
-  private Executor createPool(int maxRunningCount) {
-    Executor queue = workers.addQueue(maxRunningCount).createExecutor();
+  private Executor createPool(Executor queue) {
     return task -> queue.execute(() -> runTask(task));
   }
 

@@ -54,7 +54,16 @@ final class WorkerPool {
 
     /** Returns an executor whose tasks are expected to resemble each other in duration. */
     Executor createExecutor() {
-      TaskSource source = new TaskSource(this);
+      return createExecutor(0);
+    }
+
+    /** Returns an executor whose tasks never count as short, because any one can take seconds. */
+    Executor createLongTaskExecutor() {
+      return createExecutor(MAX_WAIT_FACTOR * SHORT_NANOS);
+    }
+
+    private Executor createExecutor(long minNanos) {
+      TaskSource source = new TaskSource(this, minNanos);
       return body -> submitTask(new Task(source, body, clock.getAsLong()));
     }
 
@@ -65,9 +74,11 @@ final class WorkerPool {
 
   private static final class TaskSource {
     final TaskQueue queue;
+    final long minNanos;
     long meanNanos = CHECK_PERIOD_NANOS;
 
-    TaskSource(TaskQueue queue) {
+    TaskSource(TaskQueue queue, long minNanos) {
+      this.minNanos = minNanos;
       this.queue = queue;
     }
   }
@@ -267,7 +278,8 @@ final class WorkerPool {
   private void finishStep(Worker worker, long nowNanos) {
     if (worker.task != null) {
       TaskSource source = worker.task.source;
-      long durationNanos = Math.min(nowNanos - worker.stepStartNanos, CHECK_PERIOD_NANOS);
+      long durationNanos =
+          Math.clamp(nowNanos - worker.stepStartNanos, source.minNanos, CHECK_PERIOD_NANOS);
       source.meanNanos += (durationNanos - source.meanNanos) / SMOOTHING_DIVISOR;
       source.queue.runningCount--;
       worker.task = null;

@@ -51,8 +51,8 @@ class WorkerPoolTest implements WorkerPool.Poller {
 
   @Test
   void runsShortTasksByPriorityOnThePollingThread() throws Exception {
-    Executor low = createShortExecutor(lowPriority);
-    Executor high = createShortExecutor(highPriority);
+    Executor low = runInstantTasks(lowPriority.createExecutor());
+    Executor high = runInstantTasks(highPriority.createExecutor());
 
     socketEvents.add(
         () -> {
@@ -66,8 +66,8 @@ class WorkerPoolTest implements WorkerPool.Poller {
 
   @Test
   void handsOverThePollBeforeALongTask() throws Exception {
-    pool.checkProgress();
-    socketEvents.add(() -> highPriority.createExecutor().execute(permits::acquireUninterruptibly));
+    Executor executor = runInstantTasks(lowPriority.createLongTaskExecutor());
+    socketEvents.add(() -> executor.execute(permits::acquireUninterruptibly));
     socketEvents.add(() -> events.add("polled"));
 
     assertThat(events.take()).isEqualTo("polled");
@@ -75,7 +75,7 @@ class WorkerPoolTest implements WorkerPool.Poller {
 
   @Test
   void relievesAWorkerWhoseShortTaskBlocks() throws Exception {
-    Executor executor = createShortExecutor(highPriority);
+    Executor executor = runInstantTasks(highPriority.createExecutor());
     socketEvents.add(
         () ->
             executor.execute(
@@ -96,7 +96,7 @@ class WorkerPoolTest implements WorkerPool.Poller {
 
   @Test
   void runsADeferredActionOnceAfterConsecutiveShortTasks() throws Exception {
-    Executor executor = createShortExecutor(highPriority);
+    Executor executor = runInstantTasks(highPriority.createExecutor());
     Runnable flush = () -> events.add("flush");
     Runnable send =
         () -> {
@@ -152,8 +152,7 @@ class WorkerPoolTest implements WorkerPool.Poller {
   }
 
   /** The clock stands still, so each task lowers the executor's mean duration. */
-  private Executor createShortExecutor(WorkerPool.TaskQueue queue) {
-    Executor executor = queue.createExecutor();
+  private Executor runInstantTasks(Executor executor) {
     for (int i = 0; i < 100; i++) {
       CompletableFuture.runAsync(() -> {}, executor).join();
     }
