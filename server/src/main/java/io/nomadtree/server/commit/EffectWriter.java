@@ -1,6 +1,7 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
 import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireWriter;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class EffectWriter {
   /** A download page ends between two parts, so this bounds its smallest size. */
   private static final int MAX_PART_BYTES = 16 << 10;
+
+  /** Larger blocks are compressed here, once, and not by each flush and compaction. */
+  private static final int MAX_PLAIN_BLOCK_BYTES = 2 << 10;
 
   private static final int INITIAL_PART_BYTES = 256;
   private static final int NODE_FIELD_BYTES = WireWriter.computeSize(NodeId.BYTE_COUNT);
@@ -71,17 +75,24 @@ final class EffectWriter {
     void closeBlock() {
       if (blockNodes != null && hasOpenBlock()) {
         WireWriter packed = blockNodes.getOutput();
-        unpackingBytes += Math.max(0, blockNodes.getUnpackedBytes() - packed.getSize());
+        ByteString compressed =
+            packed.getSize() > MAX_PLAIN_BLOCK_BYTES ? Chunks.compress(packed.build()) : null;
+        int nodesSize = compressed == null ? packed.getSize() : compressed.size();
+        unpackingBytes += Math.max(0, blockNodes.getUnpackedBytes() - nodesSize);
         int size =
             WireWriter.computeVarintSize(blockIndex)
                 + NODE_FIELD_BYTES * outerParents.size()
-                + WireWriter.computeSize(packed.getSize());
+                + WireWriter.computeSize(nodesSize);
         part.beginField(PartitionWrite.BLOCKS_FIELD_NUMBER, size)
             .addVarint(BlockWrite.BLOCK_INDEX_FIELD_NUMBER, blockIndex);
         for (NodeId parent : outerParents) {
           part.addField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER, parent);
         }
-        part.addField(BlockWrite.PACKED_NODES_FIELD_NUMBER, packed);
+        if (compressed == null) {
+          part.addField(BlockWrite.PACKED_NODES_FIELD_NUMBER, packed);
+        } else {
+          part.addField(BlockWrite.COMPRESSED_NODES_FIELD_NUMBER, compressed);
+        }
         clearBlock();
       }
     }

@@ -12,7 +12,6 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.shard.Epochs;
-import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
@@ -44,8 +43,8 @@ record UploadContext(
   static UploadContext load(
       UploadRequest request, ShardState state, AncestorCache ancestors, long currentTimestamp) {
     state.getEpochs().checkSyncEpoch(request.getEpoch());
-    byte[] key = ShardKeys.getDeviceKey(request.getSubject(), request.getHomeKey());
-    DeviceRecord device = Messages.load(DeviceRecord.parser(), state.getStore(), key);
+    DeviceRecord device =
+        state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
     GrantSet grants = Messages.parse(GrantSet.parser(), request.getGrants());
     return new UploadContext(
         request,
@@ -65,7 +64,7 @@ record UploadContext(
   }
 
   @Nullable TransactionLocation loadLocation(long nonce) {
-    return transactions.loadLocation(createId(nonce));
+    return state.getHomeCache().loadLocation(createId(nonce));
   }
 
   @Nullable StoredTransaction loadTransaction(long nonce) {

@@ -35,6 +35,7 @@ import java.util.List;
  */
 public final class ShardKeys {
   private static final int TRANSACTIONS = 7;
+  private static final int DEVICES = 10;
 
   private ShardKeys() {}
 
@@ -71,9 +72,15 @@ public final class ShardKeys {
    * change of the format.
    */
   public static boolean isIdKey(byte[] key) {
-    return (key.length > 0 && key[0] == TRANSACTIONS)
-        || TreeKeys.isBlockKey(key)
-        || TreeKeys.isCheckpointKey(key);
+    return isTransactionKey(key) || TreeKeys.isBlockKey(key) || TreeKeys.isCheckpointKey(key);
+  }
+
+  static boolean isTransactionKey(byte[] key) {
+    return key.length > 0 && key[0] == TRANSACTIONS;
+  }
+
+  static boolean isDeviceKey(byte[] key) {
+    return key.length > 0 && key[0] == DEVICES;
   }
 
   static byte[] getCountersKey() {
@@ -105,7 +112,7 @@ public final class ShardKeys {
   }
 
   public static byte[] getDevicePrefix() {
-    return new byte[] {10};
+    return new byte[] {DEVICES};
   }
 
   public static byte[] getDevicePrefix(String subject) {

@@ -34,6 +34,7 @@ import java.util.Map;
 public final class ShardState {
   private final KeyValueStore store;
 
+  private final HomeCache homeCache;
   private final Revocations revocations;
   private final TokenEndings tokenEndings;
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
@@ -45,6 +46,7 @@ public final class ShardState {
   public ShardState(KeyValueStore store, TreeCaches caches) {
     this.store = store;
 
+    homeCache = new HomeCache(store, caches);
     revocations = new Revocations(store);
     tokenEndings = new TokenEndings(store);
     EpochState epochState = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
@@ -72,6 +74,10 @@ public final class ShardState {
 
   public KeyValueStore getStore() {
     return store;
+  }
+
+  public HomeCache getHomeCache() {
+    return homeCache;
   }
 
   public TreeStore getTree() {
@@ -188,6 +194,7 @@ public final class ShardState {
       store.deleteRange(range.getFirstKey().toByteArray(), range.getEndKey().toByteArray());
     }
     tree.apply(writes, batch);
+    int firstIndex = batch.size();
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
       byte[] key = writes.getPutKeys(i).toByteArray();
       batch.put(key, writes.getPutValues(i));
@@ -200,6 +207,7 @@ public final class ShardState {
       batch.delete(key);
       revocations.recordWrite(key, false);
     }
+    homeCache.recordWrites(batch, firstIndex);
   }
 
   private void raiseCounters(ShardCounters minimum, WriteBatch batch) {

@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.DeviceRegistry;
 import io.nomadtree.server.retention.HorizonPlanner;
 import io.nomadtree.server.retention.LogMaintainer;
+import io.nomadtree.server.retention.LogPreloader;
 import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
@@ -74,6 +75,9 @@ final class ShardLeader {
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
+    if (!backups.awaitsRestore()) {
+      new LogPreloader(leadership).start();
+    }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
       new HorizonPlanner(leadership, router, shared.retention).start();

@@ -114,11 +114,10 @@ final class Block {
     ByteString writer = ByteString.EMPTY;
     ByteString nodes = ByteString.EMPTY;
     for (WireReader input = new WireReader(stored, 0, stored.length); input.nextField(); ) {
-      switch (input.getNumber()) {
-        case StoredBlock.WRITER_FIELD_NUMBER -> writer = input.getBytes();
-        case StoredBlock.PACKED_NODES_FIELD_NUMBER -> nodes = input.getBytes();
-        case StoredBlock.NODES_FIELD_NUMBER -> nodes = NodePacker.repack(input.getBytes());
-        default -> {}
+      if (input.getNumber() == StoredBlock.WRITER_FIELD_NUMBER) {
+        writer = input.getBytes();
+      } else {
+        nodes = NodePacker.toPacked(input.getNumber(), input.getBytes());
       }
     }
     return create(firstId, writer, nodes);

@@ -7,10 +7,12 @@ import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.StoredBlock;
+import java.util.function.Consumer;
 
 /** A {@link BlockWrite} whose nodes stay encoded. Immutable. */
 public final class EncodedBlockWrite {
   private final EncodedWrite transaction;
+  private final WireReader message;
   private final NodeId firstId;
 
   /** Says how {@link #nodes} is encoded. {@link StoredBlock} has the same field numbers. */
@@ -21,11 +23,14 @@ public final class EncodedBlockWrite {
   /** {@code field} is positioned on one of the block writes of {@code transaction}. */
   public EncodedBlockWrite(EncodedWrite transaction, WireReader field) {
     this.transaction = transaction;
+    message = field.openMessage();
     int blockIndex = 0;
-    for (WireReader input = field.openMessage(); input.nextField(); ) {
+    for (WireReader input = message.copy(); input.nextField(); ) {
       switch (input.getNumber()) {
         case BlockWrite.BLOCK_INDEX_FIELD_NUMBER -> blockIndex = (int) input.getScalar();
-        case BlockWrite.NODES_FIELD_NUMBER, BlockWrite.PACKED_NODES_FIELD_NUMBER -> {
+        case BlockWrite.NODES_FIELD_NUMBER,
+            BlockWrite.PACKED_NODES_FIELD_NUMBER,
+            BlockWrite.COMPRESSED_NODES_FIELD_NUMBER -> {
           nodesFieldNumber = input.getNumber();
           nodes = input.getBytes();
         }
@@ -44,20 +49,29 @@ public final class EncodedBlockWrite {
     if (nodesFieldNumber == BlockWrite.NODES_FIELD_NUMBER) {
       return output.addContent(nodes);
     }
-    for (var node = new PackedNodeReader(nodes, firstId); node.nextNode(); ) {
+    ByteString packed = NodePacker.toPacked(nodesFieldNumber, nodes);
+    for (var node = new PackedNodeReader(packed, firstId); node.nextNode(); ) {
       output.beginField(Changes.NODES_FIELD_NUMBER, node.computeNodeSize());
       node.writeNode(output, transaction.getTimestamp());
     }
     return output;
   }
 
+  /** Passes the parents of the nodes to {@code action}, except those in this block. */
+  void forEachOuterParent(Consumer<NodeId> action) {
+    for (WireReader input = message.copy();
+        input.findField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER); ) {
+      action.accept(input.getNodeId());
+    }
+  }
+
   public NodeId getFirstId() {
     return firstId;
   }
 
-  /** Requires packed nodes, which all records of a log have. */
   Block toBlock() {
-    return Block.create(firstId, transaction.getWriter(), nodes);
+    return Block.create(
+        firstId, transaction.getWriter(), NodePacker.toPacked(nodesFieldNumber, nodes));
   }
 
   /** Returns the serialized {@link StoredBlock}. */

@@ -3,7 +3,6 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireReader;
-import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.StoredWriter;
@@ -77,11 +76,11 @@ public final class EncodedWrite {
   }
 
   /** Returns null unless the record inserts the block that begins with {@code firstId}. */
-  @Nullable Block findBlock(NodeId firstId) {
+  @Nullable EncodedBlockWrite findBlock(NodeId firstId) {
     for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
       EncodedBlockWrite block = new EncodedBlockWrite(this, item);
       if (block.getFirstId().equals(firstId)) {
-        return block.toBlock();
+        return block;
       }
     }
     return null;
@@ -123,16 +122,6 @@ public final class EncodedWrite {
           }
         }
         default -> {}
-      }
-    }
-  }
-
-  /** Passes the parents of the inserted nodes to {@code action}, except those in the same block. */
-  void forEachOuterParent(Consumer<NodeId> action) {
-    for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
-      for (WireReader block = item.openMessage();
-          block.findField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER); ) {
-        action.accept(block.getNodeId());
       }
     }
   }

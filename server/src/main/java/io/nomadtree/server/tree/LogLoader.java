@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link PartitionLog} from the store. */
 final class LogLoader {
+  /** A larger record is bulk work, whose parents are seldom used again. */
+  private static final int MAX_SMALL_RECORD_BYTES = 4 << 10;
+
   private LogLoader() {}
 
   /**
@@ -58,7 +62,7 @@ final class LogLoader {
     return log;
   }
 
-  /** Each block that the records modify gets its rows, as it did when they were validated. */
+  /** The blocks that the records use get rows, as they did when those were validated. */
   private static void replay(KeyValueStore store, PartitionLog log, List<EncodedWrite> records) {
     Map<ChangeLog.Position, EncodedWrite> replayed = new HashMap<>();
     Function<ChangeLog.Position, @Nullable EncodedWrite> findRecord =
@@ -67,9 +71,14 @@ final class LogLoader {
                 position, _ -> ChangeLog.loadRecord(store, log.getPlacementKey(), position));
     Consumer<NodeId> addBlock =
         node -> {
-          Block block = log.findRecentBlock(TreeKeys.getFirstIdOfBlock(node), findRecord);
-          if (block != null) {
-            log.addBlock(block, List.of(), true);
+          NodeId firstId = TreeKeys.getFirstIdOfBlock(node);
+          EncodedWrite insert =
+              log.findBlock(firstId) != null || log.mayHaveModified(firstId)
+                  ? null
+                  : log.findInsert(firstId, findRecord);
+          if (insert != null) {
+            log.addBlock(
+                Objects.requireNonNull(insert.findBlock(firstId)).toBlock(), List.of(), true);
           }
         };
     synchronized (log) {
@@ -80,6 +89,17 @@ final class LogLoader {
             _ -> {});
         log.apply(record, 0, log::applyHeader);
         replayed.put(record.getPosition(), record);
+        if (record.getPartIndex() == 0 && record.getSerialized().size() <= MAX_SMALL_RECORD_BYTES) {
+          // The node whose parent is in another partition is the top of this one.
+          record.forEachBlock(
+              block ->
+                  block.forEachOuterParent(
+                      parent ->
+                          addBlock.accept(
+                              parent.placementKey() == log.getPlacementKey()
+                                  ? parent
+                                  : block.getFirstId())));
+        }
       }
     }
   }

@@ -201,7 +201,8 @@ public final class NetChanges {
       }
     }
     if (marks != null) {
-      write.forEachOuterParent(parent -> marks.addInsert(parent, timestamp));
+      write.forEachBlock(
+          block -> block.forEachOuterParent(parent -> marks.addInsert(parent, timestamp)));
     }
   }
 

@@ -1,12 +1,15 @@
 package io.nomadtree.server.tree;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
+import io.nomadtree.server.proto.StoredBlock;
 import io.nomadtree.server.storage.Messages;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,16 @@ public final class NodePacker {
   private @Nullable NodeId lastOuterParent;
   private int lastOuterParentStart;
   private int unpackedBytes;
+
+  /** Returns the packed form of the nodes in a field of a {@link StoredBlock} or a block write. */
+  static ByteString toPacked(int fieldNumber, ByteString nodes) {
+    return switch (fieldNumber) {
+      case StoredBlock.NODES_FIELD_NUMBER -> repack(nodes);
+      case StoredBlock.COMPRESSED_NODES_FIELD_NUMBER ->
+          UnsafeByteOperations.unsafeWrap(Zstd.decompress(nodes.toByteArray()));
+      default -> nodes;
+    };
+  }
 
   /** Converts the nodes of a block of data format 2. */
   static ByteString repack(ByteString changes) {

@@ -100,21 +100,17 @@ final class PartitionLog extends Rows {
   }
 
   /**
-   * Returns a block that only one recent record has written, or else null.
+   * Returns the recent record that inserted a block, or null if none is found.
    *
    * @param records returns null for a record that the store lacks
    */
-  @Nullable Block findRecentBlock(
+  @Nullable EncodedWrite findInsert(
       NodeId firstId, Function<ChangeLog.Position, @Nullable EncodedWrite> records) {
-    if (mayHaveModified(firstId)) {
-      return null;
-    }
     List<ChangeLog.Position> parts = queryRecords(recent -> recent.listOfGroup(firstId.group()));
     for (int i = 0; i < Math.min(parts.size(), MAX_SEARCHED_PART_COUNT); i++) {
       EncodedWrite record = records.apply(parts.get(i));
-      Block block = record == null ? null : record.findBlock(firstId);
-      if (block != null) {
-        return block;
+      if (record != null && record.findBlock(firstId) != null) {
+        return record;
       }
     }
     return null;

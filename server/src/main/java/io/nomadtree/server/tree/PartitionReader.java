@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionReader implements AutoCloseable {
   private static final int MAX_DECODED_BLOCK_COUNT = 8192;
+
+  /** The index of a block is not cached, so that of the partition is better for more records. */
+  private static final int MAX_BLOCK_RECORD_COUNT = 16;
+
+  /** Some of a log's recent records, as they were after a batch. */
+  private record Listing(
+      @Nullable List<ChangeLog.Position> positions, long totalCount, long batchNumber) {}
 
   private final KeyValueStore store;
   private final BatchCounter batches;
@@ -164,6 +172,36 @@ final class PartitionReader implements AutoCloseable {
         : SortedEntries.EMPTY.openCursor();
   }
 
+  /**
+   * As {@link #getIndex}, for a caller that reads only the insert, the headers and the fields of
+   * one block. Those of a recent block derive from its own record and the later ones.
+   */
+  RangeCursor getIndexOfBlock(NodeId node) {
+    NodeId firstId = TreeKeys.getFirstIdOfBlock(node);
+    PartitionLog current = getLog(node.placementKey());
+    EncodedWrite insert =
+        current == null
+                || derivedCursor != null
+                || hotState.caches.derivedIndexes.asMap().containsKey(current.getIndexKey())
+            ? null
+            : current.findInsert(firstId, this::loadRecord);
+    if (current != null && insert != null) {
+      // The store has the insert's commit, so the log knows all that this has modified.
+      List<EncodedWrite> records =
+          current.mayHaveModified(firstId)
+              ? loadRecords(
+                  current,
+                  listRecords(
+                      current,
+                      recent -> recent.listAllFrom(insert.getTimestamp(), MAX_BLOCK_RECORD_COUNT)))
+              : List.of(insert);
+      if (records != null) {
+        return IndexDeriver.extend(SortedEntries.EMPTY, records).openCursor();
+      }
+    }
+    return getIndex(node.placementKey());
+  }
+
   private SortedEntries deriveIndex(PartitionLog current) {
     Object cacheKey = current.getIndexKey();
     TreeCaches.DerivedIndex index = hotState.caches.derivedIndexes.getIfPresent(cacheKey);
@@ -172,23 +210,10 @@ final class PartitionReader implements AutoCloseable {
       index =
           new TreeCaches.DerivedIndex(loadedContent.deriveIndex(), loadedContent.records().size());
     }
-    long recordCount;
-    List<ChangeLog.Position> missing;
-    while (true) {
-      derivedCursorBatch = current.lastBatchNumber;
-      batches.awaitWrite(derivedCursorBatch);
-      synchronized (current) {
-        // Otherwise the log can list a part of a batch.
-        if (current.lastBatchNumber == derivedCursorBatch) {
-          long knownCount = index == null ? -1 : index.recordCount();
-          recordCount = current.queryRecords(RecentRecords::getTotalCount);
-          missing = current.queryRecords(recent -> recent.listAfter(knownCount));
-          break;
-        }
-      }
-    }
-    List<EncodedWrite> records =
-        missing == null || !hotState.isCurrent(current) ? null : loadRecords(missing);
+    long knownCount = index == null ? -1 : index.recordCount();
+    Listing listing = listRecords(current, recent -> recent.listAfter(knownCount));
+    derivedCursorBatch = listing.batchNumber;
+    List<EncodedWrite> records = loadRecords(current, listing);
     SortedEntries entries;
     if (index == null || records == null) {
       RangeCursor cursor = getStoreCursor(hotState.getLastWriteBatch(placementKey));
@@ -200,7 +225,7 @@ final class PartitionReader implements AutoCloseable {
     }
     if (!indexedPartitions.contains(placementKey)) {
       hotState.caches.derivedIndexes.put(
-          cacheKey, new TreeCaches.DerivedIndex(entries, recordCount));
+          cacheKey, new TreeCaches.DerivedIndex(entries, listing.totalCount));
     }
     return entries;
   }
@@ -211,10 +236,30 @@ final class PartitionReader implements AutoCloseable {
     return loaded != null ? loaded : ChangeLog.loadRecord(store, placementKey, position);
   }
 
-  /** Returns null if one of the records has been pruned. */
-  private @Nullable List<EncodedWrite> loadRecords(List<ChangeLog.Position> positions) {
-    List<EncodedWrite> records = new ArrayList<>(positions.size());
-    for (ChangeLog.Position position : positions) {
+  /** Runs {@code query} at a time when the store has each batch of the log, whole. */
+  private Listing listRecords(
+      PartitionLog current, Function<RecentRecords, @Nullable List<ChangeLog.Position>> query) {
+    while (true) {
+      long lastBatchNumber = current.lastBatchNumber;
+      batches.awaitWrite(lastBatchNumber);
+      Listing listing =
+          current.queryRecords(
+              recent ->
+                  new Listing(
+                      query.apply(recent), recent.getTotalCount(), current.lastBatchNumber));
+      if (listing.batchNumber == lastBatchNumber) {
+        return listing;
+      }
+    }
+  }
+
+  /** Returns null if the listing is not complete, or one of its records has been pruned. */
+  private @Nullable List<EncodedWrite> loadRecords(PartitionLog current, Listing listing) {
+    if (listing.positions == null || !hotState.isCurrent(current)) {
+      return null;
+    }
+    List<EncodedWrite> records = new ArrayList<>(listing.positions.size());
+    for (ChangeLog.Position position : listing.positions) {
       EncodedWrite record = loadRecord(position);
       if (record == null) {
         return null;
@@ -235,7 +280,7 @@ final class PartitionReader implements AutoCloseable {
       batches.awaitWrite(observedBatch);
       return store.get(key) != null;
     }
-    RangeCursor index = getIndex(node.placementKey());
+    RangeCursor index = getIndexOfBlock(node);
     index.seek(key);
     return index.isWithin(key);
   }
@@ -271,16 +316,7 @@ final class PartitionReader implements AutoCloseable {
       return Block.read(getIndex(firstId.placementKey()), firstId);
     }
     Cell key = HotState.createBlockKey(firstId);
-    Block recent =
-        current == null || derivedCursor != null
-            ? null
-            : current.findRecentBlock(firstId, this::loadRecord);
-    // The commit that inserted the block can have modified it too.
-    if (current != null && recent != null && !current.mayHaveModified(firstId)) {
-      hotState.addRows(current, key, batchNumber, rows -> rows.addBlock(recent, List.of(), true));
-      return recent;
-    }
-    RangeCursor index = getIndex(firstId.placementKey());
+    RangeCursor index = getIndexOfBlock(firstId);
     Block block = Block.read(index, firstId);
     if (!block.isEmpty()) {
       FieldLoader fields = new FieldLoader(index, log == null);
@@ -308,7 +344,7 @@ final class PartitionReader implements AutoCloseable {
       // It caches the block, which the field's rows need.
       getBlock(cell.node());
     }
-    RangeCursor index = getIndex(cell.node().placementKey());
+    RangeCursor index = getIndexOfBlock(cell.node());
     if (lacksNewest) {
       Rows.Versions newest = FieldLoader.loadField(index, cell);
       addIndexRows(key, loaded -> loaded.addVersions(newest));
@@ -367,7 +403,7 @@ final class PartitionReader implements AutoCloseable {
     }
     int previousBytes = current.getRowBytes();
     hotState.addRows(current, key, batchNumber, addition);
-    if (current.getRowBytes() > previousBytes) {
+    if (derivedCursor != null && current.getRowBytes() > previousBytes) {
       current.recordCostlyRows();
       hotState.reportIfDue(current);
     }

@@ -80,6 +80,15 @@ final class RecentRecords {
     return list(0, index -> getTimestamp(index) > timestamp);
   }
 
+  /**
+   * Returns all records from {@code timestamp} on, or null if some may lack or they exceed {@code
+   * maxCount}.
+   */
+  @Nullable List<ChangeLog.Position> listAllFrom(long timestamp, int maxCount) {
+    List<ChangeLog.Position> positions = listAbove(timestamp - 1);
+    return timestamp > bound && positions.size() <= maxCount ? positions : null;
+  }
+
   /** Returns the records in {@code (from, to]} that change the tree, or null if some may lack. */
   @Nullable List<ChangeLog.Position> listChanges(long from, long to) {
     return from < bound

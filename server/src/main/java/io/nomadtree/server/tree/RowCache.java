@@ -54,6 +54,10 @@ final class RowCache {
     weigh(entry);
   }
 
+  synchronized boolean isNearlyFull() {
+    return byteCount > maxBytes / 4 * 3;
+  }
+
   /** Its memory is freed when it is next in turn. */
   synchronized void evict(Entry entry) {
     if (entry.isCached()) {

@@ -13,7 +13,7 @@ public final class TreeCaches {
   /** The index of the first {@code recordCount} records of a {@link PartitionLog}, at least. */
   record DerivedIndex(SortedEntries entries, long recordCount) {}
 
-  private static final int HEAP_BYTES_PER_INDEX = 160;
+  private static final int HEAP_BYTES_PER_ENTRY = 160;
   private static final long FULL_SIZE_TABLE_CACHE_BYTES = 64L << 20;
   private static final int MAX_TABLE_SIZE_SHIFT = 10;
 
@@ -29,16 +29,24 @@ public final class TreeCaches {
   /** Each tree's hash tables are divided by this power of two, so that they fit a small budget. */
   final int tableSizeShift;
 
+  private final Cache<Object, SortedEntries.Entry> homeEntries;
   private final AtomicInteger treeCount = new AtomicInteger();
 
   public TreeCaches(long maxBytes) {
-    rows = new RowCache(maxBytes / 20 * 11);
+    rows = new RowCache(maxBytes / 20 * 10);
     derivedIndexes =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes / 20 * 2)
             .<Object, DerivedIndex>weigher(
-                (_, index) -> HEAP_BYTES_PER_INDEX + (int) index.entries.estimateHeapBytes())
+                (_, index) -> HEAP_BYTES_PER_ENTRY + (int) index.entries.estimateHeapBytes())
+            .build();
+    homeEntries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxBytes / 20)
+            .<Object, SortedEntries.Entry>weigher(
+                (_, entry) -> HEAP_BYTES_PER_ENTRY + entry.getByteCount())
             .build();
     netChanges = new NetChangeCache(maxBytes / 20 * 4);
     changeTail = new ChangeTail.Memory(maxBytes / 20 * 3);
@@ -47,6 +55,11 @@ public final class TreeCaches {
         Math.min(
             Long.SIZE - Long.numberOfLeadingZeros(FULL_SIZE_TABLE_CACHE_BYTES / (maxBytes + 1)),
             MAX_TABLE_SIZE_SHIFT);
+  }
+
+  /** Returns the cache for what the shards store about devices. */
+  public Cache<Object, SortedEntries.Entry> getHomeEntries() {
+    return homeEntries;
   }
 
   /** Returns a new ID. The entries of a tree that is gone are evicted like any unused ones. */

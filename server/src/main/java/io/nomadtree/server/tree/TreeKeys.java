@@ -88,8 +88,14 @@ public final class TreeKeys {
 
   /** Passes each placement key that follows the one-byte {@code prefix} to {@code action}. */
   static void forEachPartition(RangeCursor cursor, byte[] prefix, LongConsumer action) {
-    cursor.seek(new KeyBuilder(prefix).addLong(0).build());
-    while (cursor.isWithin(prefix)) {
+    forEachPartition(cursor, prefix, 0, Long.MAX_VALUE, action);
+  }
+
+  /** Passes on only the first {@code maxCount} keys from {@code firstKey} on. */
+  static void forEachPartition(
+      RangeCursor cursor, byte[] prefix, long firstKey, long maxCount, LongConsumer action) {
+    cursor.seek(new KeyBuilder(prefix).addLong(firstKey).build());
+    for (long count = 0; count < maxCount && cursor.isWithin(prefix); count++) {
       long placementKey = getPlacementKey(cursor.getKey());
       action.accept(placementKey);
       if (placementKey == -1) {
@@ -190,8 +196,12 @@ public final class TreeKeys {
     return new KeyBuilder(LINKS);
   }
 
+  static KeyBuilder createCheckpointPrefix() {
+    return new KeyBuilder(CHECKPOINTS);
+  }
+
   static byte[] createCheckpointKey(long placementKey) {
-    return new KeyBuilder(CHECKPOINTS).addLong(placementKey).build();
+    return createCheckpointPrefix().addLong(placementKey).build();
   }
 
   public static boolean isCheckpointKey(byte[] key) {

@@ -3,12 +3,16 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.proto.LogUpdate;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.OptionalLong;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +58,7 @@ public final class TreeStore {
   }
 
   public TreeReader openReader() {
-    hotState.registerReader();
-    return new TreeReader(new PartitionReader(store, batches, indexedPartitions, hotState));
+    return new TreeReader(openPartitionReader());
   }
 
   public RecentChanges getRecentChanges() {
@@ -130,6 +133,40 @@ public final class TreeStore {
               writes)
           .collect(position, maxSteps);
     }
+  }
+
+  /**
+   * Caches up to {@code maxCount} logs, from {@code firstKey} on. Any thread can call it.
+   *
+   * @return the key to continue with, unless {@code lastKey} is passed or the cache is nearly full
+   */
+  public OptionalLong preloadLogs(long firstKey, long lastKey, int maxCount) {
+    // A log has records, or a checkpoint key, or both.
+    NavigableSet<Long> keys = new TreeSet<>(Long::compareUnsigned);
+    try (RangeCursor cursor = new RangeCursor(store)) {
+      for (KeyBuilder prefix :
+          List.of(TreeKeys.createChangePrefix(), TreeKeys.createCheckpointPrefix())) {
+        TreeKeys.forEachPartition(cursor, prefix.build(), firstKey, maxCount + 1, keys::add);
+      }
+    }
+    try (PartitionReader reader = openPartitionReader()) {
+      int count = 0;
+      for (long key : keys.headSet(lastKey, true)) {
+        if (hotState.caches.rows.isNearlyFull()) {
+          break;
+        }
+        if (count++ == maxCount) {
+          return OptionalLong.of(key);
+        }
+        reader.getLog(key);
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private PartitionReader openPartitionReader() {
+    hotState.registerReader();
+    return new PartitionReader(store, batches, indexedPartitions, hotState);
   }
 
   private void applyUpdate(LogUpdate update, long batchNumber, WriteBatch batch) {

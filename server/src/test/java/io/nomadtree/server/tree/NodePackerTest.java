@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.WireReader;
@@ -52,6 +53,8 @@ class NodePackerTest {
 
     assertThat(unpack(block.clone().setPackedNodes(NodePacker.repack(serialized))))
         .isEqualTo(serialized);
+    ByteString compressed = Chunks.compress(NodePacker.repack(serialized).toByteArray());
+    assertThat(unpack(block.clone().setCompressedNodes(compressed))).isEqualTo(serialized);
     assertThat(unpack(block.setNodes(serialized))).isEqualTo(serialized);
   }
 

@@ -19,56 +19,67 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A tree with the steps of a leader, and builders of its records. */
-final class TreeFixture {
+public final class TreeFixture {
   private final KeyValueStore store;
   private final long cacheBytes;
   private volatile TreeStore tree;
   private long clock;
 
-  TreeFixture(KeyValueStore store, long cacheBytes) {
+  public TreeFixture(KeyValueStore store, long cacheBytes) {
     this.store = store;
     this.cacheBytes = cacheBytes;
     restart();
   }
 
-  void restart() {
+  public void preloadLogs() {
+    for (OptionalLong key = OptionalLong.of(0); key.isPresent(); ) {
+      key = tree.preloadLogs(key.getAsLong(), -1, 1);
+    }
+  }
+
+  public void restart() {
     tree = new TreeStore(store, clock, new TreeCaches(cacheBytes));
     tree.getDueLogs().setListener(() -> {});
   }
 
-  TreeReader openReader() {
+  public TreeReader openReader() {
     return tree.openReader();
   }
 
-  void apply(PartitionWrite.Builder record) {
+  public void apply(PartitionWrite.Builder record) {
     clock = Math.max(clock, record.getWriter().getTimestamp());
     apply(ShardWrites.newBuilder().addPartitionWrites(record.build().toByteString()));
   }
 
-  void apply(ShardWrites.Builder writes) {
+  public void apply(ShardWrites.Builder writes) {
     WriteBatch batch = new WriteBatch();
     tree.apply(writes.build(), batch);
+    for (int i = 0; i < writes.getPutKeysCount(); i++) {
+      batch.put(writes.getPutKeys(i).toByteArray(), writes.getPutValues(i));
+      tree.recordPut(writes.getPutKeys(i).toByteArray(), batch);
+    }
     writes.getDeletedKeysList().forEach(key -> batch.delete(key.toByteArray()));
     store.write(batch);
   }
 
-  void applyDueUpdates(long finalThrough, long horizon) {
+  public void applyDueUpdates(long finalThrough, long horizon) {
     apply(
         ShardWrites.newBuilder()
             .addAllLogUpdates(tree.getDueLogs().takeCheckpoints(finalThrough, horizon))
             .addAllLogUpdates(tree.getDueLogs().takeIndexUpdates()));
   }
 
-  void storeIndex(long placementKey) {
+  public void storeIndex(long placementKey) {
     apply(
         ShardWrites.newBuilder()
             .addLogUpdates(
                 LogUpdate.newBuilder().setPlacementKey(placementKey).setStoresIndex(true)));
   }
 
-  void prune(long horizon) {
+  public void prune(long horizon) {
     for (byte[] position = {}; position != null; ) {
       ShardWrites.Builder writes = ShardWrites.newBuilder();
       position = tree.collectGarbage(horizon, position, 20, writes);
@@ -90,13 +101,13 @@ final class TreeFixture {
   }
 
   /** The transaction's nonce is its timestamp. */
-  static PartitionWrite.Builder createRecord(long placementKey, long timestamp) {
+  public static PartitionWrite.Builder createRecord(long placementKey, long timestamp) {
     return PartitionWrite.newBuilder()
         .setPlacementKey(placementKey)
         .setWriter(StoredWriter.newBuilder().setTimestamp(timestamp).setNonce(timestamp));
   }
 
-  static NodeId addInsert(PartitionWrite.Builder record, NodeId parent, String name) {
+  public static NodeId addInsert(PartitionWrite.Builder record, NodeId parent, String name) {
     NodeId node = new NodeId(record.getPlacementKey(), record.getWriter().getNonce(), 0);
     Node inserted =
         Node.newBuilder().setId(node.toBytes()).setParent(parent.toBytes()).setName(name).build();
@@ -109,7 +120,7 @@ final class TreeFixture {
     return node;
   }
 
-  static void addHeader(
+  public static void addHeader(
       PartitionWrite.Builder record, NodeId node, OperationKind kind, NodeId parent, String name) {
     record
         .addHeadersBuilder()
@@ -121,7 +132,7 @@ final class TreeFixture {
     addEdge(record, parent, name, node, true);
   }
 
-  static void addEdge(
+  public static void addEdge(
       PartitionWrite.Builder record, NodeId parent, String name, NodeId child, boolean isPresent) {
     record
         .addEdgesBuilder()
@@ -131,7 +142,7 @@ final class TreeFixture {
         .setPresent(isPresent);
   }
 
-  static FieldWrite.Builder addField(
+  public static FieldWrite.Builder addField(
       PartitionWrite.Builder record, Cell cell, OperationKind kind, long operand) {
     return record
         .addFieldsBuilder()
@@ -142,7 +153,7 @@ final class TreeFixture {
         .setOperand(createNumber(operand));
   }
 
-  static Value createNumber(long number) {
+  public static Value createNumber(long number) {
     return Values.ofDecimal(BigDecimal.valueOf(number));
   }
 }

@@ -111,6 +111,33 @@ class TreeStoreTest {
   }
 
   @Test
+  void validationAfterAPreloadNeedsNoSeek() {
+    LongStream.rangeClosed(1, 100).forEach(this::applyOrder);
+    tree.restart();
+    tree.preloadLogs();
+    long stepCount = store.getCursorStepCount();
+    applyOrder(101);
+
+    assertThat(store.getCursorStepCount()).isEqualTo(stepCount);
+  }
+
+  @Test
+  void recentNodeThatItsOwnCommitModifiedIsReadWithoutASeek() {
+    LongStream.rangeClosed(1, 100).forEach(this::applyOrder);
+    PartitionWrite.Builder record = TreeFixture.createRecord(0, 101);
+    Cell total = new Cell(TreeFixture.addInsert(record, NodeId.ROOT, ""), "total");
+    TreeFixture.addField(record, total, OperationKind.ADD, 7);
+    tree.apply(record);
+    applyOrder(102);
+    long stepCount = store.getCursorStepCount();
+
+    try (TreeReader reader = tree.openReader()) {
+      assertThat(reader.readValue(total, 101).getDecimal()).isEqualTo("7");
+    }
+    assertThat(store.getCursorStepCount()).isEqualTo(stepCount);
+  }
+
+  @Test
   void largePartitionGetsAStoredIndex() {
     LongStream.rangeClosed(1, 4000).forEach(this::applyOrder);
 
