@@ -1,7 +1,11 @@
 package io.nomadtree.cli.bulk;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TreePaths;
 import io.nomadtree.server.json.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One input row cannot be imported. The rows after it are still read. */
 final class BadRowException extends RuntimeException {
@@ -19,5 +23,13 @@ final class BadRowException extends RuntimeException {
             text.length() > MAX_QUOTED_LENGTH
                 ? text.substring(0, MAX_QUOTED_LENGTH) + "..."
                 : text));
+  }
+
+  /** Returns {@code node}, which a row selected by the path {@code names}, unless it is null. */
+  static NodeId requireNode(@Nullable NodeId node, List<String> names) {
+    if (node == null) {
+      throw new BadRowException("the node " + quote(TreePaths.format(names)) + " does not exist");
+    }
+    return node;
   }
 }

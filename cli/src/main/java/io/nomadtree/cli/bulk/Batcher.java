@@ -103,10 +103,21 @@ final class Batcher {
           NodeId.ofEnsured(parent.id(), name), index, wave, parent.depth() + 1, 0);
     }
 
+    boolean isInFirstWave() {
+      return wave == 0;
+    }
+
     void addOperation(Operation operation) {
-      transaction.addOperations(operation);
-      byteCount += operation.getSerializedSize();
-      if (transaction.getOperationsCount() == MAX_BATCH_OPERATIONS
+      addOperations(List.of(operation));
+    }
+
+    /** Keeps {@code operations} in one transaction. */
+    void addOperations(List<Operation> operations) {
+      for (Operation operation : operations) {
+        transaction.addOperations(operation);
+        byteCount += operation.getSerializedSize();
+      }
+      if (transaction.getOperationsCount() >= MAX_BATCH_OPERATIONS
           || byteCount >= MAX_BATCH_BYTES) {
         close();
       }

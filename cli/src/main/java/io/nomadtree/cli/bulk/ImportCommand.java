@@ -27,7 +27,10 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code nomadtree import}: one input into a new node, or parts into a shared one. */
+/**
+ * {@code nomadtree import}: one input into a new node or an existing one, or parts into a shared
+ * one.
+ */
 @Command(
     name = "import",
     description = "Import CSV or JSON Lines tables, or an export. Run it again to resume.")
@@ -68,6 +71,17 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean hasParts;
 
   @Option(
+      names = "--update",
+      description = "--into exists. Match nodes by name, and write only what differs.")
+  private boolean isUpdate;
+
+  @Option(
+      names = "--delete-missing",
+      description =
+          "With --update, delete the childless siblings of the input's nodes that it lacks.")
+  private boolean deletesMissing;
+
+  @Option(
       names = "--jobs",
       paramLabel = "N",
       description = "The number of parts in progress (default: the number of cores).")
@@ -103,6 +117,9 @@ public final class ImportCommand implements Callable<Integer> {
   int importInput(ClientOptions options)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     Mapping mapping = mappingFile == null ? null : Mapping.load(mappingFile);
+    if (isUpdate && mapping != null) {
+      mapping.checkAllNamed();
+    }
     PrintWriter errorOutput = spec.commandLine().getErr();
     Report report = new Report(errorOutput);
     Uploader.Settings settings = new Uploader.Settings(options, timeout, parallelism);
@@ -123,28 +140,54 @@ public final class ImportCommand implements Callable<Integer> {
                   .importParts(inputs, threadCount)
               : importer.importInput(
                   inputs.getFirst(),
-                  fingerprint -> new NewTarget(server, targetPath, fingerprint, report),
+                  fingerprint ->
+                      isUpdate
+                          ? new UpdateTarget(server, targetPath, deletesMissing)
+                          : new NewTarget(server, targetPath, fingerprint, report),
                   report);
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Imported %s at timestamp %s (rows: %d, nodes: %d, errors: %d)%n",
-              targetPath,
-              Timestamps.format(result.timestamp()),
-              result.rowCount(),
-              result.nodeCount() + (hasParts ? 0 : 1),
-              result.errorCount());
+      spec.commandLine().getOut().println(formatResult(result));
       return result.errorCount() > 0 ? EXIT_CODE_SKIPPED_ROWS : ExitCode.OK;
     }
   }
 
+  private String formatResult(InputImporter.Result result) {
+    String timestamp = Timestamps.format(result.timestamp());
+    if (!isUpdate) {
+      return "Imported %s at timestamp %s (rows: %d, nodes: %d, errors: %d)"
+          .formatted(
+              targetPath,
+              timestamp,
+              result.rowCount(),
+              result.nodeCount() + (hasParts ? 0 : 1),
+              result.errorCount());
+    }
+    Updater.Counts updates = result.updates();
+    return "Updated %s at timestamp %s (rows: %d, new nodes: %d, changed fields: %d, deleted nodes: %d, kept without a row: %d, errors: %d)"
+        .formatted(
+            targetPath,
+            timestamp,
+            result.rowCount(),
+            result.nodeCount(),
+            updates.changedFieldCount(),
+            updates.deletedCount(),
+            updates.keptCount(),
+            result.errorCount());
+  }
+
   private void checkOptions() {
+    if (isUpdate && (hasParts || mappingFile == null)) {
+      throw createUsageError("--update needs --mapping, and excludes --parts");
+    }
+    if (deletesMissing && (!isUpdate || skipsBadRows)) {
+      throw createUsageError(
+          "--delete-missing needs --update, and excludes --skip-bad-rows, since it would delete the nodes of bad rows");
+    }
     checkRange("--parallelism", parallelism);
     checkRange("--jobs", jobCount);
     if (hasParts ? mappingFile == null : inputs.size() > 1) {
       throw createUsageError(hasParts ? "--parts needs --mapping" : "several INPUTs need --parts");
     }
-    if (!hasParts && targetPath.equals("/")) {
+    if (!hasParts && !isUpdate && targetPath.equals("/")) {
       throw createUsageError("--into / always exists; give the path of a new node");
     }
     Set<String> partNames = new HashSet<>();

@@ -24,13 +24,16 @@ record InputImporter(
     boolean skipsBadRows,
     int maxBufferedNodeCount) {
   /** A complete import, which is visible at {@code timestamp}. */
-  record Result(long timestamp, long rowCount, long nodeCount, long errorCount) {
+  record Result(
+      long timestamp, long rowCount, long nodeCount, long errorCount, Updater.Counts updates) {
+    /** Adds the result of another part. Parts update nothing. */
     Result add(Result other) {
       return new Result(
           Math.max(timestamp, other.timestamp),
           rowCount + other.rowCount,
           nodeCount + other.nodeCount,
-          errorCount + other.errorCount);
+          errorCount + other.errorCount,
+          updates);
     }
   }
 
@@ -56,9 +59,15 @@ record InputImporter(
                 .formatted(report.getErrorCount()));
       }
       Uploader uploader = new Uploader(uploadSettings, target.getEpoch(), report);
-      long timestamp = uploader.uploadPlan(store, batcher, target.begin(uploader));
+      long timestamp =
+          uploader.uploadPlan(
+              store, batcher, target.begin(uploader), target.getAdviceAfterRefusal());
       return new Result(
-          timestamp, report.getRowCount(), planner.getNodeCount(), report.getErrorCount());
+          timestamp,
+          report.getRowCount(),
+          planner.getNodeCount(),
+          report.getErrorCount(),
+          planner.getUpdateCounts());
     }
   }
 

@@ -79,6 +79,17 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
     }
   }
 
+  /** An update matches nodes by name, and would insert an unnamed one again in every run. */
+  void checkAllNamed() {
+    for (Table table : tables) {
+      check(
+          table.nodes().stream().allMatch(rule -> rule.name() != null),
+          "--update matches nodes by name, and an entry of \"nodes\" of table "
+              + table.file()
+              + " has no \"name\"");
+    }
+  }
+
   private static void check(boolean condition, String message) {
     if (!condition) {
       throw new IllegalArgumentException(message);

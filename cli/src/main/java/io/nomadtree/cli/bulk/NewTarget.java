@@ -49,7 +49,7 @@ final class NewTarget implements ImportTarget {
           "--into "
               + path
               + " exists, and was not imported from these files and this mapping; restore the"
-              + " original input to resume, delete that node, or choose a new path");
+              + " original input to resume, pass --update, or choose a new path");
     }
     report.reportNote(path, "resuming an earlier import of the same input");
   }
@@ -71,7 +71,8 @@ final class NewTarget implements ImportTarget {
 
   @Override
   public NodeId resolveExistingNode(List<String> names) {
-    throw new IllegalStateException("a \"path\" in a parent or a reference needs --parts");
+    throw new IllegalStateException(
+        "a \"path\" in a parent or a reference needs --parts or --update");
   }
 
   /** Creates the node unless an earlier run did, and returns its commit timestamp. */

@@ -11,14 +11,22 @@ import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
 import java.util.List;
 
-/** The fields of a node of the input. References name their targets by key. */
-record NodeContent(List<Field> fields, List<KeyReference> references) {
+/**
+ * The fields of a node of the input. References name their targets by key.
+ *
+ * @param nullFields those that the mapping has and the row leaves null, which an update removes
+ */
+record NodeContent(List<Field> fields, List<KeyReference> references, List<String> nullFields) {
   static final NodeContent EMPTY = new NodeContent(List.of(), List.of());
 
   /** Throws {@code NomadtreeException} if the server would reject a name or a value. */
   NodeContent {
     fields.forEach(field -> checkField(field.getName(), field.getValue()));
     references.forEach(reference -> checkField(reference.field(), Values.ABSENT));
+  }
+
+  NodeContent(List<Field> fields, List<KeyReference> references) {
+    this(fields, references, List.of());
   }
 
   static Field createField(String name, Value value) {

@@ -42,7 +42,7 @@ final class PartScheduler {
       throws IOException, InterruptedException, ExecutionException {
     List<Callable<Optional<InputImporter.Result>>> jobs = new ArrayList<>();
     directories.forEach(directory -> jobs.add(() -> importPart(directory, directories.size())));
-    InputImporter.Result total = new InputImporter.Result(0, 0, 0, 0);
+    InputImporter.Result total = new InputImporter.Result(0, 0, 0, 0, Updater.Counts.NONE);
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       for (Future<Optional<InputImporter.Result>> job : executor.invokeAll(jobs)) {
         total = job.get().map(total::add).orElse(total);

@@ -219,15 +219,16 @@ final class PlanStore implements AutoCloseable {
     return new PlannedNode(id, rows.getLong("batch"), rows.getInt("wave"), depth, hash);
   }
 
-  private void update(String sql, Object... parameters) {
+  /** Returns the number of rows that changed. */
+  int update(String sql, Object... parameters) {
     try {
-      prepare(sql, parameters).executeUpdate();
+      return prepare(sql, parameters).executeUpdate();
     } catch (SQLException e) {
       throw createFailure(e);
     }
   }
 
-  private PreparedStatement prepare(String sql, Object... parameters) throws SQLException {
+  PreparedStatement prepare(String sql, Object... parameters) throws SQLException {
     PreparedStatement statement = statements.get(sql);
     if (statement == null) {
       statement = connection.prepareStatement(sql);
@@ -239,7 +240,7 @@ final class PlanStore implements AutoCloseable {
     return statement;
   }
 
-  private static IllegalStateException createFailure(Exception cause) {
+  static IllegalStateException createFailure(Exception cause) {
     return new IllegalStateException(
         "the temporary file in SQLITE_TMPDIR or TMPDIR failed: " + cause.getMessage(), cause);
   }

@@ -16,6 +16,10 @@ record PlannedNode(NodeId id, long batchIndex, int wave, int depth, long content
     return new PlannedNode(id, -1, -1, depth, 0);
   }
 
+  boolean isExisting() {
+    return wave < 0;
+  }
+
   PlannedNode withContentHash(long hash) {
     return new PlannedNode(id, batchIndex, wave, depth, hash);
   }

@@ -2,6 +2,7 @@ package io.nomadtree.cli.bulk;
 
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Value;
@@ -26,6 +27,10 @@ final class Planner {
   private final PlanStore store;
   private final Batcher batcher;
   private final Report report;
+
+  /** Null unless the input updates existing nodes. */
+  private final @Nullable Updater updater;
+
   private long nodeCount;
 
   Planner(ImportTarget importTarget, PlanStore store, Batcher batcher, Report report) {
@@ -34,6 +39,7 @@ final class Planner {
     this.store = store;
     this.batcher = batcher;
     this.report = report;
+    updater = importTarget.createUpdater(store, batcher, report);
   }
 
   /** Returns the target of the import. */
@@ -41,6 +47,11 @@ final class Planner {
     return root;
   }
 
+  Updater.Counts getUpdateCounts() {
+    return updater == null ? Updater.Counts.NONE : updater.getCounts();
+  }
+
+  /** Returns the number of nodes that the plan creates. */
   long getNodeCount() {
     return nodeCount;
   }
@@ -80,6 +91,9 @@ final class Planner {
 
   PlannedNode getOrEnsureChild(PlannedNode parent, String name) {
     PlannedNode child = store.findNode(getChildKey(parent, name));
+    if (child == null) {
+      child = matchChild(parent, name, /* isRow= */ false);
+    }
     return child != null ? child : ensureNode(parent, name, NodeContent.EMPTY);
   }
 
@@ -97,6 +111,14 @@ final class Planner {
   PlannedNode insertNode(
       PlannedNode parent, String name, Placement placement, NodeContent content) {
     checkPosition(parent, name);
+    PlannedNode match = matchChild(parent, name, /* isRow= */ true);
+    if (match != null) {
+      setContent(match, content);
+      content
+          .nullFields()
+          .forEach(field -> addSet(List.of(match), NodeContent.createField(field, Values.ABSENT)));
+      return match;
+    }
     Insert.Builder insert = Insert.newBuilder().setName(name);
     if (isTooLargeForInsert(content)) {
       PlannedNode node = batcher.selectBatch(List.of(parent)).addInsert(parent, insert, placement);
@@ -157,14 +179,33 @@ final class Planner {
                     .formatted(BadRowException.quote(reference.field()), reference.target()));
           }
         });
+    if (updater != null) {
+      updater.finish();
+    }
     batcher.closeBatches();
   }
 
   /** The first of {@code dependencies} is the node that gets {@code field}. */
   private void addSet(List<PlannedNode> dependencies, Field field) {
+    if (updater != null && dependencies.getFirst().isExisting()) {
+      updater.updateField(dependencies, field);
+      return;
+    }
     batcher
         .selectBatch(dependencies)
         .addOperation(NodeContent.createSet(dependencies.getFirst().id(), field));
+  }
+
+  /** Returns the existing child that an update keeps, or null. */
+  private @Nullable PlannedNode matchChild(PlannedNode parent, String name, boolean isRow) {
+    if (updater != null && name.isEmpty()) {
+      throw new BadRowException("--update matches nodes by name, and the name is empty");
+    }
+    PlannedNode match = updater == null ? null : updater.matchChild(parent, name, isRow);
+    if (match != null) {
+      store.addNode(getChildKey(parent, name), match);
+    }
+    return match;
   }
 
   private static boolean isTooLargeForInsert(NodeContent content) {

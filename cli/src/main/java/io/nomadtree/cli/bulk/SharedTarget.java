@@ -103,11 +103,7 @@ final class SharedTarget {
     public NodeId resolveExistingNode(List<String> names) {
       NodeId node = paths.findNode(names);
       planHasher.addBytes(node == null ? new byte[0] : node.toByteArray());
-      if (node == null) {
-        throw new BadRowException(
-            "the node " + BadRowException.quote(TreePaths.format(names)) + " does not exist");
-      }
-      return node;
+      return BadRowException.requireNode(node, names);
     }
 
     @Override

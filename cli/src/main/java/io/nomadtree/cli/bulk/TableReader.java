@@ -131,11 +131,14 @@ final class TableReader {
   private RowNode expandRule(
       Mapping.NodeRule rule, Map<String, String> columnsByField, Map<String, Value> row) {
     List<Field> fields = new ArrayList<>();
+    List<String> nullFields = new ArrayList<>(0);
     columnsByField.forEach(
         (field, column) -> {
           Value value = row.get(column);
           if (value != null) {
             fields.add(NodeContent.createField(field, value));
+          } else {
+            nullFields.add(field);
           }
         });
     List<NodeContent.KeyReference> references = new ArrayList<>();
@@ -143,6 +146,7 @@ final class TableReader {
         .forEach(
             (field, target) -> {
               if (target.isNull(row)) {
+                nullFields.add(field);
                 return;
               }
               NodeKey key = target.expandKey(row);
@@ -171,7 +175,7 @@ final class TableReader {
         parent == null || parentKey != null ? null : getExistingNode(parent, row),
         path,
         name,
-        new NodeContent(fields, references));
+        new NodeContent(fields, references, nullFields));
   }
 
   private PlannedNode getExistingNode(Mapping.ForeignKey foreignKey, Map<String, Value> row) {

@@ -54,15 +54,17 @@ final class Uploader {
     this.report = report;
   }
 
-  /** Returns a timestamp at which the whole import is visible. */
-  long uploadPlan(PlanStore store, Batcher batcher, long firstBase)
+  /**
+   * Returns a timestamp at which the whole import is visible. A failure ends with {@code advice}.
+   */
+  long uploadPlan(PlanStore store, Batcher batcher, long firstBase, String advice)
       throws InterruptedException, ExecutionException {
     long highestTimestamp = firstBase;
     List<AtomicInteger> urlIndexes =
         Stream.generate(this::createUrlIndex).limit(settings.parallelism()).toList();
     try (ExecutorService executor = Executors.newFixedThreadPool(settings.parallelism())) {
       for (int i = 0; i < batcher.getWaveCount(); i++) {
-        Wave wave = new Wave(i, highestTimestamp, batcher.getBatchCount());
+        Wave wave = new Wave(i, highestTimestamp, batcher.getBatchCount(), advice);
         List<Callable<Long>> workers = new ArrayList<>();
         urlIndexes.forEach(urlIndex -> workers.add(() -> uploadBatches(store, wave, urlIndex)));
         for (Future<Long> worker : executor.invokeAll(workers)) {
@@ -84,8 +86,8 @@ final class Uploader {
         Verdict verdict = upload(batch.transaction(), wave.base(), urlIndex);
         if (verdict.getStatus() != VerdictStatus.COMMITTED) {
           throw new IllegalStateException(
-              "the import is incomplete, in the rows from %s on: %s; delete the target and import again"
-                  .formatted(batch.location(), describeFailure(verdict)));
+              "the import is incomplete, in the rows from %s on: %s; %s"
+                  .formatted(batch.location(), describeFailure(verdict), wave.advice()));
         }
         timestamp = Math.max(timestamp, verdict.getTimestamp());
         long count = committedCount.incrementAndGet();
@@ -189,5 +191,5 @@ final class Uploader {
     return value.getReference().getPinned() && value.getReference().getPinnedTimestamp() == 0;
   }
 
-  private record Wave(int index, long base, long planBatchCount) {}
+  private record Wave(int index, long base, long planBatchCount, String advice) {}
 }

@@ -1,0 +1,164 @@
+package io.nomadtree.cli.bulk;
+
+import io.nomadtree.client.ServerClient;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.protocol.Value;
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.text.Normalizer;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The named children of the nodes that an update visits, in one snapshot. They are kept in the
+ * temporary file of the {@link PlanStore}. Not thread-safe.
+ */
+final class SnapshotIndex {
+  private final ServerClient server;
+  private final long timestamp;
+  private final PlanStore store;
+
+  /** Consecutive rows usually have one parent. */
+  private @Nullable NodeId lastParent;
+
+  private @Nullable NodeId lastRowParent;
+  private Node lastNode = Node.getDefaultInstance();
+
+  SnapshotIndex(ServerClient server, long timestamp, PlanStore store) {
+    this.server = server;
+    this.timestamp = timestamp;
+    this.store = store;
+    store.update("CREATE TEMP TABLE parents (id PRIMARY KEY, has_rows) WITHOUT ROWID");
+    store.update("CREATE TEMP TABLE children (id UNIQUE, parent, name, is_nfc, is_matched, node)");
+    store.update("CREATE INDEX children_by_name ON children (parent, name, is_nfc)");
+  }
+
+  /**
+   * Returns the child that has {@code name} in NFC, or null, and marks it as part of the input.
+   *
+   * @param isRow whether the input has it as the node of a row, and not as a name of a path
+   */
+  @Nullable NodeId matchChild(NodeId parent, String name, boolean isRow) {
+    loadChildren(parent);
+    if (isRow && !parent.equals(lastRowParent)) {
+      store.update(
+          "UPDATE parents SET has_rows = TRUE WHERE id = ?", (Object) parent.toByteArray());
+      lastRowParent = parent;
+    }
+    Node child =
+        queryNode(
+            """
+        UPDATE children SET is_matched = TRUE
+        WHERE rowid = (SELECT rowid FROM children WHERE parent = ? AND name = ? ORDER BY is_nfc DESC LIMIT 1)
+        RETURNING node
+        """,
+            parent.toByteArray(),
+            name);
+    if (child == null) {
+      return null;
+    }
+    lastNode = child;
+    return NodeId.of(child.getId());
+  }
+
+  /** Returns a field of a node that {@link #matchChild} has returned. */
+  Value getValue(NodeId node, String field) {
+    if (!lastNode.getId().equals(node.toBytes())) {
+      lastNode =
+          Objects.requireNonNull(
+              queryNode("SELECT node FROM children WHERE id = ?", (Object) node.toByteArray()));
+    }
+    return Values.findField(lastNode.getFieldsList(), field);
+  }
+
+  /**
+   * Passes on each named sibling of the nodes of rows that the input lacks, unless it is ensured.
+   */
+  void forEachUnmatched(Consumer<Node> action) {
+    String sql =
+        """
+        SELECT node FROM children JOIN parents ON parents.id = parent
+        WHERE has_rows AND NOT is_matched ORDER BY children.rowid
+        """;
+    try (ResultSet rows = store.prepare(sql).executeQuery()) {
+      while (rows.next()) {
+        Node node = Node.parseFrom(rows.getBytes(1));
+        if (!NodeId.of(node.getId()).isEnsured()) {
+          action.accept(node);
+        }
+      }
+    } catch (SQLException | IOException e) {
+      throw PlanStore.createFailure(e);
+    }
+  }
+
+  boolean hasChildren(NodeId node) {
+    ReadRequest.Builder request = createRequest(node).setMaxNodeCount(2);
+    int nodeCount = 0;
+    do {
+      ReadResponse page = readPage(request);
+      nodeCount += page.getNodesCount();
+      request.setPageToken(page.getNextPageToken());
+    } while (nodeCount < 2 && !request.getPageToken().isEmpty());
+    return nodeCount > 1;
+  }
+
+  private void loadChildren(NodeId parent) {
+    boolean isLoaded =
+        parent.equals(lastParent)
+            || store.update(
+                    "INSERT OR IGNORE INTO parents VALUES (?, FALSE)",
+                    (Object) parent.toByteArray())
+                == 0;
+    lastParent = parent;
+    if (isLoaded) {
+      return;
+    }
+    ReadRequest.Builder request = createRequest(parent);
+    do {
+      ReadResponse page = readPage(request);
+      for (Node node : page.getNodesList()) {
+        if (node.getParent().equals(parent.toBytes()) && !node.getName().isEmpty()) {
+          String name = Normalizer.normalize(node.getName(), Normalizer.Form.NFC);
+          store.update(
+              "INSERT INTO children VALUES (?, ?, ?, ?, FALSE, ?)",
+              node.getId().toByteArray(),
+              parent.toByteArray(),
+              name,
+              name.equals(node.getName()),
+              node.toByteArray());
+        }
+      }
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+  }
+
+  private ReadRequest.Builder createRequest(NodeId parent) {
+    return ReadRequest.newBuilder().setNode(parent.toBytes()).setTimestamp(timestamp).setDepth(1);
+  }
+
+  private ReadResponse readPage(ReadRequest.Builder request) {
+    try {
+      return server.readPage(request.build());
+    } catch (NomadtreeException e) {
+      // A NomadtreeException would count as a bad row.
+      throw new IllegalStateException(
+          "cannot read node " + NodeId.of(request.getNode()) + ": " + e.getMessage(), e);
+    }
+  }
+
+  private @Nullable Node queryNode(String sql, Object... parameters) {
+    try (ResultSet rows = store.prepare(sql, parameters).executeQuery()) {
+      return rows.next() ? Node.parseFrom(rows.getBytes(1)) : null;
+    } catch (SQLException | IOException e) {
+      throw PlanStore.createFailure(e);
+    }
+  }
+}
