@@ -100,7 +100,11 @@ class Attempt {
       if (replacements?.has(index)) {
         replacements.get(index)?.(builder);
       } else {
-        this.#replayOperation(index, { ...this.#mapNodes(operation), isReplayed: true });
+        const mapped = this.#mapNodes(operation);
+        this.#replayOperation(index, {
+          ...(draft.rules?.renameFields(mapped) ?? mapped),
+          isReplayed: true,
+        });
       }
     });
     this.#formerId = undefined;

@@ -19,6 +19,7 @@ export type ChangeCause =
   | "retryQueued"
   | "verdictsReceived"
   | "downloadApplied"
+  | "rulesChanged"
   | "subscriptionsChanged"
   | "cacheReset"
   | "subjectChanged"
@@ -173,8 +174,8 @@ export class LocalState {
   }
 
   #buildView(): LocalView {
-    const { scope, watermark, epoch } = this.store.state;
-    const view = new LocalView(this.replica, Scope.from(scope), toTimestamp(watermark));
+    const { scope, watermark, epoch, rules } = this.store.state;
+    const view = new LocalView(this.replica, Scope.from(scope), toTimestamp(watermark), rules);
     for (const { transaction, verdict, verdictMessage } of this.outbox.uncovered) {
       // A copy of the store can have uploaded it, so that a download covered it before its verdict.
       const isInReplica = verdictMessage.epoch === epoch && verdictMessage.timestamp <= watermark;

@@ -6,6 +6,7 @@ import {
   type SyncEnd,
   type SyncRequest,
 } from "../generated/nomadtree/v1/api_pb.js";
+import type { RuleSet } from "../generated/nomadtree/v1/rules_pb.js";
 import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
@@ -87,6 +88,7 @@ export class SyncState {
         subscriptions,
         cursor,
         resumeToken,
+        rulesDigest: store.state.rules?.digest ?? 0n,
         ...(await getRequestPosition(store.state, outbox)),
         failedNonces: entries
           .filter(({ verdict }) => verdict && verdict.status !== "committed")
@@ -123,6 +125,16 @@ export class SyncState {
       }
       await this.local.outbox.storeVerdicts(decided, [...resolutions.keys()]);
       this.local.publishRebuild("verdictsReceived", [], newVerdicts);
+    });
+  }
+
+  /** Has no effect unless the store is still the one with `homeKey`. */
+  storeRules(homeKey: bigint, rules: RuleSet): Promise<void> {
+    return this.#runExclusive(async () => {
+      if (this.local.store.state.homeKey === homeKey) {
+        await this.local.store.write({ state: { rules } });
+        this.local.publishRebuild("rulesChanged", []);
+      }
     });
   }
 

@@ -36,6 +36,9 @@ export class SyncStream {
     switch (kind.case) {
       case "verdicts":
         await this.#storeVerdicts(kind.value);
+        if (kind.value.rules) {
+          await this.state.storeRules(this.upload.request.homeKey, kind.value.rules);
+        }
         return kind.value.verdicts.length > 0;
       case "chunk":
         this.#checkAllVerdicts();

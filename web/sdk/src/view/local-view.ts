@@ -1,3 +1,4 @@
+import type { RuleSet } from "../generated/nomadtree/v1/rules_pb.js";
 import { ZERO_TIMESTAMP, type NodeId, type Timestamp } from "../model/ids.js";
 import { findCreatedNode, mapNodes, type Operation } from "../model/operation.js";
 import type { Scope } from "../model/scope.js";
@@ -23,6 +24,7 @@ export class LocalView {
     replica: Replica,
     scope: Scope,
     readonly watermark: Timestamp,
+    readonly rules?: RuleSet,
   ) {
     this.overlay = new Overlay(new ReplicaNodes(replica, scope));
     this.guards = new Guards(this.overlay);

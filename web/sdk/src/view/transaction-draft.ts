@@ -2,6 +2,7 @@ import type { NodeId, TransactionId } from "../model/ids.js";
 import { checkOperationCounts, checkOperationFormat } from "../model/operation-format.js";
 import { findCreatedNode, mapReferences, type Operation } from "../model/operation.js";
 import type { Transaction } from "../model/transaction.js";
+import { RuleChecker } from "../rules/rule-checker.js";
 import { FallbackRestriction } from "./fallback-restriction.js";
 import type { LocalView } from "./local-view.js";
 import { observeOperation } from "./observations.js";
@@ -13,6 +14,8 @@ import { OverlayReader } from "./tree-reader.js";
  */
 export class TransactionDraft {
   readonly reader: OverlayReader;
+  /** Undefined if no rule applies to the token. */
+  readonly rules: RuleChecker | undefined;
   metadata = { label: "", businessKey: "" };
   firstAttempt: TransactionId | undefined;
   /** The operations whose `otherwise` list ran on the view. */
@@ -27,6 +30,9 @@ export class TransactionDraft {
   ) {
     this.reader = new OverlayReader(view.overlay);
     this.#restriction = new FallbackRestriction(view.overlay);
+    this.rules = view.rules?.rules.length
+      ? new RuleChecker(view.rules, view.overlay, this.insertedIds)
+      : undefined;
   }
 
   /**
@@ -39,6 +45,10 @@ export class TransactionDraft {
     checkOperationFormat(requested, this.insertedIds);
     guards.checkOperation(requested);
     this.#restriction.checkOperation(requested);
+    this.rules?.checkOperation(
+      requested,
+      findCreatedNode(this.id, this.#operations.length, requested),
+    );
     const pinned = mapReferences(requested, (reference) =>
       reference.pinned ? { ...reference, pinnedTimestamp: watermark } : reference,
     );

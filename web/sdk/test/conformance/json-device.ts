@@ -1,6 +1,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { rm } from "node:fs/promises";
+import { rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { parse, stringify } from "lossless-json";
 import { createTemporaryDirectory, LAUNCHER, type Cluster } from "../../../test-support/cluster.js";
@@ -16,8 +17,18 @@ export interface JsonDevice {
 
 /** Starts `nomadtree device`, which runs the Java SDK. */
 export async function openJavaDevice(cluster: Cluster): Promise<JsonDevice> {
-  const store = await createTemporaryDirectory();
-  const child = spawn(LAUNCHER, ["device", "--cluster", cluster.directory, "--store", store], {
+  const directory = await createTemporaryDirectory();
+  const tokenFile = join(directory, "token");
+  await writeFile(tokenFile, cluster.token);
+  const options = [
+    "--cluster",
+    cluster.directory,
+    "--token-file",
+    tokenFile,
+    "--store",
+    join(directory, "store"),
+  ];
+  const child = spawn(LAUNCHER, ["device", ...options], {
     stdio: ["pipe", "pipe", "inherit"],
   });
   const replies = createInterface(child.stdout)[Symbol.asyncIterator]();
@@ -29,7 +40,7 @@ export async function openJavaDevice(cluster: Cluster): Promise<JsonDevice> {
     async close() {
       child.stdin.end();
       await once(child, "exit");
-      await rm(store, { recursive: true });
+      await rm(directory, { recursive: true });
     },
   };
 }

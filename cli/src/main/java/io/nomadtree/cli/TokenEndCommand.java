@@ -2,8 +2,8 @@ package io.nomadtree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.cli.office.JsonClient;
 import io.nomadtree.server.auth.TokenIdentity;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;

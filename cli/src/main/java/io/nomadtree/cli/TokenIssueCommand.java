@@ -62,6 +62,12 @@ final class TokenIssueCommand implements Callable<Integer> {
   private boolean isSupport;
 
   @Option(
+      names = "--role",
+      paramLabel = "NAME",
+      description = "A role that rules can name. Repeatable.")
+  private List<String> roles = new ArrayList<>();
+
+  @Option(
       names = "--lifetime",
       paramLabel = "DURATION",
       defaultValue = "30d",
@@ -105,7 +111,7 @@ final class TokenIssueCommand implements Callable<Integer> {
           spec.commandLine(), "give at least one of --read, --write, --add, --support and --admin");
     }
     Principal principal =
-        new Principal(subject, isAdministrator, isSupport, readPaths, writePaths, addPaths);
+        new Principal(subject, isAdministrator, isSupport, readPaths, writePaths, addPaths, roles);
     String token = new TokenIssuer(keySource.readKey()).issueToken(principal, lifetime);
     if (outputFile == null) {
       spec.commandLine().getOut().println(token);

@@ -84,7 +84,8 @@ public final class FieldRules {
     return decimal.isEmpty() ? null : Value.newBuilder().setDecimal(decimal).build();
   }
 
-  static @Nullable GuardFailure checkGuard(
+  /** As {@link #checkGuard(Operation, Value)}, for the parts of an operation. */
+  public static @Nullable GuardFailure checkGuard(
       OperationKind kind,
       Value operand,
       @Nullable Value expected,

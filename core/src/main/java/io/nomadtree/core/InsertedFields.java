@@ -68,7 +68,8 @@ public final class InsertedFields {
       return EncodedValues.decode(input.bytes, valueStart, input.getPosition());
     }
 
-    private boolean hasName(byte[] name) {
+    /** {@code name} is UTF-8. */
+    public boolean hasName(byte[] name) {
       return ByteRanges.areEqual(input.bytes, nameStart, nameEnd, name, 0, name.length);
     }
   }

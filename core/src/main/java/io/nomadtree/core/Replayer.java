@@ -41,6 +41,11 @@ public final class Replayer {
      * result is null if it holds, or if only the commit can tell.
      */
     @Nullable Failure findFailure(Operation operation);
+
+    /**
+     * Returns {@code operation} with the current names of the fields that the rules have renamed.
+     */
+    Operation renameFields(Operation operation);
   }
 
   public record Failure(GuardFailure failure, String message) {}
@@ -106,7 +111,9 @@ public final class Replayer {
         if (replacement != null) {
           replacement.accept(this::appendAmendment);
         } else {
-          replayOperation(index, mapNodes(operation).toBuilder().setIsReplayed(true).build());
+          replayOperation(
+              index,
+              draft.renameFields(mapNodes(operation)).toBuilder().setIsReplayed(true).build());
         }
       }
       formerId = null;

@@ -1,6 +1,7 @@
 package io.nomadtree.cli.office;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.util.HashMap;

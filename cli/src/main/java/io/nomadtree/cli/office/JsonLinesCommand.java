@@ -2,6 +2,7 @@ package io.nomadtree.cli.office;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.ConnectionOptions;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.nomadtree.cli.office.JsonClient;
 import io.nomadtree.client.Device;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
-import io.nomadtree.cli.office.JsonClient;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
-import io.nomadtree.cli.office.JsonClient;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
@@ -20,6 +19,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;

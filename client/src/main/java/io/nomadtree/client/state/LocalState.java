@@ -10,6 +10,7 @@ import io.nomadtree.client.view.LocalView;
 import io.nomadtree.client.view.TreeReader;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -43,6 +44,9 @@ public final class LocalState implements AutoCloseable {
 
   /** Built on first use, so that a sync with many verdict frames replays the outbox once. */
   private @Nullable LocalView view;
+
+  /** Those of the last view. */
+  private CompiledRules rules = CompiledRules.NONE;
 
   /** A listener that reads the damaged nodes again must not cause another report. */
   private boolean isDamageReported;
@@ -264,7 +268,11 @@ public final class LocalState implements AutoCloseable {
   private LocalView buildView() {
     DeviceStore store = getStore();
     DeviceState state = store.readState();
-    LocalView newView = new LocalView(store, Scope.of(state.getScopeList()), state.getWatermark());
+    if (rules.getSource().getDigest() != state.getRules().getDigest()) {
+      rules = new CompiledRules(state.getRules());
+    }
+    LocalView newView =
+        new LocalView(store, Scope.of(state.getScopeList()), state.getWatermark(), rules);
     for (OutboxEntry entry : getOutbox().getUncovered()) {
       Verdict verdict = Outbox.getVerdict(entry);
       // A copy of the store can have uploaded it, so that a download covered it before its verdict.

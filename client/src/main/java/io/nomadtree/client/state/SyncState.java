@@ -11,6 +11,7 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.TransactionId;
@@ -99,6 +100,14 @@ public final class SyncState {
     updateState(state -> state.setLink(estimate));
   }
 
+  public void storeRules(RuleSet rules) {
+    local.runExclusive(
+        () -> {
+          selected.updateState(state -> state.setRules(rules));
+          local.invalidateView();
+        });
+  }
+
   /** Returns a request with the next transactions, of at most {@code maxBytes} unless it is one. */
   public Upload createUpload(int maxBytes) {
     return local.runLocked(
@@ -123,6 +132,7 @@ public final class SyncState {
             .setHomeKey(state.getHomeKey())
             .addAllSubscriptions(state.getSubscriptionsList())
             .setCursor(state.getCursor())
+            .setRulesDigest(state.getRules().getDigest())
             .setResumeToken(state.getResumeToken());
     Epochs.setPosition(request, state, outbox);
     outbox.getUnresolved().stream()

@@ -75,6 +75,9 @@ final class SyncStream {
     switch (frame.getKindCase()) {
       case VERDICTS -> {
         storeVerdicts(frame.getVerdicts());
+        if (frame.getVerdicts().hasRules()) {
+          state.storeRules(frame.getVerdicts().getRules());
+        }
         return frame.getVerdicts().getVerdictsCount() > 0;
       }
       case CHUNK -> {

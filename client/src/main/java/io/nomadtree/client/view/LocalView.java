@@ -11,6 +11,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.TreePaths;
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
@@ -34,13 +35,15 @@ public final class LocalView implements TreeReader {
           .thenComparing(TreeNode::id);
 
   final long watermark;
+  final CompiledRules rules;
   final Overlay overlay;
   final Guards guards;
   final DisplayedTree tree;
   private final Effects effects;
 
-  public LocalView(Replica replica, Scope scope, long watermark) {
+  public LocalView(Replica replica, Scope scope, long watermark, CompiledRules rules) {
     this.watermark = watermark;
+    this.rules = rules;
     overlay = new Overlay(new ReplicaNodes(replica, scope));
     guards = new Guards(overlay);
     tree = new DisplayedTree(overlay);

@@ -6,6 +6,7 @@ import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.TransactionFormat;
+import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransactionDraft implements Replayer.Draft {
   private final LocalView view;
+  private final ViewRules rules;
   private final int savepoint;
   private final Transaction.Builder transaction;
   private final List<Operation> operations = new ArrayList<>();
@@ -31,6 +33,7 @@ public final class TransactionDraft implements Replayer.Draft {
 
   TransactionDraft(LocalView view, TransactionId id) {
     this.view = view;
+    rules = new ViewRules(view.rules, view.tree);
     savepoint = view.overlay.getSavepoint();
     transaction = Transaction.newBuilder().setId(id).setBase(view.watermark);
   }
@@ -91,17 +94,19 @@ public final class TransactionDraft implements Replayer.Draft {
   public @Nullable NodeId append(Operation requested) {
     checkOpen();
     checkFormat(requested);
+    int index = operations.size();
+    NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, requested);
     Operation operation = requested;
     if (!requested.getIsReplayed()) {
       view.guards.checkOperation(requested);
       restriction.checkOperation(requested, view.tree);
+      rules.checkOperation(requested, createdNode);
       operation =
           Observations.observe(Operations.pinReferences(requested, view.watermark), view.tree);
     }
-    int index = operations.size();
     operations.add(operation);
     restriction.recordOperation(operation);
-    NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
+    rules.recordOperation(operation, createdNode);
     if (view.applyPending(operation, createdNode)) {
       fallbackIndexes.add(index);
     }
@@ -117,6 +122,11 @@ public final class TransactionDraft implements Replayer.Draft {
     } catch (GuardException e) {
       return new Replayer.Failure(e.getFailure(), String.valueOf(e.getMessage()));
     }
+  }
+
+  @Override
+  public Operation renameFields(Operation operation) {
+    return rules.renameFields(operation);
   }
 
   /** Returns the indexes of the operations whose {@code otherwise} list ran on the view. */

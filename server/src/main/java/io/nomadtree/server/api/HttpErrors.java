@@ -56,7 +56,8 @@ final class HttpErrors {
           GUARD_FALSE_AT_BASE,
           EPOCH_CHANGED,
           FAILED_BEFORE_RESTORE,
-          BASE_LOST ->
+          BASE_LOST,
+          RULE_VIOLATED ->
           409;
       case HISTORY_PRUNED, CURSOR_INVALID -> 410;
       case LIMIT_EXCEEDED -> 413;

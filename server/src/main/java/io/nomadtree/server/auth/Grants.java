@@ -56,6 +56,7 @@ public final class Grants {
         .addAllReadPaths(principal.readPaths())
         .addAllAddPaths(principal.addPaths())
         .addAllWritePaths(principal.writePaths())
+        .addAllRoles(principal.roles())
         .build();
   }
 

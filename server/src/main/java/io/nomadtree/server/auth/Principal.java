@@ -13,6 +13,7 @@ import java.util.List;
  * @param readPaths may be downloaded, read and used in guards
  * @param writePaths allow every operation, and reading
  * @param addPaths allow {@code add}, and reading
+ * @param roles select the rules that apply to its transactions
  */
 public record Principal(
     String subject,
@@ -20,19 +21,25 @@ public record Principal(
     boolean isSupport,
     List<String> readPaths,
     List<String> writePaths,
-    List<String> addPaths) {
+    List<String> addPaths,
+    List<String> roles) {
   public Principal {
     readPaths = isSupport ? List.of("/") : readPaths;
   }
 
-  /** Creates a principal without the support role. */
+  /** Creates a principal without the support role, and without roles for rules. */
   public Principal(
       String subject,
       boolean isAdministrator,
       List<String> readPaths,
       List<String> writePaths,
       List<String> addPaths) {
-    this(subject, isAdministrator, false, readPaths, writePaths, addPaths);
+    this(subject, isAdministrator, false, readPaths, writePaths, addPaths, List.of());
+  }
+
+  public Principal withRoles(List<String> newRoles) {
+    return new Principal(
+        subject, isAdministrator, isSupport, readPaths, writePaths, addPaths, newRoles);
   }
 
   /** Throws {@code NOT_AUTHORIZED} without the support role and the administrator role. */

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The mapping between a {@link Principal} and JWT claims, for cluster and OIDC tokens alike. */
@@ -18,6 +19,7 @@ final class TokenClaims {
   private static final String READ = "nomadtree_read";
   private static final String WRITE = "nomadtree_write";
   private static final String ADD = "nomadtree_add";
+  private static final String ROLES = "nomadtree_roles";
 
   /** The claim {@code iat} has whole seconds, which do not order a token and its replacement. */
   static final String ISSUED_MILLIS = "nomadtree_issued";
@@ -37,6 +39,9 @@ final class TokenClaims {
     addPaths(claims, READ, principal.readPaths());
     addPaths(claims, WRITE, principal.writePaths());
     addPaths(claims, ADD, principal.addPaths());
+    if (!principal.roles().isEmpty()) {
+      claims.claim(ROLES, principal.roles());
+    }
     return claims;
   }
 
@@ -48,7 +53,11 @@ final class TokenClaims {
         Boolean.TRUE.equals(claims.getBooleanClaim(SUPPORT)),
         normalizePaths(claims.getStringListClaim(READ)),
         normalizePaths(claims.getStringListClaim(WRITE)),
-        normalizePaths(claims.getStringListClaim(ADD)));
+        normalizePaths(claims.getStringListClaim(ADD)),
+        Stream.ofNullable(claims.getStringListClaim(ROLES))
+            .flatMap(List::stream)
+            .map(String::valueOf)
+            .toList());
   }
 
   /** Returns the Unix time of the token's issue, or 0 if it has none. */

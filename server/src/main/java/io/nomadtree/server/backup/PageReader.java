@@ -100,6 +100,9 @@ final class PageReader {
               Span.ofPrefix(
                   ShardKeys.getTokenEndingPrefix(),
                   (key, value) -> page.addRecords(createRecord(key, value))),
+              Span.ofPrefix(
+                  ShardKeys.getRulesPrefix(),
+                  (key, value) -> page.addRecords(createRecord(key, value))),
               Span.ofPrefix(ShardKeys.getConsumerPrefix(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getIdempotencySecretKey(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getTimelineKey(), this::copyRootRecord));

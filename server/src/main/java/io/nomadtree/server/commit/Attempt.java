@@ -169,7 +169,9 @@ final class Attempt {
         loadAncestors(needs.ancestors);
     CompletableFuture<List<Answer>> allAnswers = Futures.collect(answers);
     Futures.onComplete(
-        allAnswers.thenCombine(ancestors, (received, _) -> received),
+        allAnswers
+            .thenCombine(ancestors, (received, _) -> received)
+            .thenCombine(upload.context().sources().loadMissing(), (received, _) -> received),
         leadership.getExecutor(),
         received -> {
           received.forEach(answer -> leadership.observe(answer.response.getProposal()));

@@ -178,7 +178,7 @@ final class Authorizer implements AccessCheck {
   }
 
   /** The group in the ID does not tell: that of a retry's node is the first attempt's nonce. */
-  private boolean isInsertedByCurrentTransaction(NodeId node) {
+  boolean isInsertedByCurrentTransaction(NodeId node) {
     NodeHistory history = node.isEnsured() ? null : tree.peekHistory(node);
     return history != null
         && !history.isEmpty()
@@ -287,7 +287,7 @@ final class Authorizer implements AccessCheck {
     return new Position(header.parent(), header.name());
   }
 
-  private NodeHistory getAncestorHistory(NodeId node, long timestamp) {
+  NodeHistory getAncestorHistory(NodeId node, long timestamp) {
     NodeHistory history = findCachedHistory(node, timestamp);
     if (history == null) {
       needs.ancestors.merge(node, timestamp, Math::max);

@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
+import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
@@ -53,6 +54,7 @@ public final class Coordinator {
   private final Participant participant;
   private final ShardRouter router;
   private final AncestorCache ancestors;
+  private final SourceCache sources;
   private final DecisionListeners listeners;
   private final DecisionFinisher finisher;
   private final AttemptBatcher batcher;
@@ -66,11 +68,13 @@ public final class Coordinator {
       Participant participant,
       ShardRouter router,
       AncestorCache ancestors,
+      SourceCache sources,
       DecisionListeners listeners) {
     this.leadership = leadership;
     this.participant = participant;
     this.router = router;
     this.ancestors = ancestors;
+    this.sources = sources;
     this.listeners = listeners;
     batcher = new AttemptBatcher(leadership, leadership.getEnvironment()::getMonotonicMillis);
     finisher = new DecisionFinisher(leadership, router);
@@ -116,6 +120,7 @@ public final class Coordinator {
                               request,
                               leadership.getState(),
                               ancestors,
+                              sources,
                               leadership.getTime().getCurrentTimestamp())),
                       result),
               result);

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.rules.CompiledRules;
+import io.nomadtree.core.rules.RuleViolationException;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
@@ -22,6 +24,7 @@ import io.nomadtree.server.validation.FailedGuard;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.Guards;
 import io.nomadtree.server.validation.MissingFact;
+import io.nomadtree.server.validation.TreeEffects;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -85,7 +88,24 @@ final class Evaluator {
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
-    guards = new Guards(tree, tree, chain, authorizer);
+    guards = new Guards(tree, selectEffects(), chain, authorizer);
+  }
+
+  /**
+   * Takes the rules only now, when the attempt has its locks and timestamps. So whatever follows
+   * the installation of new rules also follows each commit that the old ones judged.
+   */
+  private TreeEffects selectEffects() {
+    CompiledRules rules = upload.getRules();
+    if (rules.isEmpty()) {
+      return tree;
+    }
+    long timestamp = rules.getSource().getCommit().getCommitTimestamp();
+    return new RuleEnforcer(
+        rules,
+        new RuleFacts(tree, chain, authorizer, needs, upload.sources(), timestamp),
+        tree,
+        chain);
   }
 
   /** Returns the locks that the evaluation used and the facts that it lacked. */
@@ -203,6 +223,8 @@ final class Evaluator {
       if (!isIncomplete) {
         throw guards.findCause(failed);
       }
+    } catch (RuleViolationException e) {
+      throw Failure.createInvalid(e.getCode(), String.valueOf(e.getMessage()));
     }
   }
 

@@ -37,6 +37,9 @@ final class Needs {
   /** Nodes whose headers are needed up to a timestamp, without a lock. */
   final Map<NodeId, Long> ancestors = new LinkedHashMap<>();
 
+  /** Whether {@link UploadContext#sources} has to load something. */
+  boolean lacksSources;
+
   private final Facts facts;
   private final List<LockState> locks;
 
@@ -140,7 +143,8 @@ final class Needs {
         && children.isEmpty()
         && details.isEmpty()
         && transactions.isEmpty()
-        && ancestors.isEmpty());
+        && ancestors.isEmpty()
+        && !lacksSources);
   }
 
   /**

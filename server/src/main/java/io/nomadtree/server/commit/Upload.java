@@ -6,6 +6,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -136,6 +137,11 @@ record Upload(
       if (resolution != null) {
         batch.addResolutions(resolution);
       }
+    }
+    RuleSet rules = context.getRules().getSource();
+    if (context.request().hasRulesDigest()
+        && context.request().getRulesDigest() != rules.getDigest()) {
+      batch.setRules(rules);
     }
     DeviceRecord device = updatedDevice != null ? updatedDevice : context.device();
     long minimumWatermark =

@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -11,6 +12,8 @@ import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
+import io.nomadtree.server.rules.SourceCache;
+import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
@@ -28,12 +31,13 @@ import org.jspecify.annotations.Nullable;
 record UploadContext(
     UploadRequest request,
     Grants grants,
-    boolean isAdministrator,
+    GrantSet claims,
     @Nullable DeviceRecord device,
     boolean isRevoked,
     ShardState state,
     TransactionStore transactions,
     AncestorCache ancestors,
+    SourceLoader sources,
     Epochs epochs,
     long currentTimestamp) {
 
@@ -41,7 +45,11 @@ record UploadContext(
   private static final long SYNC_TIME_RESOLUTION = Timestamps.fromDurationMillis(10_000);
 
   static UploadContext load(
-      UploadRequest request, ShardState state, AncestorCache ancestors, long currentTimestamp) {
+      UploadRequest request,
+      ShardState state,
+      AncestorCache ancestors,
+      SourceCache sources,
+      long currentTimestamp) {
     state.getEpochs().checkSyncEpoch(request.getEpoch());
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
@@ -49,14 +57,24 @@ record UploadContext(
     return new UploadContext(
         request,
         Grants.of(grants),
-        grants.getAdministrator(),
+        grants,
         device,
         state.isRevoked(request.getSubject()),
         state,
         new TransactionStore(state.getStore()),
         ancestors,
+        new SourceLoader(sources, request.getKnownPast()),
         state.getEpochs().withOrigins(request.getEpochOriginsList()),
         currentTimestamp);
+  }
+
+  boolean isAdministrator() {
+    return claims.getAdministrator();
+  }
+
+  /** Returns the shard's newest rules for the token. */
+  CompiledRules getRules() {
+    return state.getRules().selectRules(claims);
   }
 
   TransactionId createId(long nonce) {

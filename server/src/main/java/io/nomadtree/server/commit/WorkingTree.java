@@ -352,6 +352,16 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     }
   }
 
+  /** Returns the value of a field that no operation names, under a lock that keeps it unchanged. */
+  Value readLocked(Cell cell) {
+    FieldState field = getField(cell);
+    needs.addLock(field.owner.partition, Lock.READ);
+    if (!isNew(field.owner)) {
+      needs.addLock(field, Lock.READ);
+    }
+    return getValue(cell);
+  }
+
   @Override
   public Value getValue(Cell cell) {
     FieldVersion version = findVersion(cell, 0);

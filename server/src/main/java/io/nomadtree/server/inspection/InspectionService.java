@@ -17,8 +17,10 @@ import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoreQuery;
+import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.rules.SourceReader;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
@@ -143,6 +145,14 @@ public final class InspectionService {
             writes, ShardKeys.getTokenEndingKey(request.getEndTokens()), ByteString.EMPTY);
         yield leadership.append(ShardEntry.newBuilder().setWrites(writes)).thenApply(_ -> response);
       }
+      case INSTALL_RULES -> installRules(request.getInstallRules()).thenApply(response::setRules);
+      case RULES ->
+          leadership
+              .confirm()
+              .thenApply(_ -> response.setRules(leadership.getState().getRules().getStored()));
+      case SOURCES ->
+          SourceReader.readSources(leadership, gate, request.getSources())
+              .thenApply(response::setSources);
       case DEVICES ->
           readLatest(
               store ->
@@ -157,6 +167,16 @@ public final class InspectionService {
               new NomadtreeException(
                   ErrorCode.UNSUPPORTED_VERSION, "this node does not know the inspection request"));
     };
+  }
+
+  /** Returns the newest rules of the shard afterwards. */
+  private CompletableFuture<StoredRules> installRules(StoredRules rules) {
+    leadership.observe(rules.getRules().getCommit().getCommitTimestamp());
+    ShardWrites.Builder writes = ShardWrites.newBuilder();
+    ShardState.addPut(writes, ShardKeys.getRulesKey(rules.getRules().getVersion()), rules);
+    return leadership
+        .append(ShardEntry.newBuilder().setWrites(writes))
+        .thenApply(_ -> leadership.getState().getRules().getStored());
   }
 
   private <T> CompletableFuture<T> readVersions(

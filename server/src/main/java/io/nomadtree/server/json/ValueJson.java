@@ -37,6 +37,19 @@ public final class ValueJson {
     };
   }
 
+  /** Parses a string, number, boolean or null. */
+  public static Value parseScalar(JsonNode value, String description) {
+    Arguments.checkType(
+        value, description, JsonNode::isValueNode, "a string, number, boolean or null");
+    return switch (value.getNodeType()) {
+      case STRING -> Values.ofText(value.textValue());
+      case NUMBER ->
+          Value.newBuilder().setDecimal(Values.formatDecimal(value.decimalValue())).build();
+      case BOOLEAN -> Values.ofBoolean(value.booleanValue());
+      default -> Values.ABSENT;
+    };
+  }
+
   public static ObjectNode formatReference(Reference reference) {
     return Json.createObject()
         .put("ref", formatNode(reference.getNode()))

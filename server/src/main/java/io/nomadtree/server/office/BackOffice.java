@@ -47,6 +47,10 @@ public final class BackOffice {
         createEndpoint("POST /v1/consumers/delete", Consumers::deleteConsumer),
         createEndpoint("GET /v1/devices", DeviceListing::listDevices),
         createEndpoint("POST /v1/tokens/end", TokenRequests::endTokens),
+        createEndpoint("GET /v1/rules", (cluster, _) -> RuleRequests.readRules(cluster)),
+        createEndpoint(
+            "POST /v1/rules/set",
+            (cluster, request) -> RuleRequests.setRules(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/transactions", TransactionListing::listTransactions),
         createEndpoint("GET /v1/inbox", TransactionListing::listInbox),
         createEndpoint("POST /v1/inbox/retry", InboxActions::retry),

@@ -123,10 +123,11 @@ final class LostBaseRetry {
     }
     GrantSet grants = Messages.parse(GrantSet.parser(), recorded.getLast().getGrants());
     return new Principal(
-        subject,
-        grants.getAdministrator(),
-        grants.getReadPathsList(),
-        grants.getWritePathsList(),
-        grants.getAddPathsList());
+            subject,
+            grants.getAdministrator(),
+            grants.getReadPathsList(),
+            grants.getWritePathsList(),
+            grants.getAddPathsList())
+        .withRoles(grants.getRolesList());
   }
 }

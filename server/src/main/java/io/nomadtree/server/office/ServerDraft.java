@@ -8,6 +8,7 @@ import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.TransactionFormat;
+import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
@@ -19,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   /** The nodes that the caller inserted, or reached by a path that it may read. */
   private final Set<NodeId> readableNodes = new HashSet<>();
 
+  private final Supplier<ViewRules> rulesLoader;
+
+  /** Null until a retry needs them. */
+  private @Nullable ViewRules rules;
+
   private boolean hasMerge;
 
   /** The draft's operations are applied to {@code tree}. */
@@ -44,6 +51,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     this.tree = tree;
     grants = Grants.of(cluster.principal());
     trial = new GuardTrial(cluster, tree);
+    rulesLoader = () -> new ViewRules(RuleRequests.loadOwnRules(cluster, id.getHomeKey()), tree);
     long base = tree.getSnapshot().getTimestamp();
     transaction = Transaction.newBuilder().setId(id).setBase(base);
     transaction.setEpoch(base == 0 ? 0 : cluster.getEpoch());
@@ -98,6 +106,14 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     checkFormat(operation);
     tree.prefetchDiscardedNodes(operation);
     return trial.findFailure(operation);
+  }
+
+  @Override
+  public Operation renameFields(Operation operation) {
+    if (rules == null) {
+      rules = rulesLoader.get();
+    }
+    return rules.renameFields(operation);
   }
 
   @Override

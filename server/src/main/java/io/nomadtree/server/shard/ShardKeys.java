@@ -25,6 +25,7 @@ import java.util.List;
  * 12                            RetentionSamples
  * 13                            the key of the last StoredChunk that is pruned
  * 14 TokenEnding               empty
+ * 20 version                    StoredRules
  * 30                            EpochState
  * 32                            SplitRecord
  * 33                            the last SplitRecord whose foreign records are deleted
@@ -34,6 +35,7 @@ import java.util.List;
  * </pre>
  */
 public final class ShardKeys {
+  static final int RULES = 20;
   private static final int TRANSACTIONS = 7;
   private static final int DEVICES = 10;
 
@@ -133,6 +135,14 @@ public final class ShardKeys {
 
   public static byte[] getTokenEndingKey(TokenEnding ending) {
     return new KeyBuilder(getTokenEndingPrefix()).addBytes(ending.toByteArray()).build();
+  }
+
+  public static byte[] getRulesKey(int version) {
+    return new KeyBuilder(getRulesPrefix()).addInt(version).build();
+  }
+
+  public static byte[] getRulesPrefix() {
+    return new byte[] {RULES};
   }
 
   public static byte[] getTokenEndingPrefix() {

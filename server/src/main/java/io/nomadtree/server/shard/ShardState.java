@@ -15,6 +15,7 @@ import io.nomadtree.server.proto.PreparedRound;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.WriteBatch;
@@ -40,6 +41,7 @@ public final class ShardState {
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
   private volatile TreeStore tree;
   private volatile Epochs epochs;
+  private volatile InstalledRules rules;
   private volatile ShardCounters counters;
   private volatile int preparedAttemptCount;
 
@@ -49,6 +51,7 @@ public final class ShardState {
     homeCache = new HomeCache(store, caches);
     revocations = new Revocations(store);
     tokenEndings = new TokenEndings(store);
+    rules = InstalledRules.load(store);
     EpochState epochState = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
     epochs = epochState == null ? Epochs.INITIAL : new Epochs(epochState);
     ShardCounters stored = Messages.load(ShardCounters.parser(), store, ShardKeys.getCountersKey());
@@ -98,6 +101,10 @@ public final class ShardState {
 
   public boolean isRevoked(String subject) {
     return revocations.isRevoked(subject);
+  }
+
+  public InstalledRules getRules() {
+    return rules;
   }
 
   public TokenEndings getTokenEndings() {
@@ -201,6 +208,9 @@ public final class ShardState {
       tree.recordPut(key, batch);
       revocations.recordWrite(key, true);
       tokenEndings.recordPut(key);
+      if (key[0] == ShardKeys.RULES) {
+        installRules(writes.getPutValues(i));
+      }
     }
     for (ByteString deleted : writes.getDeletedKeysList()) {
       byte[] key = deleted.toByteArray();
@@ -208,6 +218,10 @@ public final class ShardState {
       revocations.recordWrite(key, false);
     }
     homeCache.recordWrites(batch, firstIndex);
+  }
+
+  private void installRules(ByteString stored) {
+    rules = rules.selectNewer(Messages.parse(StoredRules.parser(), stored));
   }
 
   private void raiseCounters(ShardCounters minimum, WriteBatch batch) {

@@ -38,6 +38,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.time.ClockExchange;
 import io.nomadtree.server.time.ClusterTime;
@@ -97,6 +98,7 @@ public final class NodeCore implements NodeService {
             router,
             time,
             new AncestorCache(router),
+            new SourceCache(router),
             listeners,
             new StepCache(downloadCacheBytes / 2, pages),
             new TreeCaches(settings.cacheBytes() - downloadCacheBytes),

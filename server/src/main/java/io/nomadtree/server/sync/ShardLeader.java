@@ -22,6 +22,7 @@ import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ReadGate;
@@ -42,6 +43,7 @@ final class ShardLeader {
       ShardRouter router,
       ClusterTime time,
       AncestorCache ancestors,
+      SourceCache sources,
       DecisionListeners listeners,
       StepCache stepCache,
       TreeCaches treeCaches,
@@ -65,7 +67,8 @@ final class ShardLeader {
     ShardRouter router = shared.router;
     participant = new Participant(leadership, router);
     coordinator =
-        new Coordinator(leadership, participant, router, shared.ancestors, shared.listeners);
+        new Coordinator(
+            leadership, participant, router, shared.ancestors, shared.sources, shared.listeners);
     ReadGate gate = new ReadGate(leadership, participant);
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate);

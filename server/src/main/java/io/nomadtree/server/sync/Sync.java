@@ -222,6 +222,9 @@ final class Sync {
           .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
           .addAllUnresolvedNonces(request.getFailedNoncesList())
           .setListenerId(addPrefetchListener(upload.getTransactionsCount()));
+      if (request.hasRulesDigest()) {
+        upload.setRulesDigest(request.getRulesDigest());
+      }
     }
     long listenerId = upload.getListenerId();
     return services
@@ -287,7 +290,7 @@ final class Sync {
     start = addResponse(start, response);
     services.clock().observe(start.minimumWatermark());
     boolean hasMore = decidedCount < transactions.size();
-    if (batch.getVerdictsCount() + batch.getResolutionsCount() == 0) {
+    if (batch.getVerdictsCount() + batch.getResolutionsCount() == 0 && !batch.hasRules()) {
       return CompletableFuture.completedFuture(hasMore);
     }
     SyncFrame frame = SyncFrame.newBuilder().setVerdicts(batch).build();

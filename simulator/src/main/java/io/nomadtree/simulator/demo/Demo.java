@@ -27,7 +27,6 @@ import io.nomadtree.simulator.plan.FleetPlan;
 import io.nomadtree.simulator.plan.RandomStream;
 import io.nomadtree.simulator.wholesale.SalesModel;
 import io.nomadtree.simulator.wholesale.TreeLayout;
-import io.nomadtree.simulator.wholesale.TreeLoader;
 import io.nomadtree.simulator.workload.Workload;
 import io.nomadtree.simulator.workload.WorkloadReader;
 import java.io.IOException;
@@ -92,7 +91,7 @@ public final class Demo {
             .formatted(workload.cluster().nodeCount(), workload.cluster().shardCount()));
     Testbed testbed = Testbed.start(workload, workspace);
     DeviceFactory devices = testbed.createDeviceFactory(history);
-    new TreeLoader(workload, devices).loadTree(_ -> {});
+    testbed.loadTree(devices, _ -> {});
     openReps(devices);
     long eveningTimestamp = reps.getFirst().getSdk().getWatermark();
     workOffline();
@@ -109,7 +108,7 @@ public final class Demo {
     return hasPassed;
   }
 
-  private void servePages(LocalCluster cluster) throws IOException {
+  private void servePages(LocalCluster cluster) throws IOException, InterruptedException {
     printStep("The cluster keeps running, with all its nodes.");
     cluster.startMissingNodes();
     RepAppDemo.loadData(cluster);

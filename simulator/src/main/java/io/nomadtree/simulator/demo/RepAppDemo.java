@@ -11,6 +11,7 @@ import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.LocalCluster;
+import io.nomadtree.simulator.wholesale.RuleInstaller;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -50,8 +51,8 @@ final class RepAppDemo {
 
   private RepAppDemo() {}
 
-  /** Creates {@code /sales} with its accounts, products and stock. */
-  static void loadData(LocalCluster cluster) throws IOException {
+  /** Creates {@code /sales} with its accounts, products and stock, and adds its rules. */
+  static void loadData(LocalCluster cluster) throws IOException, InterruptedException {
     ClientOptions options = ClientOptions.of(cluster.getUrls(), cluster.getAdministratorToken());
     try (Device device = Device.open(new MemoryStore(), options)) {
       device.transact(RepAppDemo::insertTree);
@@ -61,6 +62,8 @@ final class RepAppDemo {
         throw new IOException("the rep app's data did not commit: " + result);
       }
     }
+    RuleInstaller.addRules(
+        cluster.getEndpoint(), RuleInstaller.readResource(RepAppDemo.class, "sales-rules.json"));
   }
 
   /** Returns an address that signs in. Its token is in the fragment, which no server receives. */

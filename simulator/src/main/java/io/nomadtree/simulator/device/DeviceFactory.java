@@ -7,6 +7,12 @@ import io.nomadtree.client.connection.Clock;
 import io.nomadtree.client.connection.Connection;
 import io.nomadtree.client.connection.OkHttpConnection;
 import io.nomadtree.client.store.DeviceStore;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.simulator.checker.Credentials;
 import io.nomadtree.simulator.checker.DeviceRecorder;
@@ -71,6 +77,29 @@ public final class DeviceFactory {
     return new Auditor(
         new ServerClient(createOptions(name, principal, createConnection())),
         history.openDevice(name, toCredentials(principal)));
+  }
+
+  /** Records an administrator's transaction that the server made, and that no device has seen. */
+  public void recordOnlineCommit(TransactionId id) {
+    Principal reader = Principal.createAdministrator("online-commit-reader");
+    TransactionRecord record;
+    try (ServerClient client =
+        new ServerClient(createOptions(reader.subject(), reader, createConnection()))) {
+      record =
+          client
+              .findTransactions(FindTransactionsRequest.newBuilder().setTransaction(id).build())
+              .getFirst();
+    }
+    DeviceRecorder recorder =
+        history.openDevice(
+            TransactionIds.format(id),
+            toCredentials(Principal.createAdministrator(record.getAuthor())));
+    recorder.recordRequest(
+        SyncRequest.newBuilder()
+            .setHomeKey(id.getHomeKey())
+            .addTransactions(record.getTransaction())
+            .build());
+    recorder.recordVerdicts(VerdictBatch.newBuilder().addVerdicts(record.getVerdict()).build());
   }
 
   private ClientOptions createOptions(String name, Principal principal, Connection connection) {

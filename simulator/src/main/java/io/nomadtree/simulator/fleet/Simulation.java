@@ -10,7 +10,6 @@ import io.nomadtree.simulator.report.StormAnalysis;
 import io.nomadtree.simulator.report.StormResult;
 import io.nomadtree.simulator.report.SyncLog;
 import io.nomadtree.simulator.wholesale.BackOffice;
-import io.nomadtree.simulator.wholesale.TreeLoader;
 import io.nomadtree.simulator.workload.BackOfficeSettings;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
@@ -57,8 +56,7 @@ public final class Simulation {
     DeviceFactory devices = testbed.createDeviceFactory(history);
 
     progress.startPhase("load", workload.tree().getAccountCount() + " accounts");
-    new TreeLoader(workload, devices)
-        .loadTree(share -> progress.update(Math.round(100 * share) + "%"));
+    testbed.loadTree(devices, share -> progress.update(Math.round(100 * share) + "%"));
 
     runHook("afterLoad", options.hooks().afterLoad());
 

@@ -6,10 +6,14 @@ import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.simulator.checker.HistoryRecorder;
 import io.nomadtree.simulator.device.DeviceFactory;
+import io.nomadtree.simulator.wholesale.RuleInstaller;
+import io.nomadtree.simulator.wholesale.TreeLayout;
+import io.nomadtree.simulator.wholesale.TreeLoader;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.DoubleConsumer;
 
 /** A running cluster, with the means to make devices for it. */
 public record Testbed(LocalCluster cluster, Workload workload) {
@@ -62,6 +66,16 @@ public record Testbed(LocalCluster cluster, Workload workload) {
         cluster.getEndpoint().caFile(),
         this::issueToken,
         workload.computeIdentitySeed());
+  }
+
+  /** Loads the tree, with its rules if the workload has them. */
+  public void loadTree(DeviceFactory devices, DoubleConsumer onProgress)
+      throws IOException, InterruptedException {
+    new TreeLoader(workload, devices).loadTree(onProgress);
+    if (workload.tree().hasRules()) {
+      RuleInstaller.addWholesaleRules(
+          cluster.getEndpoint(), new TreeLayout(workload.tree()), devices);
+    }
   }
 
   String issueToken(Principal principal) {

@@ -168,6 +168,7 @@ public final class TreeLayout {
   }
 
   Principal getOfficePrincipal(String name) {
-    return new Principal(name, false, List.of(), getTopPaths(), List.of());
+    return new Principal(name, false, List.of(), getTopPaths(), List.of())
+        .withRoles(List.of("office"));
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param root "/", or a new top-level node, so that the cluster can hold other data
  * @param hasArchives whether each account has a node for data that the run neither reads nor models
+ * @param hasRules whether the server enforces the wholesaler's rules on the reps
  * @param ordersPerAccount the mean; the orders of a territory follow {@code accountSkew}
  * @param accountSkew the Zipf exponent of the accounts in a territory
  * @param productSkew the Zipf exponent of the products
@@ -21,6 +22,7 @@ import java.util.List;
 public record TreeSettings(
     String root,
     boolean hasArchives,
+    boolean hasRules,
     int territoryCount,
     int accountsPerTerritory,
     double ordersPerAccount,
@@ -37,6 +39,10 @@ public record TreeSettings(
     if (!root.matches("/[\\w-]*")) {
       throw new IllegalArgumentException(
           "root is \"" + root + "\"; expected / or a path of one name, such as /run-1");
+    }
+    if (hasRules && !root.equals("/")) {
+      throw new IllegalArgumentException(
+          "hasRules needs the root /, because the rules belong to the whole cluster");
     }
     checkAtLeast("territoryCount", territoryCount, 1);
     checkAtLeast("accountsPerTerritory", accountsPerTerritory, 1);

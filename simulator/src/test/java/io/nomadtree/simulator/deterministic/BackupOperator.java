@@ -175,7 +175,7 @@ final class BackupOperator {
     return call(node -> CompletableFuture.completedFuture(node.getTime().getTimeline()));
   }
 
-  private <T> T call(Function<NodeCore, CompletableFuture<T>> request) {
+  <T> T call(Function<NodeCore, CompletableFuture<T>> request) {
     for (int attempt = 0; attempt < 2 * MAX_ATTEMPTS_WITH_FAULTS; attempt++) {
       if (attempt == MAX_ATTEMPTS_WITH_FAULTS) {
         endFaults.run();

@@ -8,6 +8,7 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
@@ -77,6 +78,30 @@ class DeadShardScriptTest {
               reader.getDevice().<Number>read(tree -> tree.getNode(account).getDecimal("credit")))
           .returns(credit, Number::intValue);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void enforcesRulesWithoutShardOutsideTheScope(int shardId) {
+    TransactionId commit = office.getDevice().transact(tx -> tx.set(account, "credit", 0)).id();
+    fleet.drain(List.of(office));
+    RuleOperator.installRules(
+        simulation,
+        cluster,
+        1,
+        office.getDevice().findVerdict(commit),
+        "{'path':'/territories/*/*','fields':{'credit':{'max':4}}}");
+    TransactionId excess = writer.getDevice().transact(tx -> tx.add(account, "credit", 5)).id();
+    writer.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED, excess);
+    removeMajority(shardId);
+
+    fleet.drain(List.of(writer));
+    for (int round = 0; round < 3; round++) {
+      commit(writer, tx -> tx.add(account, "credit", 1));
+    }
+
+    assertThat(writer.getDevice().findVerdict(excess).getError().getCode())
+        .isEqualTo(ErrorCode.RULE_VIOLATED);
   }
 
   @ParameterizedTest

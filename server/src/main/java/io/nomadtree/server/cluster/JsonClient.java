@@ -1,10 +1,8 @@
-package io.nomadtree.cli.office;
+package io.nomadtree.server.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.server.cluster.AdminClient;
-import io.nomadtree.server.cluster.ClusterEndpoint;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,0 +1,193 @@
+package io.nomadtree.cli.office;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.cli.CommandResult;
+import io.nomadtree.cli.device.ClusterTestBase;
+import io.nomadtree.client.Device;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.auth.Principal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules on a running cluster. conformance/rules.json has the meaning of each kind of rule. */
+class RulesTest extends OfficeTestBase {
+  @TempDir Path directory;
+
+  /** Other tests share the cluster. */
+  @AfterEach
+  void removeRules() {
+    setRules("");
+  }
+
+  @Test
+  void offlineWorkThatBreaksANewRuleKeepsItsPayloadInTheInbox() {
+    Device rep = openDevice(west);
+    TransactionId id =
+        rep.transact(tx -> tx.add(tx.resolve(topPath + "/west/acme"), "stock", -1_000_003)).id();
+    JsonNode rules =
+        setRules("{'name':'no negative stock','path':'~/*/*','fields':{'stock':{'min':0}}}");
+
+    Verdict verdict = rep.sync(SYNC_TIMEOUT).verdicts().getFirst();
+
+    assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.RULE_VIOLATED);
+    assertThat(verdict.getError().getMessage())
+        .contains(
+            "must be at least 0", "no negative stock", rules.at("/commit/transaction").textValue());
+    assertThat(
+            admin
+                .get("/v1/inbox?limit=1000")
+                .get("transactions")
+                .valueStream()
+                .map(JsonNode::toString))
+        .anySatisfy(
+            entry ->
+                assertThat(entry).contains(TransactionIds.format(id), "-1000003", "RULE_VIOLATED"));
+    assertThat(readField("stock")).isEqualTo("10");
+    assertFails(
+        () -> rep.transact(tx -> tx.add(tx.resolve(topPath + "/west/acme"), "stock", -11)),
+        "no negative stock");
+  }
+
+  @Test
+  void inboxRetriesAnAdditionUnderTheNewNameOfItsField() {
+    Device rep = openDevice(west);
+    TransactionId id =
+        rep.transact(tx -> tx.add(tx.resolve(topPath + "/west/acme"), "stock", -3)).id();
+    setRules("{'path':'~/*/*','fields':{'stock':{'renamedTo':'available'}}}");
+    admin.commit(
+        "{'op':'expect','node':'~/west/acme','field':'stock','equals':10}",
+        "{'op':'add','node':'~/west/acme','field':'available','delta':10}",
+        formatSet("~/west/acme", "stock", null));
+    assertThat(rep.sync(SYNC_TIMEOUT).verdicts().getFirst().getError().getMessage())
+        .contains("is renamed to \"available\"");
+
+    admin.post("/v1/inbox/retry", "{'transaction':'%s'}", TransactionIds.format(id));
+
+    assertThat(readField("available")).isEqualTo("7");
+    assertThat(readField("stock")).isEmpty();
+  }
+
+  @Test
+  void eachVersionIsACommitInTheTree() {
+    JsonNode first = setRules("{'path':'~/west','sealed':true}");
+    JsonNode second = setRules("{'path':'~/east','sealed':true}");
+
+    assertThat(second.get("version").intValue()).isEqualTo(first.get("version").intValue() + 1);
+    assertThat(admin.get("/v1/rules")).isEqualTo(second);
+    assertThat(
+            admin
+                .get("/v1/tree?node=/.rules&at=%s", first.at("/commit/timestamp").textValue())
+                .at("/node/fields/document")
+                .textValue())
+        .contains(topPath + "/west");
+    west.commit(formatSet("~/west/acme", "phone", "'2'"));
+  }
+
+  @Test
+  void onlyAnAdministratorSetsRulesAndNoRuleStopsOne() {
+    assertFails(() -> west.post("/v1/rules/set", "{'rules':[]}"), "NOT_AUTHORIZED");
+    setRules("{'path':'/.rules','sealed':true}");
+    setRules("");
+    String token =
+        cluster
+            .getTokenIssuer()
+            .issueToken(
+                new Principal(testName, false, List.of(), List.of("/"), List.of())
+                    .withRoles(List.of("admin")),
+                Duration.ofHours(1));
+
+    assertThat(
+            new ApiCaller(admin.url(), token, topPath)
+                .transact("edit", formatSet("/.rules", "document", "''"))
+                .at("/error/message")
+                .textValue())
+        .contains("only administrators write the rules");
+  }
+
+  @Test
+  void commandSetsWhatItShows() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("rules.json"),
+            admin.expand(
+                "{'rules':[{'path':'~/west/**','roles':'rep','allow':{'set':['phone']}}]}"));
+
+    assertThat(runRules("set", file).assertSuccess()).contains("is in force on every shard");
+    assertThat(ApiCaller.parse(runRules("show").output()))
+        .isEqualTo(ApiCaller.parse(Files.readString(file)));
+
+    Files.writeString(file, "{\n\"rules\": [,]}");
+    assertThat(runRules("set", file).errorOutput()).contains("rules.json, line 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {'path':'/a','seal':true}                                  | rules[0]: unknown key "seal"
+      {'path':'/a'}                                              | it needs "allow", "fields" or "sealed"
+      {'path':'a','sealed':true}                                 | must start with /
+      {'path':'/a/**/b','sealed':true}                           | ** only as the last one
+      {'path':'/sku-*','sealed':true}                            | * only as a whole name
+      {'path':'/a','allow':{'write':true}}                       | unknown key "write"
+      {'path':'/a','fields':{'x':{'min':2,'max':1}}}             | field "x": "min" is above "max"
+      {'path':'/a','fields':{'x':{'type':'text','min':2}}}       | bounds need the type decimal or integer
+      {'path':'/a','fields':{'x':{'min':1e999999}}}              | has more than 100 characters
+      {'path':'/a','roles':'rep','fields':{'x':{'retired':true}}} | so its rule takes no roles
+      {'path':'/a','fields':{'x':{'renamedTo':'x'}}}             | which is retired too
+      """)
+  void rejectsAnInvalidRuleAndKeepsTheVersion(String rule, String problem) {
+    JsonNode before = admin.get("/v1/rules");
+    assertFails(() -> setRules(rule), problem);
+    assertThat(admin.get("/v1/rules")).isEqualTo(before);
+  }
+
+  @Test
+  void rejectsPathsThatOverlapInTooManyWays() {
+    String rules =
+        IntStream.range(0, 30)
+            .mapToObj(
+                i ->
+                    "{'path':'%s/a%s','sealed':true}"
+                        .formatted("/*".repeat(i), "/*".repeat(30 - i)))
+            .collect(Collectors.joining(","));
+    assertFails(() -> setRules(rules), "LIMIT_EXCEEDED", "overlap");
+  }
+
+  private JsonNode setRules(String rules) {
+    return admin.post("/v1/rules/set", "{'rules':[%s]}", rules);
+  }
+
+  private String readField(String field) {
+    return admin.get("/v1/tree?node=~/west/acme").at("/node/fields/" + field).asText();
+  }
+
+  private static CommandResult runRules(Object... arguments) {
+    return CommandResult.runCommand(
+        Stream.of(
+                Stream.of("rules"),
+                Stream.of(arguments),
+                Stream.of("--cluster", ClusterTestBase.getSharedDirectory()))
+            .flatMap(Function.identity())
+            .toArray());
+  }
+}

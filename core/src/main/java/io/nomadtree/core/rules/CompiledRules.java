@@ -1,0 +1,106 @@
+package io.nomadtree.core.rules;
+
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.TreePaths;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.FieldRule;
+import io.nomadtree.protocol.Rule;
+import io.nomadtree.protocol.RuleSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A rule set as a deterministic automaton over names, so that a path costs one lookup for each name
+ * however many rules there are. Immutable.
+ */
+public final class CompiledRules {
+  public static final int MAX_STATE_COUNT = 10_000;
+  public static final CompiledRules NONE = new CompiledRules(RuleSet.getDefaultInstance());
+
+  private record StateKey(Set<PathPattern> patterns, boolean hasSealedAncestor) {}
+
+  final PathRules root;
+  private final RuleSet source;
+
+  /** Takes the rules of one token. Throws {@code LIMIT_EXCEEDED} if they need too many states. */
+  public CompiledRules(RuleSet source) {
+    this.source = source;
+    Map<StateKey, PathRules> states = new HashMap<>();
+    Deque<PathRules> unlinked = new ArrayDeque<>();
+    root = internState(new StateKey(listPatterns(source), false), states, unlinked);
+    while (!unlinked.isEmpty()) {
+      PathRules state = unlinked.removeFirst();
+      state.linkChildren(name -> internState(getChildKey(state, name), states, unlinked));
+    }
+  }
+
+  public RuleSet getSource() {
+    return source;
+  }
+
+  public boolean isEmpty() {
+    return source.getRulesCount() == 0;
+  }
+
+  RuleViolationException createViolation(Rule rule, String problem) {
+    return new RuleViolationException(
+        problem
+            + " (rule \""
+            + rule.getName()
+            + "\" of version "
+            + source.getVersion()
+            + ", which "
+            + source.getCommit().getAuthor()
+            + " committed in transaction "
+            + TransactionIds.format(source.getCommit().getTransaction())
+            + ")");
+  }
+
+  private PathRules internState(
+      StateKey key, Map<StateKey, PathRules> states, Deque<PathRules> unlinked) {
+    PathRules state = states.get(key);
+    if (state == null) {
+      if (states.size() == MAX_STATE_COUNT) {
+        throw new NomadtreeException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the paths of the rules overlap in more than " + MAX_STATE_COUNT + " ways");
+      }
+      state = new PathRules(source.getRulesList(), key.patterns(), key.hasSealedAncestor());
+      states.put(key, state);
+      unlinked.add(state);
+    }
+    return state;
+  }
+
+  private static StateKey getChildKey(PathRules parent, String name) {
+    Set<PathPattern> patterns = new LinkedHashSet<>();
+    for (PathPattern pattern : parent.patterns) {
+      PathPattern rest = pattern.descend(name);
+      if (rest != null) {
+        patterns.add(rest);
+      }
+    }
+    return new StateKey(patterns, parent.canBeSealed);
+  }
+
+  private static Set<PathPattern> listPatterns(RuleSet source) {
+    Set<PathPattern> patterns = new LinkedHashSet<>();
+    for (int index = 0; index < source.getRulesCount(); index++) {
+      Rule rule = source.getRules(index);
+      for (String path : rule.getPathsList()) {
+        patterns.add(new PathPattern(index, null, TreePaths.parse(path)));
+      }
+      for (FieldRule field : rule.getFieldsList()) {
+        for (String path : field.getCopyOf().getPathsList()) {
+          patterns.add(new PathPattern(index, field, TreePaths.parse(path)));
+        }
+      }
+    }
+    return patterns;
+  }
+}

@@ -1,0 +1,299 @@
+package io.nomadtree.core.rules;
+
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.InsertedFields;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.PathRules.FieldEntry;
+import io.nomadtree.protocol.CopySource;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.Rule;
+import io.nomadtree.protocol.Seal;
+import io.nomadtree.protocol.Value;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks well-formed operations against the rules of docs/rules.md, each directly before its
+ * effect. The server and the Java SDK both use it. A check throws {@link RuleViolationException}.
+ * Not thread-safe.
+ */
+public final class RuleChecker {
+  private final CompiledRules compiled;
+  private final RuleTree tree;
+  private final RuleLocator locator;
+
+  public RuleChecker(CompiledRules compiled, RuleTree tree) {
+    this.compiled = compiled;
+    this.tree = tree;
+    locator = new RuleLocator(compiled.root, tree);
+  }
+
+  /** Call it when the path of a node can have changed. */
+  public void clearPaths() {
+    locator.clearCache();
+  }
+
+  /** Checks an insert, or an ensure that creates its node. */
+  public void checkCreation(
+      OperationKind kind, NodeId node, NodeId parent, String name, InsertedFields fields) {
+    PathRules parentRules = locator.findParentRules(parent);
+    if (parentRules == null) {
+      return;
+    }
+    PathRules rules = parentRules.getChild(name);
+    checkDestination(node, parent, parentRules, rules);
+    checkPermitted(rules, kind, node, null);
+    if (rules.fields.isEmpty() && !rules.isRestricted()) {
+      return;
+    }
+    Value[] values = new Value[rules.fields.size()];
+    Arrays.fill(values, Values.ABSENT);
+    for (InsertedFields.Cursor cursor = fields.openCursor(); cursor.nextField(); ) {
+      FieldEntry entry = rules.findField(cursor);
+      if (entry == null ? rules.isRestricted() : !entry.isInsertable) {
+        checkPermitted(rules, kind, node, cursor.decodeName());
+      }
+      if (entry != null && entry.needsValue()) {
+        values[entry.index] = cursor.decodeValue();
+      }
+    }
+    for (FieldEntry entry : rules.fields) {
+      for (FieldConstraint constraint : entry.constraints) {
+        Value value = values[entry.index];
+        checkProblem(constraint, node, constraint.findValueProblem(value));
+        if (constraint.field.hasCopyOf() && !Values.isAbsent(value)) {
+          FieldEntry reference =
+              Objects.requireNonNull(rules.findField(constraint.field.getCopyOf().getReference()));
+          checkCopy(constraint, node, value, values[reference.index].getReference());
+        }
+      }
+    }
+  }
+
+  /** Checks a set, repoint, max or min, or one set of an {@code otherwise} list. */
+  public void checkWrite(OperationKind kind, NodeId node, String field, Value value) {
+    OperationKind permission = kind == OperationKind.REPOINT ? OperationKind.SET : kind;
+    for (FieldConstraint constraint : checkFieldAccess(permission, node, field)) {
+      checkProblem(constraint, node, constraint.findValueProblem(value));
+    }
+  }
+
+  /** {@code min} and {@code max} are the operation's own bounds. */
+  public void checkAddition(
+      NodeId node, String field, Value delta, @Nullable Value min, @Nullable Value max) {
+    for (FieldConstraint constraint : checkFieldAccess(OperationKind.ADD, node, field)) {
+      checkProblem(constraint, node, constraint.findDeltaProblem(delta));
+      Value current =
+          constraint.isImpliedByAddition(delta, min, max) ? null : tree.readValue(node, field);
+      // If the operation's own guard fails, it adds nothing.
+      if (current != null
+          && FieldRules.checkGuard(OperationKind.ADD, delta, null, min, max, current) == null) {
+        checkProblem(
+            constraint,
+            node,
+            constraint.findValueProblem(FieldRules.apply(OperationKind.ADD, current, delta)));
+      }
+    }
+  }
+
+  /**
+   * A guard on a retired field would judge a value that nobody maintains. An administrator migrates
+   * it.
+   */
+  public void checkExpect(NodeId node, String field) {
+    if (!compiled.getSource().getIsForAdministrator()) {
+      for (FieldConstraint constraint : listConstraints(locator.findRules(node), field)) {
+        checkProblem(constraint, node, constraint.findUseProblem());
+      }
+    }
+  }
+
+  /** Checks a move or rename that gives {@code node} this parent and name. */
+  public void checkRelocation(OperationKind kind, NodeId node, NodeId parent, String name) {
+    PathRules rules = locator.findRules(node);
+    if (rules != null) {
+      checkUnsealed(node, rules);
+      checkPermitted(rules, kind, node, null);
+    }
+    PathRules parentRules = locator.findParentRules(parent);
+    if (rules != null && parentRules != null) {
+      PathRules destination = parentRules.getChild(name);
+      checkDestination(node, parent, parentRules, destination);
+      checkPermitted(destination, kind, node, null);
+      checkSameRules(node, rules, destination);
+    }
+  }
+
+  /** Checks a delete, or a merge if {@code into} is not null. */
+  public void checkEnding(NodeId node, @Nullable NodeId into, boolean withChildren) {
+    PathRules rules = locator.findRules(node);
+    if (rules == null) {
+      return;
+    }
+    checkSubtreeUnsealed(node, rules);
+    checkPermitted(rules, into == null ? OperationKind.DELETE : OperationKind.MERGE, node, null);
+    PathRules destination = into != null && withChildren ? locator.findRules(into) : null;
+    if (into != null && destination != null) {
+      checkSubtreeUnsealed(into, destination);
+      checkPermitted(destination, OperationKind.MERGE, into, null);
+      checkSameRules(node, rules, destination);
+    }
+  }
+
+  /** Returns the name that a field of {@code node} has today. */
+  public String getCurrentFieldName(NodeId node, String field) {
+    return getCurrentName(locator.findRules(node), field);
+  }
+
+  /** As {@link #getCurrentFieldName(NodeId, String)}, for a node that is yet to be inserted. */
+  public String getCurrentFieldName(NodeId parent, String name, String field) {
+    return getCurrentName(locator.findChildRules(parent, name), field);
+  }
+
+  private static String getCurrentName(@Nullable PathRules rules, String field) {
+    return listConstraints(rules, field).stream()
+        .map(constraint -> constraint.field.getRenamedTo())
+        .filter(name -> !name.isEmpty())
+        .findFirst()
+        .orElse(field);
+  }
+
+  private static List<FieldConstraint> listConstraints(@Nullable PathRules rules, String field) {
+    FieldEntry entry = rules == null ? null : rules.findField(field);
+    return entry == null ? List.of() : entry.constraints;
+  }
+
+  /** Checks the seals and the permission of a write, and returns the constraints on its value. */
+  private List<FieldConstraint> checkFieldAccess(OperationKind kind, NodeId node, String field) {
+    PathRules rules = locator.findRules(node);
+    if (rules == null) {
+      return List.of();
+    }
+    checkUnsealed(node, rules);
+    if (rules.isRestricted()) {
+      checkPermitted(
+          rules, tree.isInsertedByTransaction(node) ? OperationKind.INSERT : kind, node, field);
+    }
+    FieldEntry entry = rules.findField(field);
+    if (entry != null && entry.copyRule != null) {
+      throw compiled.createViolation(
+          entry.copyRule,
+          describeField(node, field) + " belongs to a copy, which only an insert can write");
+    }
+    return entry == null ? List.of() : entry.constraints;
+  }
+
+  private void checkPermitted(
+      PathRules rules, OperationKind kind, NodeId node, @Nullable String field) {
+    Rule rule = rules.findDenyingRule(kind, field);
+    if (rule != null) {
+      String target = field == null ? "node " + node : describeField(node, field);
+      throw compiled.createViolation(
+          rule, "this token may not use " + kind.name().toLowerCase(Locale.ROOT) + " on " + target);
+    }
+  }
+
+  private void checkCopy(
+      FieldConstraint constraint, NodeId node, Value value, Reference reference) {
+    CopySource copy = constraint.field.getCopyOf();
+    if (!reference.getPinned()
+        || !(matchesSource(constraint, value, tree.findSource(reference, copy.getField(), false))
+            || matchesSource(
+                constraint, value, tree.findSource(reference, copy.getField(), true)))) {
+      checkProblem(
+          constraint,
+          node,
+          "must equal field \""
+              + copy.getField()
+              + "\" of the node at "
+              + copy.getPaths(0)
+              + " that field \""
+              + copy.getReference()
+              + "\" pins");
+    }
+  }
+
+  private boolean matchesSource(
+      FieldConstraint constraint, Value value, RuleTree.@Nullable Source source) {
+    if (source == null) {
+      return true;
+    }
+    RuleTree.Position position = source.position();
+    if (position == null || !Values.areEqual(source.value(), value)) {
+      return false;
+    }
+    PathRules rules = locator.findChildRules(position.parent(), position.name());
+    return rules == null || rules.isSourceOf(constraint.field);
+  }
+
+  private void checkSameRules(NodeId node, PathRules rules, PathRules destination) {
+    Rule rule =
+        compiled.getSource().getIsForAdministrator() ? null : rules.findBypassedRule(destination);
+    if (rule != null) {
+      throw compiled.createViolation(
+          rule, "the subtree of node " + node + " would move to a path with other rules");
+    }
+  }
+
+  /** A seal on a field does not keep a node from getting to its path. */
+  private void checkDestination(
+      NodeId node, NodeId parent, PathRules parentRules, PathRules rules) {
+    checkUnsealed(parent, parentRules);
+    for (Rule rule : rules.seals) {
+      if (rule.getSeal().getField().isEmpty()) {
+        throw compiled.createViolation(rule, "node " + node + " is sealed");
+      }
+    }
+  }
+
+  private void checkSubtreeUnsealed(NodeId node, PathRules rules) {
+    checkUnsealed(node, rules);
+    Rule rule = rules.findSealBelow();
+    if (rule != null) {
+      throw compiled.createViolation(rule, "node " + node + " can have sealed descendants");
+    }
+  }
+
+  private void checkUnsealed(NodeId start, PathRules startRules) {
+    NodeId node = start;
+    PathRules rules = startRules;
+    while (rules != null && rules.canBeSealed) {
+      for (Rule rule : rules.seals) {
+        if (isSealed(node, rule.getSeal())) {
+          throw compiled.createViolation(rule, "node " + node + " is sealed");
+        }
+      }
+      RuleTree.Position position =
+          rules.hasSealedAncestor ? tree.findPosition(node, /* isExact= */ false) : null;
+      if (position == null) {
+        return;
+      }
+      node = position.parent();
+      rules = locator.findParentRules(node);
+    }
+  }
+
+  private boolean isSealed(NodeId node, Seal seal) {
+    if (seal.getField().isEmpty()) {
+      return true;
+    }
+    Value value = tree.isInsertedByTransaction(node) ? null : tree.readValue(node, seal.getField());
+    return value != null && FieldConstraint.containsValue(seal.getValuesList(), value);
+  }
+
+  private void checkProblem(FieldConstraint constraint, NodeId node, @Nullable String problem) {
+    if (problem != null) {
+      throw compiled.createViolation(
+          constraint.rule, describeField(node, constraint.field.getName()) + " " + problem);
+    }
+  }
+
+  private static String describeField(NodeId node, String field) {
+    return "field \"" + field + "\" of node " + node;
+  }
+}

@@ -1,0 +1,37 @@
+package io.nomadtree.core.rules;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the rules read of the tree, directly before an operation. A device answers null for what it
+ * does not carry. The check that needs it then passes, and the server judges it.
+ */
+public interface RuleTree {
+  /** The name is empty for an unnamed node. */
+  record Position(NodeId parent, String name) {}
+
+  /**
+   * The target of a pinned reference.
+   *
+   * @param position null if the target was not live
+   */
+  record Source(@Nullable Position position, Value value) {}
+
+  /**
+   * Returns the position of a live node other than the root.
+   *
+   * @param isExact if false, a cached position suffices. Those of different times can form a cycle
+   */
+  @Nullable Position findPosition(NodeId node, boolean isExact);
+
+  boolean isInsertedByTransaction(NodeId node);
+
+  /** Returns the value of a field, which then stays unchanged until the commit. */
+  @Nullable Value readValue(NodeId node, String field);
+
+  /** Returns the target of {@code reference} at its pinned timestamp, or else at the base. */
+  @Nullable Source findSource(Reference reference, String field, boolean isAtBase);
+}

@@ -1,0 +1,184 @@
+package io.nomadtree.core.rules;
+
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.InsertedFields;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Observations;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Add;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Merge;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Value;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the rules to a transaction that is being made on a view. Not thread-safe. */
+public final class ViewRules implements RuleTree {
+  private final CompiledRules compiled;
+  private final Observations.View view;
+  private final Set<NodeId> insertedNodes = new HashSet<>();
+
+  public ViewRules(CompiledRules compiled, Observations.View view) {
+    this.compiled = compiled;
+    this.view = view;
+  }
+
+  /** Call it for each operation of the transaction, also a replayed one. */
+  public void recordOperation(Operation operation, @Nullable NodeId createdNode) {
+    if (createdNode != null && operation.hasInsert() && !compiled.isEmpty()) {
+      insertedNodes.add(createdNode);
+    }
+  }
+
+  /**
+   * Checks a well-formed operation whose pinned references are as of the view.
+   *
+   * @param createdNode the node that an insert or ensure yields
+   */
+  public void checkOperation(Operation operation, @Nullable NodeId createdNode) {
+    if (compiled.isEmpty()) {
+      return;
+    }
+    RuleChecker checker = new RuleChecker(compiled, this);
+    FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
+    if (field != null) {
+      checkFieldOperation(checker, field, operation.getAdd());
+    } else if (createdNode != null && operation.hasInsert()) {
+      Insert insert = operation.getInsert();
+      checker.checkCreation(
+          OperationKind.INSERT,
+          createdNode,
+          NodeId.of(insert.getParent()),
+          insert.getName(),
+          InsertedFields.encode(insert.getFieldsList()));
+    } else if (createdNode != null && !view.isLive(createdNode)) {
+      checker.checkCreation(
+          OperationKind.ENSURE,
+          createdNode,
+          NodeId.of(operation.getEnsure().getParent()),
+          operation.getEnsure().getName(),
+          InsertedFields.NONE);
+    } else if (operation.hasMove() || operation.hasRename()) {
+      checkRelocation(checker, operation);
+    } else if (operation.hasDelete()) {
+      checker.checkEnding(NodeId.of(operation.getDelete().getNode()), null, false);
+    } else if (operation.hasMerge()) {
+      Merge merge = operation.getMerge();
+      checker.checkEnding(
+          NodeId.of(merge.getNode()), NodeId.of(merge.getInto()), merge.getWithChildren());
+    }
+  }
+
+  /** Returns {@code operation} with the current names of its renamed fields. */
+  public Operation renameFields(Operation operation) {
+    if (compiled.isEmpty()) {
+      return operation;
+    }
+    RuleChecker checker = new RuleChecker(compiled, this);
+    Consumer<SetField.Builder> renameSet =
+        set -> {
+          // Removing the old field is permitted, and must not remove the new one.
+          if (!Values.isAbsent(set.getValue())) {
+            set.setField(checker.getCurrentFieldName(NodeId.of(set.getNode()), set.getField()));
+          }
+        };
+    Operation.Builder result = operation.toBuilder();
+    switch (operation.getKindCase()) {
+      case INSERT -> {
+        Insert.Builder insert = result.getInsertBuilder();
+        for (Field.Builder field : insert.getFieldsBuilderList()) {
+          field.setName(
+              checker.getCurrentFieldName(
+                  NodeId.of(insert.getParent()), insert.getName(), field.getName()));
+        }
+      }
+      case SET -> renameSet.accept(result.getSetBuilder());
+      case REPOINT -> renameSet.accept(result.getRepointBuilder());
+      case MAX -> renameSet.accept(result.getMaxBuilder());
+      case MIN -> renameSet.accept(result.getMinBuilder());
+      case ADD ->
+          result
+              .getAddBuilder()
+              .setField(
+                  checker.getCurrentFieldName(
+                      NodeId.of(operation.getAdd().getNode()), operation.getAdd().getField()))
+              .getOtherwiseBuilderList()
+              .forEach(renameSet);
+      case EXPECT ->
+          result
+              .getExpectBuilder()
+              .setField(
+                  checker.getCurrentFieldName(
+                      NodeId.of(operation.getExpect().getNode()), operation.getExpect().getField()))
+              .getOtherwiseBuilderList()
+              .forEach(renameSet);
+      default -> {}
+    }
+    return result.build();
+  }
+
+  @Override
+  public @Nullable Position findPosition(NodeId node, boolean isExact) {
+    return !node.isRoot() && view.isLive(node)
+        ? new Position(view.getParent(node), view.getName(node))
+        : null;
+  }
+
+  @Override
+  public boolean isInsertedByTransaction(NodeId node) {
+    return insertedNodes.contains(node);
+  }
+
+  @Override
+  public @Nullable Value readValue(NodeId node, String field) {
+    return view.findValue(node, field);
+  }
+
+  @Override
+  public @Nullable Source findSource(Reference reference, String field, boolean isAtBase) {
+    NodeId node = NodeId.of(reference.getNode());
+    Value value = view.findValue(node, field);
+    return value == null ? null : new Source(findPosition(node, /* isExact= */ true), value);
+  }
+
+  private static void checkFieldOperation(
+      RuleChecker checker, FieldRules.FieldOperation field, Add add) {
+    NodeId node = NodeId.of(field.node());
+    switch (field.kind()) {
+      case ADD ->
+          checker.checkAddition(
+              node, field.field(), field.operand(), toBound(add.getMin()), toBound(add.getMax()));
+      case EXPECT -> checker.checkExpect(node, field.field());
+      default -> checker.checkWrite(field.kind(), node, field.field(), field.operand());
+    }
+    for (SetField set : field.otherwise()) {
+      checker.checkWrite(
+          OperationKind.SET, NodeId.of(set.getNode()), set.getField(), set.getValue());
+    }
+  }
+
+  private void checkRelocation(RuleChecker checker, Operation operation) {
+    NodeId node =
+        NodeId.of(
+            operation.hasMove() ? operation.getMove().getNode() : operation.getRename().getNode());
+    Position position = findPosition(node, /* isExact= */ true);
+    if (position != null && operation.hasMove()) {
+      checker.checkRelocation(
+          OperationKind.MOVE, node, NodeId.of(operation.getMove().getParent()), position.name());
+    } else if (position != null) {
+      checker.checkRelocation(
+          OperationKind.RENAME, node, position.parent(), operation.getRename().getName());
+    }
+  }
+
+  private static @Nullable Value toBound(String decimal) {
+    return decimal.isEmpty() ? null : Value.newBuilder().setDecimal(decimal).build();
+  }
+}

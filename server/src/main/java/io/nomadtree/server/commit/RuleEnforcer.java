@@ -1,0 +1,140 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.InsertedFields;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.rules.CompiledRules;
+import io.nomadtree.core.rules.RuleChecker;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.rules.RuleParser;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.Writer;
+import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.TreeEffects;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks each operation against the rules, directly before its first effect. It so judges the nodes
+ * after forwarding, and only operations that have a grant. For one evaluation.
+ */
+final class RuleEnforcer implements TreeEffects {
+  private final WorkingTree tree;
+  private final Chain chain;
+  private final RuleChecker checker;
+  private final boolean isAdministrator;
+  private int structureVersion;
+
+  /** A delete or merge has many effects, and one check. */
+  private @Nullable DecodedOperation checkedEnding;
+
+  RuleEnforcer(CompiledRules rules, RuleFacts facts, WorkingTree tree, Chain chain) {
+    this.tree = tree;
+    this.chain = chain;
+    checker = new RuleChecker(rules, facts);
+    isAdministrator = rules.getSource().getIsForAdministrator();
+  }
+
+  @Override
+  public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
+    tree.lockField(cell, access);
+    if (isExempt(cell.node())) {
+      return;
+    }
+    clearStalePaths();
+    switch (access.kind()) {
+      case ADD ->
+          checker.checkAddition(
+              cell.node(), cell.name(), access.operand(), access.min(), access.max());
+      case EXPECT -> checker.checkExpect(cell.node(), cell.name());
+      default -> checker.checkWrite(access.kind(), cell.node(), cell.name(), access.operand());
+    }
+    for (int i = 0; i < access.otherwise().size(); i++) {
+      DecodedOperation.FieldAccess set = access.otherwise().get(i);
+      checker.checkWrite(OperationKind.SET, set.node(), set.field(), set.operand());
+    }
+  }
+
+  @Override
+  public void insert(NodeId node, Header header, InsertedFields fields) {
+    clearStalePaths();
+    checker.checkCreation(OperationKind.INSERT, node, header.parent(), header.name(), fields);
+    tree.insert(node, header, fields);
+  }
+
+  @Override
+  public void open(NodeId node, NodeHistory history, Header header) {
+    if (!isExempt(node)) {
+      checkStructure(node, header);
+    }
+    tree.open(node, history, header);
+  }
+
+  @Override
+  public void replaceHeader(NodeId node, Header header) {
+    checkStructure(node, header);
+    tree.replaceHeader(node, header);
+  }
+
+  @Override
+  public void lockStructure(NodeId node) {
+    tree.lockStructure(node);
+  }
+
+  @Override
+  public void addForwarding(NodeId node, Header tombstone) {
+    tree.addForwarding(node, tombstone);
+  }
+
+  @Override
+  public void writeField(Cell cell, Writer writer, Value operand) {
+    tree.writeField(cell, writer, operand);
+  }
+
+  @Override
+  public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
+    tree.addReferences(target, sources, writer);
+  }
+
+  private void checkStructure(NodeId node, Header header) {
+    clearStalePaths();
+    DecodedOperation operation = chain.getCurrent().operations.get(chain.getOperationIndex());
+    switch (operation.kind()) {
+      case ENSURE ->
+          checker.checkCreation(
+              OperationKind.ENSURE, node, header.parent(), header.name(), InsertedFields.NONE);
+      case MOVE, RENAME ->
+          checker.checkRelocation(operation.kind(), node, header.parent(), header.name());
+      default -> checkEnding((DecodedOperation.Other) operation);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal operation can follow.
+  private void checkEnding(DecodedOperation.Other ending) {
+    if (ending != checkedEnding) {
+      checkedEnding = ending;
+      List<NodeId> nodes = ending.listNamedNodes();
+      Operation operation = ending.operation();
+      checker.checkEnding(
+          nodes.getFirst(),
+          operation.hasMerge() ? nodes.getLast() : null,
+          operation.getMerge().getWithChildren());
+    }
+  }
+
+  /** No rule keeps an administrator from replacing the rules. */
+  private boolean isExempt(NodeId node) {
+    return isAdministrator && node.equals(RuleParser.NODE);
+  }
+
+  private void clearStalePaths() {
+    if (structureVersion != tree.getStructureVersion()) {
+      structureVersion = tree.getStructureVersion();
+      checker.clearPaths();
+    }
+  }
+}

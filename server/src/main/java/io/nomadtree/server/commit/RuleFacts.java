@@ -1,0 +1,70 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.rules.RuleTree;
+import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.rules.SourceLoader;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.MissingFact;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the rules read during one evaluation. For a fact that takes another round it records the
+ * need and answers null. The check then passes, and the evaluation goes on to learn its other
+ * needs; its verdicts are discarded.
+ *
+ * @param rulesTimestamp the commit timestamp of the rules
+ */
+record RuleFacts(
+    WorkingTree tree,
+    Chain chain,
+    Authorizer authorizer,
+    Needs needs,
+    SourceLoader sources,
+    long rulesTimestamp)
+    implements RuleTree {
+  /**
+   * The nodes in a locked partition are current. Those above it come from the cache, which is at
+   * least as new as the base and the rules, so that uploads do not meet near the root.
+   */
+  @Override
+  public @Nullable Position findPosition(NodeId node, boolean isExact) {
+    try {
+      NodeHistory history =
+          isExact
+              ? tree.getHistory(node)
+              : authorizer.getAncestorHistory(node, Math.max(chain.getBase(), rulesTimestamp));
+      Header header = history.isEmpty() ? tree.getHeader(node) : history.getLatest();
+      return new Position(header.parent(), header.name());
+    } catch (MissingFact _) {
+      return null;
+    }
+  }
+
+  @Override
+  public boolean isInsertedByTransaction(NodeId node) {
+    return authorizer.isInsertedByCurrentTransaction(node);
+  }
+
+  @Override
+  public @Nullable Value readValue(NodeId node, String field) {
+    try {
+      return tree.readLocked(new Cell(node, field));
+    } catch (MissingFact _) {
+      return null;
+    }
+  }
+
+  @Override
+  public @Nullable Source findSource(Reference reference, String field, boolean isAtBase) {
+    long base = chain.getBase();
+    long timestamp = isAtBase ? base : Math.clamp(reference.getPinnedTimestamp(), 0, base);
+    Source source = sources.findSource(NodeId.of(reference.getNode()), field, timestamp);
+    needs.lacksSources |= source == null;
+    return source;
+  }
+}

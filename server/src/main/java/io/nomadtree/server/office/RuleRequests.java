@@ -1,0 +1,181 @@
+package io.nomadtree.server.office;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.CompiledRules;
+import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.Ensure;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Expect;
+import io.nomadtree.protocol.Metadata;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.RuleSet;
+import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.json.Json;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.StoredRules;
+import io.nomadtree.server.rules.RuleParser;
+import io.nomadtree.server.shard.InstalledRules;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+
+/** The requests that set and read the rules of docs/rules.md. */
+final class RuleRequests {
+  /** A device stores its rules with each save. */
+  private static final int MAX_DOCUMENT_LENGTH = 64 << 10;
+
+  private static final String VERSION = "version";
+
+  private RuleRequests() {}
+
+  /** Commits the next version to the tree, and returns once every shard enforces it. */
+  static ObjectNode setRules(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
+    cluster.checkAdministrator();
+    request.allowKeys("rules");
+    // This form expands no exponent, which the parser has yet to limit.
+    int length = request.formatCanonical().length();
+    if (length > MAX_DOCUMENT_LENGTH) {
+      throw new NomadtreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the rules have %d characters; the limit is %d".formatted(length, MAX_DOCUMENT_LENGTH));
+    }
+    RuleSet parsed = RuleParser.parseRules(request.getList("rules"));
+    String document = Json.format(Json.createObject().set("rules", request.getValue("rules")));
+    int installedVersion = getNewest(listInstalled(cluster)).getRules().getVersion();
+    RuleSet.Builder rules =
+        commitDocument(
+            cluster,
+            keys.deriveId(cluster, UUID.randomUUID().toString()),
+            document,
+            installedVersion);
+    StoredRules stored =
+        StoredRules.newBuilder().setRules(rules.mergeFrom(parsed)).setDocument(document).build();
+    cluster.callAll(InspectionRequest.newBuilder().setInstallRules(stored));
+    return formatRules(stored, /* isOnAllShards= */ true);
+  }
+
+  static ObjectNode readRules(ClusterAccess cluster) {
+    cluster.principal().checkSupportOrAdministrator();
+    List<StoredRules> copies = listInstalled(cluster);
+    return formatRules(getNewest(copies), copies.stream().distinct().count() == 1);
+  }
+
+  /** Returns the rules for the caller's token, from the shard of {@code placementKey}. */
+  static CompiledRules loadOwnRules(ClusterAccess cluster, long placementKey) {
+    StoredRules stored =
+        cluster.callOwner(placementKey, InspectionRequest.newBuilder().setRules(true)).getRules();
+    return new InstalledRules(stored).selectRules(Grants.toGrantSet(cluster.principal()));
+  }
+
+  /**
+   * Returns the version and the commit. A restore can leave the shards with a newer version than
+   * the tree.
+   */
+  private static RuleSet.Builder commitDocument(
+      ClusterAccess cluster, TransactionId id, String document, int installedVersion) {
+    DraftTree tree = new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
+    ServerDraft draft = new ServerDraft(cluster, id, tree);
+    draft.append(
+        Operation.newBuilder()
+            .setEnsure(
+                Ensure.newBuilder().setParent(NodeId.ROOT.toBytes()).setName(RuleParser.NODE_NAME))
+            .build());
+    Value stored =
+        Objects.requireNonNullElse(tree.findValue(RuleParser.NODE, VERSION), Values.ABSENT);
+    int version =
+        1
+            + Math.max(
+                installedVersion, stored.hasDecimal() ? Values.toNumber(stored).intValue() : 0);
+    draft.append(
+        Operation.newBuilder()
+            .setExpect(
+                Expect.newBuilder()
+                    .setNode(RuleParser.NODE.toBytes())
+                    .setField(VERSION)
+                    .setEquals(stored))
+            .build());
+    draft.append(createSet(VERSION, Values.ofDecimal(BigDecimal.valueOf(version))));
+    draft.append(createSet("document", Values.ofText(document)));
+    Transaction transaction =
+        draft.getTransaction().setMetadata(Metadata.newBuilder().setLabel("rules")).build();
+    Verdict verdict = cluster.uploadTransactions(List.of(transaction)).getFirst();
+    if (verdict.getStatus() == VerdictStatus.REFUSED) {
+      throw new NomadtreeException(
+          ErrorCode.GUARD_FALSE_AT_BASE,
+          "%s has changed /%s meanwhile; read the rules again"
+              .formatted(verdict.getConflict().getAuthor(), RuleParser.NODE_NAME));
+    }
+    if (verdict.hasError()) {
+      throw new NomadtreeException(verdict.getError());
+    }
+    return RuleSet.newBuilder()
+        .setVersion(version)
+        .setCommit(
+            CommittedOperation.newBuilder()
+                .setTransaction(id)
+                .setOperationIndex(transaction.getOperationsCount() - 1)
+                .setCommitTimestamp(verdict.getTimestamp())
+                .setKind(OperationKind.SET)
+                .setNode(RuleParser.NODE.toBytes())
+                .setAuthor(cluster.principal().subject()));
+  }
+
+  private static Operation createSet(String field, Value value) {
+    return Operation.newBuilder()
+        .setSet(
+            SetField.newBuilder()
+                .setNode(RuleParser.NODE.toBytes())
+                .setField(field)
+                .setValue(value))
+        .build();
+  }
+
+  private static List<StoredRules> listInstalled(ClusterAccess cluster) {
+    return cluster.callAll(InspectionRequest.newBuilder().setRules(true)).stream()
+        .map(InspectionResponse::getRules)
+        .toList();
+  }
+
+  private static StoredRules getNewest(List<StoredRules> copies) {
+    return Collections.max(copies, Comparator.comparingInt(copy -> copy.getRules().getVersion()));
+  }
+
+  private static ObjectNode formatRules(StoredRules stored, boolean isOnAllShards) {
+    RuleSet rules = stored.getRules();
+    ObjectNode reply =
+        Json.createObject().put(VERSION, rules.getVersion()).put("isOnAllShards", isOnAllShards);
+    if (rules.getVersion() == 0) {
+      reply.putNull("commit").putArray("rules");
+      return reply;
+    }
+    reply
+        .putObject("commit")
+        .put("transaction", TransactionIds.format(rules.getCommit().getTransaction()))
+        .put("timestamp", Timestamps.format(rules.getCommit().getCommitTimestamp()))
+        .put("author", rules.getCommit().getAuthor());
+    try {
+      return reply.set("rules", Json.parse(stored.getDocumentBytes().toByteArray()).get("rules"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.nomadtree.server.rules;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.rules.RuleTree;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.SourceHistory;
+import io.nomadtree.server.proto.SourcePartition;
+import io.nomadtree.server.proto.SourcePartitionQuery;
+import io.nomadtree.server.proto.SourceQuery;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.tree.Cell;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of the fields that rules name as sources of copies, such as prices. History below a
+ * final timestamp is immutable. Each load also returns what has changed in the partition since the
+ * previous one, which extends all other entries. So the shard with the price list answers a node
+ * only for a base that is newer than its last answer. One for each node; thread-safe.
+ */
+public final class SourceCache {
+  private static final int MAX_ENTRY_COUNT = 500_000;
+  private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 8;
+
+  /** One source field at one timestamp. */
+  record Key(NodeId node, String field, long timestamp) {}
+
+  private static final class Partition {
+    final Map<String, Map<NodeId, SourceVersion>> versionsByField = new ConcurrentHashMap<>();
+
+    /** It advances only after the entries that changed are removed. */
+    volatile long finalThrough;
+
+    @Nullable SourceVersion findVersions(NodeId node, String field) {
+      Map<NodeId, SourceVersion> versions = versionsByField.get(field);
+      return versions == null ? null : versions.get(node);
+    }
+  }
+
+  private final ShardRouter router;
+  private final Map<Long, Partition> partitions = new ConcurrentHashMap<>();
+
+  /** An upper bound, since it does not count removals. Guarded by this. */
+  private int entryCount;
+
+  public SourceCache(ShardRouter router) {
+    this.router = router;
+  }
+
+  RuleTree.@Nullable Source find(NodeId node, String field, long timestamp) {
+    Partition partition = partitions.get(node.placementKey());
+    SourceVersion versions =
+        partition == null || partition.finalThrough < timestamp
+            ? null
+            : partition.findVersions(node, field);
+    return versions == null ? null : versions.findAt(timestamp);
+  }
+
+  /** Puts the source of each of {@code keys} into {@code results}, which must be thread-safe. */
+  CompletableFuture<?> load(
+      Collection<Key> keys, long knownPast, Map<Key, RuleTree.Source> results) {
+    return router.route(
+        shardMap ->
+            Futures.collect(
+                keys.stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            key -> shardMap.getShardId(key.node.placementKey()),
+                            TreeMap::new,
+                            Collectors.toList()))
+                    .entrySet()
+                    .stream()
+                    .map(
+                        group ->
+                            loadFromShard(
+                                shardMap.getShard(group.getKey()),
+                                group.getValue(),
+                                knownPast,
+                                results))
+                    .toList()));
+  }
+
+  private CompletableFuture<Void> loadFromShard(
+      ShardMap.Shard shard, List<Key> keys, long knownPast, Map<Key, RuleTree.Source> results) {
+    SourceQuery query = createQuery(keys, knownPast);
+    return router
+        .call(
+            shard,
+            ShardRequest.newBuilder()
+                .setInspection(InspectionRequest.newBuilder().setSources(query)))
+        .thenAccept(
+            response -> {
+              Map<Cell, SourceVersion> loaded = new HashMap<>();
+              for (int i = 0; i < query.getPartitionsCount(); i++) {
+                SourcePartition answer = response.getInspection().getSources().getPartitions(i);
+                Map<Cell, SourceVersion> versions = new HashMap<>();
+                for (SourceHistory history : answer.getHistoriesList()) {
+                  versions.put(
+                      new Cell(NodeId.of(history.getNode()), history.getField()),
+                      SourceVersion.decode(history));
+                }
+                install(query.getPartitions(i), answer, versions);
+                loaded.putAll(versions);
+              }
+              for (Key key : keys) {
+                SourceVersion versions =
+                    Objects.requireNonNull(loaded.get(new Cell(key.node, key.field)));
+                results.put(key, Objects.requireNonNull(versions.findAt(key.timestamp)));
+              }
+            });
+  }
+
+  private SourceQuery createQuery(List<Key> keys, long knownPast) {
+    Map<Cell, List<Long>> timestampsByCell = new LinkedHashMap<>();
+    keys.forEach(
+        key ->
+            timestampsByCell
+                .computeIfAbsent(new Cell(key.node, key.field), _ -> new ArrayList<>())
+                .add(key.timestamp));
+    Map<Long, SourcePartitionQuery.Builder> queries = new LinkedHashMap<>();
+    int pageCount = 0;
+    for (Map.Entry<Cell, List<Long>> entry : timestampsByCell.entrySet()) {
+      Cell cell = entry.getKey();
+      Partition partition = partitions.get(cell.node().placementKey());
+      boolean isCold =
+          partition == null || partition.findVersions(cell.node(), cell.name()) == null;
+      queries
+          .computeIfAbsent(
+              cell.node().placementKey(),
+              key ->
+                  SourcePartitionQuery.newBuilder()
+                      .setPlacementKey(key)
+                      .setSince(partition == null ? 0 : partition.finalThrough))
+          .addReadsBuilder()
+          .setNode(cell.node().toBytes())
+          .setField(cell.name())
+          .addAllTimestamps(entry.getValue())
+          .setIncludesNeighbors(isCold && pageCount++ < MAX_NEIGHBOR_PAGES_PER_LOAD);
+    }
+    SourceQuery.Builder query =
+        SourceQuery.newBuilder()
+            .setMinimumTimestamp(keys.stream().mapToLong(Key::timestamp).max().orElseThrow())
+            .setPreferredTimestamp(knownPast);
+    queries.values().forEach(query::addPartitions);
+    return query.build();
+  }
+
+  private synchronized void install(
+      SourcePartitionQuery query, SourcePartition answer, Map<Cell, SourceVersion> versions) {
+    if (entryCount > MAX_ENTRY_COUNT) {
+      partitions.clear();
+      entryCount = 0;
+    }
+    Partition partition = partitions.computeIfAbsent(query.getPlacementKey(), _ -> new Partition());
+    if (answer.getFinalThrough() < partition.finalThrough) {
+      return;
+    }
+    if (answer.getFinalThrough() > partition.finalThrough) {
+      if (answer.getIsReset() || query.getSince() > partition.finalThrough) {
+        partition.versionsByField.clear();
+      }
+      for (ByteString node : answer.getChangedNodesList()) {
+        partition.versionsByField.values().forEach(entries -> entries.remove(NodeId.of(node)));
+      }
+      partition.finalThrough = answer.getFinalThrough();
+    }
+    versions.forEach(
+        (cell, version) -> {
+          if (partition
+                  .versionsByField
+                  .computeIfAbsent(cell.name(), _ -> new ConcurrentHashMap<>())
+                  .put(cell.node(), version)
+              == null) {
+            entryCount++;
+          }
+        });
+  }
+}

@@ -1,0 +1,178 @@
+package io.nomadtree.server.rules;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.SourceAnswer;
+import io.nomadtree.server.proto.SourceHistory;
+import io.nomadtree.server.proto.SourceInterval;
+import io.nomadtree.server.proto.SourcePartition;
+import io.nomadtree.server.proto.SourcePartitionQuery;
+import io.nomadtree.server.proto.SourceQuery;
+import io.nomadtree.server.proto.SourceRead;
+import io.nomadtree.server.proto.StoredFieldVersion;
+import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.ReadGate;
+import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.TreeReader;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Answers a {@link SourceQuery} on the shard that has the sources. It takes no lock. */
+public final class SourceReader {
+  /** A price list is inserted in large transactions, so few such pages fill a node's cache. */
+  private static final int NEIGHBOR_COUNT = 256;
+
+  private static final int MAX_VERSION_COUNT = 8;
+  private static final int MAX_CHANGE_BYTES = 1 << 20;
+
+  private final TreeReader reader;
+  private final long horizon;
+  private final long finalThrough;
+
+  private SourceReader(TreeReader reader, long horizon, long finalThrough) {
+    this.reader = reader;
+    this.horizon = horizon;
+    this.finalThrough = finalThrough;
+  }
+
+  /** Call it on the shard's scheduler. */
+  public static CompletableFuture<SourceAnswer> readSources(
+      Leadership leadership, ReadGate gate, SourceQuery query) {
+    long[] partitions =
+        query.getPartitionsList().stream()
+            .mapToLong(SourcePartitionQuery::getPlacementKey)
+            .toArray();
+    // The versions below the horizon are gone, so an older timestamp is read at the horizon.
+    long minimum =
+        Math.max(query.getMinimumTimestamp(), leadership.getState().getCounters().getHorizon());
+    long preferred = Math.max(minimum, query.getPreferredTimestamp());
+    return gate.admit(minimum, partitions)
+        .thenCompose(_ -> gate.admit(preferred))
+        .thenApplyAsync(
+            admission -> {
+              SourceAnswer.Builder answer = SourceAnswer.newBuilder();
+              for (SourcePartitionQuery partition : query.getPartitionsList()) {
+                long pending = admission.getLowestPendingTimestamp(partition.getPlacementKey());
+                answer.addPartitions(
+                    readPartition(
+                        leadership.getState(),
+                        partition,
+                        Math.clamp(pending - 1, minimum, preferred)));
+              }
+              return answer.build();
+            },
+            leadership.getEnvironment().getBulkPool());
+  }
+
+  /** Reads again if pruning can have removed a version meanwhile. */
+  private static SourcePartition readPartition(
+      ShardState state, SourcePartitionQuery query, long finalThrough) {
+    while (true) {
+      long horizon = state.getCounters().getHorizon();
+      state.checkRetained(finalThrough);
+      try (TreeReader reader = state.getTree().openReader()) {
+        SourcePartition partition = new SourceReader(reader, horizon, finalThrough).read(query);
+        if (state.getCounters().getHorizon() == horizon) {
+          return partition;
+        }
+      }
+    }
+  }
+
+  private SourcePartition read(SourcePartitionQuery query) {
+    SourcePartition.Builder partition = SourcePartition.newBuilder().setFinalThrough(finalThrough);
+    Set<NodeId> changed =
+        query.getSince() == 0 || query.getSince() < horizon
+            ? null
+            : reader
+                .getChangeLog()
+                .findNodesWithFieldChanges(
+                    query.getPlacementKey(),
+                    Math.min(query.getSince(), finalThrough),
+                    finalThrough,
+                    MAX_CHANGE_BYTES);
+    partition.setIsReset(changed == null);
+    if (changed != null) {
+      changed.forEach(node -> partition.addChangedNodes(node.toBytes()));
+    }
+    Map<Cell, List<Long>> timestampsByCell = new LinkedHashMap<>();
+    for (SourceRead read : query.getReadsList()) {
+      NodeId node = NodeId.of(read.getNode());
+      timestampsByCell.put(new Cell(node, read.getField()), read.getTimestampsList());
+      if (read.getIncludesNeighbors() && !node.isEnsured()) {
+        listNeighbors(node)
+            .forEach(
+                neighbor ->
+                    timestampsByCell.putIfAbsent(new Cell(neighbor, read.getField()), List.of()));
+      }
+    }
+    timestampsByCell.forEach(
+        (cell, timestamps) -> partition.addHistories(readHistory(cell, timestamps)));
+    return partition.build();
+  }
+
+  private List<NodeId> listNeighbors(NodeId node) {
+    int first = node.ordinal() - Math.floorMod(node.ordinal(), NEIGHBOR_COUNT);
+    return IntStream.range(0, NEIGHBOR_COUNT)
+        .mapToObj(offset -> new NodeId(node.placementKey(), node.group(), first + offset))
+        .filter(neighbor -> !reader.getHistory(neighbor).isEmpty())
+        .toList();
+  }
+
+  /** Covers the time since the field's last few versions, and each of {@code timestamps}. */
+  private SourceHistory readHistory(Cell cell, List<Long> timestamps) {
+    NavigableSet<Long> changes = new TreeSet<>(Set.of(0L));
+    List<StoredFieldVersion> versions =
+        reader.readFieldVersions(cell, finalThrough, MAX_VERSION_COUNT);
+    versions.forEach(version -> changes.add(version.getWriter().getTimestamp()));
+    long oldestKnown =
+        versions.size() < MAX_VERSION_COUNT ? 0 : versions.getLast().getWriter().getTimestamp();
+    Map<NodeId, NodeHistory> ancestry = new HashMap<>();
+    reader.collectAncestry(cell.node(), ancestry);
+    ancestry
+        .values()
+        .forEach(
+            history ->
+                history.headers().forEach(header -> changes.add(header.writer().timestamp())));
+
+    SourceHistory.Builder history =
+        SourceHistory.newBuilder().setNode(cell.node().toBytes()).setField(cell.name());
+    long last = NodeHistory.LATEST;
+    for (long first : changes.subSet(oldestKnown, true, finalThrough, true).descendingSet()) {
+      history.addIntervals(readInterval(cell, first <= horizon ? 0 : first, last));
+      if (first <= horizon) {
+        return history.build();
+      }
+      last = first - 1;
+    }
+    for (long timestamp : timestamps) {
+      if (timestamp <= last) {
+        history.addIntervals(readInterval(cell, timestamp, timestamp));
+      }
+    }
+    return history.build();
+  }
+
+  private SourceInterval readInterval(Cell cell, long first, long last) {
+    long timestamp = Math.max(first, horizon);
+    SourceInterval.Builder interval =
+        SourceInterval.newBuilder().setFirstTimestamp(first).setLastTimestamp(last);
+    Header header = cell.node().isRoot() ? null : reader.getLiveHeader(cell.node(), timestamp);
+    if (header != null) {
+      interval
+          .setParent(header.parent().toBytes())
+          .setName(header.name())
+          .setValue(reader.readValue(cell, timestamp));
+    }
+    return interval.build();
+  }
+}

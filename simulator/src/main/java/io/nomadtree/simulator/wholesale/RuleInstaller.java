@@ -1,0 +1,46 @@
+package io.nomadtree.simulator.wholesale;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.cluster.ClusterEndpoint;
+import io.nomadtree.server.cluster.JsonClient;
+import io.nomadtree.server.json.Json;
+import io.nomadtree.simulator.device.DeviceFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Objects;
+
+/** Adds rules to those that a cluster has. */
+public final class RuleInstaller {
+  private RuleInstaller() {}
+
+  /** Adds the wholesaler's rules, and records their commit for the checker. */
+  public static void addWholesaleRules(
+      ClusterEndpoint endpoint, TreeLayout layout, DeviceFactory devices)
+      throws IOException, InterruptedException {
+    String root = layout.getRootPath().equals("/") ? "" : layout.getRootPath();
+    TransactionId commit =
+        addRules(endpoint, readResource(RuleInstaller.class, "rules.json").replace("ROOT", root));
+    devices.recordOnlineCommit(commit);
+  }
+
+  /** Returns the transaction that committed the rules. {@code document} is as in docs/rules.md. */
+  public static TransactionId addRules(ClusterEndpoint endpoint, String document)
+      throws IOException, InterruptedException {
+    JsonClient client = new JsonClient(endpoint);
+    ArrayNode rules = client.get("/v1/rules", Map.of()).withArrayProperty("rules");
+    rules.addAll(Json.parse(document.getBytes(StandardCharsets.UTF_8)).withArrayProperty("rules"));
+    JsonNode reply = client.post("/v1/rules/set", Json.createObject().set("rules", rules));
+    return TransactionIds.parse(reply.at("/commit/transaction").textValue());
+  }
+
+  public static String readResource(Class<?> neighbor, String name) throws IOException {
+    try (InputStream input = Objects.requireNonNull(neighbor.getResourceAsStream(name))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
