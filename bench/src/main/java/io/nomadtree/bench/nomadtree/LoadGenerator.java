@@ -66,6 +66,8 @@ public final class LoadGenerator {
   private String run(String serverCores, List<String> extraJvmOptions) throws Exception {
     List<String> jvmOptions =
         new ArrayList<>(profileFile.isEmpty() ? List.of() : Profiler.JVM_OPTIONS);
+    // As in `nomadtree server`. A local cluster has it off.
+    jvmOptions.add("-XX:+AlwaysPreTouch");
     if (jitWarmupSeconds > 0) {
       jvmOptions.add(
           "-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=" + NodeMain.DEFAULT_WARM_UP_SECONDS);

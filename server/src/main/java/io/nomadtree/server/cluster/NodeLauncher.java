@@ -79,8 +79,9 @@ record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, Strin
     if ("Linux".equals(System.getProperty("os.name"))) {
       command.addAll(readJvmOptions("jvm-linux.options"));
     }
-    // Most local clusters are short-lived, and would only pay for a warm-up.
+    // Most local clusters are short-lived, and would only pay for a warm-up and a resident heap.
     command.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=0");
+    command.add("-XX:-AlwaysPreTouch");
     command.addAll(launch.jvmOptions());
     command.add("-D" + NodeMain.EXIT_ON_END_OF_INPUT_PROPERTY + "=" + !launch.detached());
     command.add(MAIN_CLASS);
