@@ -24,11 +24,14 @@ function timeMillis(action: () => unknown): number {
   return performance.now() - startMillis;
 }
 
-export async function downloadProducts(token: string): Promise<void> {
+/** Returns the milliseconds of the first query, which builds the index. */
+export async function downloadProducts(token: string): Promise<number> {
   const device = await openDevice(token);
   await device.subscribe([PATH]);
   await device.sync({ timeoutMillis: Infinity });
+  const buildMillis = timeMillis(() => device.read((tree) => tree.queryChildren(PATH, FIRST_PAGE)));
   await device.close();
+  return buildMillis;
 }
 
 /** Returns milliseconds by measure. That of a query is its slowest repetition, the first included. */

@@ -58,7 +58,7 @@ async function runInBrowser(functionName: keyof typeof measure) {
 
 try {
   await loadProducts();
-  await runInBrowser("downloadProducts");
+  console.log("The first query builds the index:", await runInBrowser("downloadProducts"), "ms");
   const rows = [];
   for (let run = 0; run < RUN_COUNT; run++) {
     const results = Object.entries((await runInBrowser("measureQueries")) as object);

@@ -1,11 +1,13 @@
 /** Queries on a running cluster. `ChildQueryTest` has the same for the Java SDK. */
 import { randomInt, randomUUID } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { readFile, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { parse } from "lossless-json";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
+import { createTemporaryDirectory } from "../../test-support/cluster.js";
 import {
   Decimal,
-  MemoryStorage,
   type ChildQuery,
   type Device,
   type NodeId,
@@ -13,7 +15,8 @@ import {
   type TreeNode,
   type Value,
 } from "../src/index.js";
-import { commitTransaction, createTree, syncDevice } from "./fixtures.js";
+import { DirectoryStorage } from "../src/node.js";
+import { commitTransaction, createTree, openDevice, syncDevice } from "./fixtures.js";
 
 const json = readFileSync(new URL("../../../conformance/queries.json", import.meta.url), "utf8");
 const vectors = parse(json, null, (digits) => Decimal.from(digits)) as {
@@ -53,11 +56,17 @@ test("returns the results of the vectors for pending and for downloaded nodes", 
   checkVectors(await openRep());
 });
 
-test("an index follows local changes, downloads, a reset and a restart", async () => {
+test("an index follows local changes, downloads, a reset, restarts and a damaged record", async () => {
   const { office, acme: products, bolt: archive, openRep } = await createTree();
   await commitTransaction(office, (tx) => insertProducts(tx, products, 600));
-  const storage = new MemoryStorage();
-  let rep = await openRep({}, storage);
+  const directory = await createTemporaryDirectory();
+  onTestFinished(() => rm(directory, { recursive: true }));
+  let rep = await openRep({}, await DirectoryStorage.open(directory));
+  const reopenRep = async (changeFiles?: () => Promise<void>) => {
+    await rep.close();
+    await changeFiles?.();
+    rep = await openDevice({}, await DirectoryStorage.open(directory));
+  };
   const changeProducts = (tx: TransactionBuilder) => {
     tx.snapshot
       .queryChildren(archive, { limit: 2 })
@@ -97,13 +106,32 @@ test("an index follows local changes, downloads, a reset and a restart", async (
     await commitTransaction(office, changeProducts);
     if (round === 3) {
       await rep.resetCache();
-    } else if (round === 5) {
-      await rep.close();
-      rep = await openRep({}, new MemoryStorage(storage.records));
     }
     await syncDevice(rep);
+    // This download changes none of the three indexes, so their stored form is older than it.
+    await commitTransaction(office, (tx) =>
+      tx.add(tx.snapshot.getChildren(products)[0]?.id ?? products, "stock", 1),
+    );
+    await syncDevice(rep);
+    if (round % 2 === 1) {
+      await reopenRep();
+    }
   }
   checkAgainstScan();
+
+  // A crash between a download and the write of the indexes leaves their former record.
+  await reopenRep();
+  const indexFile = join(directory, "replica", "indexes");
+  const formerRecord = await readFile(indexFile);
+  await commitTransaction(office, changeProducts);
+  await syncDevice(rep);
+  expect(await readFile(indexFile)).not.toEqual(formerRecord);
+  for (const record of [formerRecord, formerRecord.subarray(0, 1000)]) {
+    await reopenRep(() => writeFile(indexFile, record));
+    checkAgainstScan();
+  }
+  await rep.resetCache();
+  expect(existsSync(indexFile)).toBe(false);
 });
 
 test("a live query reports each different page, and a cursor outlives its node", async () => {

@@ -1,5 +1,6 @@
 import type { NodeId } from "../model/ids.js";
 import type { Value } from "../model/values.js";
+import { PackedStrings } from "./packed-strings.js";
 import { toSearchText, toSortKey } from "./sort-keys.js";
 
 const ID_LENGTH = 40;
@@ -24,85 +25,71 @@ export function createEntry(id: NodeId, values: readonly Value[]): IndexEntry {
   return parts.join("");
 }
 
-export function getPosition(entry: IndexEntry): string {
-  return entry.slice(0, getTextOffset(entry));
-}
-
-export function getEntryId(entry: IndexEntry): NodeId {
+/** Takes an entry or a position. */
+export function getEntryId(entry: string): NodeId {
   return getPosition(entry).slice(-ID_LENGTH) as NodeId;
 }
 
-function getTextOffset(entry: IndexEntry): number {
-  return entry.indexOf("\0") + 1 + ID_LENGTH;
+function getPosition(entry: IndexEntry): string {
+  return entry.slice(0, entry.indexOf("\0") + 1 + ID_LENGTH);
 }
 
 /** The children of one node, sorted by a field. Immutable. */
 export class ChildIndex {
-  /** The search fields of all entries. One string is searched ten times faster than many. */
-  readonly #text: string;
-  /** Where each entry begins in `#text`, and then its length. */
-  readonly #textOffsets: Uint32Array;
+  constructor(
+    readonly positions: PackedStrings,
+    readonly texts: PackedStrings,
+  ) {}
 
-  /** Takes ownership of `entries`. The sort takes linear time for a part that is in order. */
-  constructor(readonly entries: IndexEntry[]) {
-    const texts = entries.sort().map((entry) => entry.slice(getTextOffset(entry)));
-    this.#text = texts.join("");
-    this.#textOffsets = new Uint32Array(texts.length + 1);
-    let offset = 0;
-    texts.forEach(({ length }, index) => (this.#textOffsets[index + 1] = offset += length));
+  /** Sorts `entries`, in linear time for a part that is in order. */
+  static build(entries: IndexEntry[]): ChildIndex {
+    const positions = entries.sort().map(getPosition);
+    const texts = entries.map((entry, index) => entry.slice(positions[index]?.length));
+    return new ChildIndex(PackedStrings.pack(positions), PackedStrings.pack(texts));
+  }
+
+  get entryCount(): number {
+    return this.positions.count;
   }
 
   hasEntry(entry: IndexEntry): boolean {
-    return this.entries[this.#countBelow(entry)] === entry;
+    const index = this.positions.countBelow(getPosition(entry));
+    return index < this.entryCount && this.#getEntry(index) === entry;
+  }
+
+  /** Returns the index without the entries of `removedIds`, and then with `added`. */
+  replace(removedIds: ReadonlySet<NodeId>, added: readonly IndexEntry[]): ChildIndex {
+    const entries = [...added];
+    for (let index = 0; index < this.entryCount; index++) {
+      if (!removedIds.has(getEntryId(this.positions.get(index)))) {
+        entries.push(this.#getEntry(index));
+      }
+    }
+    return ChildIndex.build(entries);
   }
 
   /**
-   * Yields the entries from `lower` up to but without `upper` that contain all `words`.
+   * Yields the positions from `lower` up to but without `upper` whose texts contain all `words`.
    *
    * @param words without spaces, so that none spans two fields or two entries
    */
   *findMatches(lower: string, upper: string, words: readonly string[], isDescending: boolean) {
-    const [start, end] = [this.#countBelow(lower), this.#countBelow(upper)];
-    let index = isDescending ? end - 1 : start;
-    // The words take turns to skip the entries that lack them, until all agree on one.
-    for (let turn = 0, agreeingCount = 0; index >= start && index < end; turn++) {
-      const word = words[turn % words.length];
-      const next = word === undefined ? index : this.#findNext(word, index, isDescending);
-      agreeingCount = next === index ? agreeingCount + 1 : 1;
-      if (agreeingCount >= words.length && next === index) {
-        yield this.entries[index] ?? "";
-        index += isDescending ? -1 : 1;
-        agreeingCount = 0;
-      } else {
-        index = next;
+    const [start, end] = [this.positions.countBelow(lower), this.positions.countBelow(upper)];
+    for (let index = isDescending ? end - 1 : start; index >= start && index < end;) {
+      // The words take turns to skip the entries that lack them, until all agree on one.
+      let next = index;
+      for (const word of words) {
+        next = next < 0 ? next : this.texts.findNext(word, next, isDescending);
       }
+      if (next === index) {
+        yield this.positions.get(index);
+        next += isDescending ? -1 : 1;
+      }
+      index = next;
     }
   }
 
-  #countBelow(bound: string): number {
-    return countWhile(this.entries.length, (index) => (this.entries[index] ?? "") < bound);
+  #getEntry(index: number): IndexEntry {
+    return this.positions.get(index) + this.texts.get(index);
   }
-
-  /** Returns the nearest entry from `index` on that contains `word`, or -1. */
-  #findNext(word: string, index: number, isDescending: boolean): number {
-    const offsets = this.#textOffsets;
-    const offset = isDescending
-      ? this.#text.lastIndexOf(word, (offsets[index + 1] ?? 0) - 1)
-      : this.#text.indexOf(word, offsets[index]);
-    return countWhile(this.entries.length, (other) => (offsets[other] ?? 0) <= offset) - 1;
-  }
-}
-
-/** Returns the length of the prefix of the indexes below `count` in which `isInPrefix` holds. */
-function countWhile(count: number, isInPrefix: (index: number) => boolean): number {
-  let low = 0;
-  for (let high = count; low < high;) {
-    const middle = (low + high) >>> 1;
-    if (isInPrefix(middle)) {
-      low = middle + 1;
-    } else {
-      high = middle;
-    }
-  }
-  return low;
 }

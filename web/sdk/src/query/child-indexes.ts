@@ -1,16 +1,20 @@
+import type { StoredIndex } from "../generated/nomadtree/web/store_pb.js";
 import type { NodeId } from "../model/ids.js";
-import type { Replica } from "../store/replica.js";
+import type { ChangedIds, Replica } from "../store/replica.js";
 import type { EncodedNode } from "../wire/encoded-node.js";
 import { FieldSelector } from "../wire/field-selector.js";
-import { ChildIndex, createEntry, getEntryId, type IndexEntry } from "./child-index.js";
+import { ChildIndex, createEntry, type IndexEntry } from "./child-index.js";
+import { PackedStrings } from "./packed-strings.js";
 
 /** Fewer children are sorted for each query. */
 const MIN_INDEXED_CHILD_COUNT = 256;
 const MAX_INDEX_COUNT = 16;
+/** Opening a store checks each child that has changed since the indexes were stored. */
+const MAX_UNSTORED_CHANGE_COUNT = 1000;
 
 interface Registration {
   readonly parent: NodeId;
-  readonly selector: FieldSelector;
+  readonly fields: readonly string[];
   index: ChildIndex;
 }
 
@@ -18,54 +22,97 @@ interface Registration {
 export class ChildIndexes {
   /** The least recently used comes first. */
   readonly #registrations = new Map<string, Registration>();
+  /** Infinity once an index differs from its stored form. */
+  #unstoredChangeCount = 0;
 
   constructor(private readonly replica: Replica) {}
 
+  /** Whether the stored form should be replaced. */
+  get isStoreDue(): boolean {
+    return this.#unstoredChangeCount > MAX_UNSTORED_CHANGE_COUNT;
+  }
+
   /** @param fields as from `listIndexFields` */
   getIndex(parent: NodeId, fields: readonly string[]): ChildIndex {
-    const name = parent + JSON.stringify(fields);
-    const known = this.#registrations.get(name);
-    const selector = known?.selector ?? new FieldSelector(fields);
-    const index = known?.index ?? this.#buildIndex(parent, selector);
-    this.#registrations.delete(name);
-    if (index.entries.length >= MIN_INDEXED_CHILD_COUNT) {
-      this.#registrations.set(name, { parent, selector, index });
-      for (const obsoleteName of [...this.#registrations.keys()].slice(0, -MAX_INDEX_COUNT)) {
-        this.#registrations.delete(obsoleteName);
-      }
+    const known = this.#registrations.get(formatName(parent, fields));
+    const index = known?.index ?? this.#buildIndex(parent, fields);
+    if (known || index.entryCount >= MIN_INDEXED_CHILD_COUNT) {
+      this.#register({ parent, fields, index });
+      this.#unstoredChangeCount += known ? 0 : Infinity;
     }
     return index;
   }
 
-  /** @param changedIds the nodes that a download changed, and their former and new parents */
-  update(changedIds: ReadonlySet<NodeId> | "all"): void {
+  /** Follows the downloads that changed `changedIds`. */
+  update(changedIds: ChangedIds): void {
+    const ids =
+      changedIds === "all" || this.#registrations.size === 0 ? undefined : new Set(changedIds);
     for (const registration of this.#registrations.values()) {
-      const { parent, selector, index } = registration;
-      if (changedIds === "all") {
-        registration.index = this.#buildIndex(parent, selector);
-      } else if (changedIds.has(parent)) {
-        const children = [...changedIds]
+      const { parent, fields, index } = registration;
+      if (!ids) {
+        registration.index = this.#buildIndex(parent, fields);
+      } else if (ids.has(parent)) {
+        const children = [...ids]
           .flatMap((id) => this.replica.findNode(id) ?? [])
           .filter((node) => node.parent === parent);
-        const entries = children.map((node) => toEntry(node, selector));
+        const entries = createEntries(children, fields);
         // Most downloads change only other fields, such as a price.
         const isUnchanged =
-          this.replica.countChildren(parent) === index.entries.length &&
+          this.replica.countChildren(parent) === index.entryCount &&
           entries.every((entry) => index.hasEntry(entry));
-        if (!isUnchanged) {
-          const kept = index.entries.filter((entry) => !changedIds.has(getEntryId(entry)));
-          registration.index = new ChildIndex(kept.concat(entries));
-        }
+        registration.index = isUnchanged ? index : index.replace(ids, entries);
+        this.#unstoredChangeCount += children.length;
       }
+      this.#unstoredChangeCount += registration.index === index ? 0 : Infinity;
     }
   }
 
-  #buildIndex(parent: NodeId, selector: FieldSelector): ChildIndex {
-    const children = this.replica.getChildren(parent);
-    return new ChildIndex(Array.from(children, (node) => toEntry(node, selector)));
+  /** Adds indexes that are older than the replica. The caller then calls `update`. */
+  restore(messages: readonly StoredIndex[]): void {
+    for (const { parent, fields, positions, texts } of messages) {
+      const index = new ChildIndex(
+        PackedStrings.fromMessage(positions),
+        PackedStrings.fromMessage(texts),
+      );
+      this.#register({ parent: parent as NodeId, fields, index });
+    }
+  }
+
+  /** Returns the `StoredIndex` messages, and counts them as stored. */
+  exportMessages() {
+    this.#unstoredChangeCount = 0;
+    return [...this.#registrations.values()].map(({ parent, fields, index }) => ({
+      parent,
+      fields: [...fields],
+      positions: index.positions.toMessage(),
+      texts: index.texts.toMessage(),
+    }));
+  }
+
+  /** Records that the stored form is gone. */
+  markUnstored(): void {
+    this.#unstoredChangeCount += this.#registrations.size > 0 ? Infinity : 0;
+  }
+
+  #register(registration: Registration): void {
+    const name = formatName(registration.parent, registration.fields);
+    this.#registrations.delete(name);
+    this.#registrations.set(name, registration);
+    for (const obsoleteName of [...this.#registrations.keys()].slice(0, -MAX_INDEX_COUNT)) {
+      this.#registrations.delete(obsoleteName);
+    }
+  }
+
+  #buildIndex(parent: NodeId, fields: readonly string[]): ChildIndex {
+    return ChildIndex.build(createEntries(this.replica.getChildren(parent), fields));
   }
 }
 
-function toEntry(node: EncodedNode, selector: FieldSelector): IndexEntry {
-  return createEntry(node.id, node.selectValues(selector));
+function formatName(parent: NodeId, fields: readonly string[]): string {
+  return parent + JSON.stringify(fields);
+}
+
+function createEntries(nodes: Iterable<EncodedNode>, fields: readonly string[]): IndexEntry[] {
+  const selector = new FieldSelector(fields);
+  return Array.from(nodes, (node) => createEntry(node.id, node.selectValues(selector)));
 }

@@ -2,7 +2,7 @@ import { checkFormat } from "../model/errors.js";
 import type { NodeId } from "../model/ids.js";
 import { toValue, type ValueInput } from "../model/values.js";
 import type { TreeNode } from "../view/tree-node.js";
-import { getEntryId, getPosition, type ChildIndex } from "./child-index.js";
+import { getEntryId, type ChildIndex } from "./child-index.js";
 import { foldText, toSortKey } from "./sort-keys.js";
 
 /** Stands for the node's name where a query takes a field. */
@@ -59,8 +59,8 @@ export function selectPage(
   const { lower, upper } = getBounds(query);
   const collect = (index: ChildIndex) => {
     const matches = [];
-    for (const entry of index.findMatches(lower, upper, words, descending)) {
-      if ((index === local || !isChanged(getEntryId(entry))) && matches.push(entry) > limit) {
+    for (const position of index.findMatches(lower, upper, words, descending)) {
+      if ((index === local || !isChanged(getEntryId(position))) && matches.push(position) > limit) {
         break;
       }
     }
@@ -68,11 +68,11 @@ export function selectPage(
   };
   const ascending = [...collect(stored), ...collect(local)].sort();
   const matches = descending ? ascending.reverse() : ascending;
-  const last = matches.length > limit ? matches[limit - 1] : undefined;
-  return { ids: matches.slice(0, limit).map(getEntryId), next: last && getPosition(last) };
+  const next = matches.length > limit ? matches[limit - 1] : undefined;
+  return { ids: matches.slice(0, limit).map(getEntryId), next };
 }
 
-/** Returns an inclusive and an exclusive bound on the entries. */
+/** Returns an inclusive and an exclusive bound on the positions. */
 function getBounds({ min, max, after, descending }: ChildQuery) {
   const [minKey, maxKey] = [min, max].map((bound) =>
     bound === undefined ? undefined : toSortKey(toValue(bound)),
@@ -80,14 +80,12 @@ function getBounds({ min, max, after, descending }: ChildQuery) {
   const type = (minKey ?? maxKey)?.charAt(0);
   checkFormat(!maxKey || maxKey.startsWith(type ?? ""), "min and max have different types");
   let lower = minKey ?? type ?? "";
-  // U+0001 follows the separator of each entry with that key.
+  // U+0001 follows the separator of each position with that key.
   let upper = maxKey ? `${maxKey}\x01` : String(Number(type ?? 8) + 1);
   if (after !== undefined) {
     checkFormat(CURSOR.test(after), `after "${after}" is not the next of a page`);
-    // The successor of its last digit follows the cursor's own entry, whatever that entry's text.
-    const next = after.slice(0, -1) + String.fromCharCode(after.charCodeAt(after.length - 1) + 1);
     upper = descending && after < upper ? after : upper;
-    lower = !descending && next > lower ? next : lower;
+    lower = !descending && after >= lower ? `${after}\0` : lower;
   }
   return { lower, upper };
 }

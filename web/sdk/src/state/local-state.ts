@@ -6,6 +6,7 @@ import { DeviceStore } from "../store/device-store.js";
 import { clearLog, replayChunks } from "../store/replica-log.js";
 import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
 import type { Storage } from "../store/storage.js";
+import { readIndexes, replayLog, writeIndexes } from "../store/stored-indexes.js";
 import { openSubjectStore } from "../store/subject-stores.js";
 import { LocalView } from "../view/local-view.js";
 import { OverlayReader } from "../view/tree-reader.js";
@@ -47,6 +48,7 @@ export class LocalState {
   #subject = "";
   #isLoaded = false;
   #isCatchUpQueued = false;
+  #isIndexWriteQueued = false;
   #isClosed = false;
 
   constructor(readonly storage: Storage) {
@@ -66,6 +68,7 @@ export class LocalState {
       return query(reader);
     } finally {
       reader.close();
+      this.#queueIndexWrite();
     }
   }
 
@@ -115,6 +118,15 @@ export class LocalState {
     }
   }
 
+  #queueIndexWrite(): void {
+    if (this.store.cache && this.replica.indexes.isStoreDue && !this.#isIndexWriteQueued) {
+      this.#isIndexWriteQueued = true;
+      this.runExclusive(() => writeIndexes(this.store, this.replica))
+        .catch(() => undefined)
+        .finally(() => (this.#isIndexWriteQueued = false));
+    }
+  }
+
   #queueCatchUp(): void {
     if (!this.#isCatchUpQueued) {
       this.#isCatchUpQueued = true;
@@ -134,10 +146,15 @@ export class LocalState {
     const log = store.chunkLog;
     const isSameLog = isSameSubject && log.generation === this.store.chunkLog.generation;
     const firstIndex = isSameLog ? this.store.chunkLog.appliedEndIndex : log.firstIndex;
-    const chunks = await store.readChunks(firstIndex, log.appliedEndIndex);
+    const [chunks, indexes] = await Promise.all([
+      store.readChunks(firstIndex, log.appliedEndIndex),
+      isSameLog ? undefined : readIndexes(store),
+    ]);
 
     const replica = isSameLog ? this.replica : new Replica();
-    const changedIds = chunks && replayChunks(replica, chunks);
+    const changedIds =
+      chunks &&
+      (indexes ? replayLog(store, replica, chunks, indexes) : replayChunks(replica, chunks));
     if (changedIds === undefined) {
       // A damaged replica can be downloaded again, and must not block the outbox.
       await clearReplica(store);

@@ -18,6 +18,7 @@ import { ignoreStoreFailure } from "../store/device-store.js";
 import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
 import * as replicaLog from "../store/replica-log.js";
 import { isOutOfSpace } from "../store/space-reserve.js";
+import { writeIndexes } from "../store/stored-indexes.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
 import { advanceState, getRequestPosition } from "./epochs.js";
 import type { LocalState } from "./local-state.js";
@@ -221,6 +222,7 @@ export class SyncState {
       // Both only free space, and run again after the next download.
       await outbox.deleteExpired(end.backupHorizon).catch(ignoreStoreFailure);
       await replicaLog.compactLog(store, replica).catch(ignoreStoreFailure);
+      await writeIndexes(store, replica);
     });
   }
 

@@ -3,8 +3,10 @@ import { formatKey } from "../model/ids.js";
 import type { Cache, Storage } from "./storage.js";
 
 const DIGEST_BYTES = 32;
+/** It follows the keys of all chunks, so `retainRange` deletes it too. */
+const INDEX_KEY = "indexes";
 
-/** The chunk records of one store in a `Cache`, each after its SHA-256. */
+/** The chunk records and the index record of one store in a `Cache`, each after its SHA-256. */
 export class ChunkCache {
   private constructor(private readonly cache: Cache) {}
 
@@ -15,25 +17,25 @@ export class ChunkCache {
   }
 
   /** Leaves out the records that are missing or damaged. */
-  async readRecords(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[]> {
-    const values = await this.cache.readRange(formatKey(firstIndex), formatKey(endIndex));
-    const records = [];
-    for (const value of values) {
-      const record = value.subarray(DIGEST_BYTES);
-      if ((await computeDigest(record)).every((byte, index) => byte === value[index])) {
-        records.push(record);
-      }
-    }
-    return records;
+  readRecords(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[]> {
+    return this.#readRange(formatKey(firstIndex), formatKey(endIndex));
   }
 
-  async writeRecords(firstIndex: bigint, records: readonly Uint8Array[]): Promise<void> {
-    const values = new Map<string, Uint8Array>();
-    for (const [offset, record] of records.entries()) {
-      const key = formatKey(firstIndex + BigInt(offset));
-      values.set(key, concatBytes(await computeDigest(record), record));
-    }
-    await this.cache.write(values);
+  writeRecords(firstIndex: bigint, records: readonly Uint8Array[]): Promise<void> {
+    return this.#write(
+      records.map((record, offset) => [formatKey(firstIndex + BigInt(offset)), record]),
+    );
+  }
+
+  /** Returns undefined if the record is missing or damaged. */
+  async readIndexRecord(): Promise<Uint8Array | undefined> {
+    return (await this.#readRange(INDEX_KEY, "~"))[0];
+  }
+
+  /** Replaces the record. If that fails, the former one is gone too. */
+  async writeIndexRecord(record: Uint8Array): Promise<void> {
+    await this.cache.deleteRange(INDEX_KEY, "~");
+    await this.#write([[INDEX_KEY, record]]);
   }
 
   /** Deletes all other records, including those that a crash or a failed write has left. */
@@ -44,6 +46,26 @@ export class ChunkCache {
 
   erase(): Promise<void> {
     return this.cache.erase();
+  }
+
+  async #readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
+    const values = await this.cache.readRange(firstKey, endKey);
+    const records = [];
+    for (const value of values) {
+      const record = value.subarray(DIGEST_BYTES);
+      if ((await computeDigest(record)).every((byte, index) => byte === value[index])) {
+        records.push(record);
+      }
+    }
+    return records;
+  }
+
+  async #write(records: readonly [string, Uint8Array][]): Promise<void> {
+    const values = new Map<string, Uint8Array>();
+    for (const [key, record] of records) {
+      values.set(key, concatBytes(await computeDigest(record), record));
+    }
+    await this.cache.write(values);
   }
 }
 

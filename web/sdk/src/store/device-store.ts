@@ -50,14 +50,14 @@ export class DeviceStore {
   #stateRecord: Uint8Array | undefined;
   #revision = 0n;
   #firstCachedIndex = 0n;
-  readonly #cache: ChunkCache | undefined;
+  readonly cache: ChunkCache | undefined;
 
   /** @param name empty for the first subject's store */
   constructor(
     private readonly storage: Storage,
     readonly name = "",
   ) {
-    this.#cache = ChunkCache.find(storage, name);
+    this.cache = ChunkCache.find(storage, name);
   }
 
   static async load(storage: Storage, name: string): Promise<DeviceStore> {
@@ -139,7 +139,7 @@ export class DeviceStore {
     }
     const records = newChunks.map((chunk) => toBinary(StoredChunkSchema, chunk));
     const firstNewIndex = chunkLog.endIndex - BigInt(records.length);
-    if (!this.#cache) {
+    if (!this.cache) {
       records.forEach((record, offset) =>
         batch.set(this.#getChunkKey(firstNewIndex + BigInt(offset)), record),
       );
@@ -165,7 +165,7 @@ export class DeviceStore {
     try {
       await callStorage("write", async () => {
         if (records.length > 0) {
-          await this.#cache?.writeRecords(firstNewIndex, records);
+          await this.cache?.writeRecords(firstNewIndex, records);
         }
         await this.#writeRecords(batch, chunkDeletions, records.length === 0);
       });
@@ -178,7 +178,7 @@ export class DeviceStore {
     } finally {
       if (hasUnusedChunks && write.chunkLog) {
         // It only frees space, and the next call deletes what this one leaves.
-        await this.#cache
+        await this.cache
           ?.retainRange(this.chunkLog.firstIndex, this.chunkLog.endIndex)
           .catch(() => undefined);
       }
@@ -188,7 +188,7 @@ export class DeviceStore {
   /** As `write`, for a `chunkLog` without chunks. No file keeps the bytes of the former ones. */
   async eraseChunks(write: StoreWrite): Promise<void> {
     // This comes first, because it frees space. After a crash, the missing chunks clear the log.
-    await callStorage("erase", async () => this.#cache?.erase());
+    await callStorage("erase", async () => this.cache?.erase());
     await this.write(write);
     await callStorage("erase", async () => this.storage.eraseDeleted?.());
   }
@@ -211,7 +211,7 @@ export class DeviceStore {
   async #readChunkRecords(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[]> {
     const recordEndIndex = this.#limitToRecords(endIndex);
     if (recordEndIndex <= firstIndex) {
-      return (await this.#cache?.readRecords(firstIndex, endIndex)) ?? [];
+      return (await this.cache?.readRecords(firstIndex, endIndex)) ?? [];
     }
     const records = await this.storage.readRange(
       this.#getChunkKey(firstIndex),
@@ -224,7 +224,7 @@ export class DeviceStore {
 
   /** Returns the end of the chunks below `endIndex` that are not in the cache. */
   #limitToRecords(endIndex: bigint): bigint {
-    return this.#cache ? getLower(endIndex, this.#firstCachedIndex) : endIndex;
+    return this.cache ? getLower(endIndex, this.#firstCachedIndex) : endIndex;
   }
 
   #getKey(suffix: string): string {

@@ -112,6 +112,7 @@ export async function compactLog(store: DeviceStore, replica: Replica): Promise<
   }
   const newChunks = createChunks(log, contents, false);
   await store.write({ chunkLog: createLog(log.endIndex, newChunks), newChunks });
+  replica.indexes.markUnstored();
 }
 
 function createLog(firstIndex: bigint, chunks: readonly StoredChunk[]): ChunkLog {

@@ -107,8 +107,8 @@ export class Overlay {
     const stored =
       position.parentIncarnation === BASE_INCARNATION
         ? this.replicaNodes.replica.indexes.getIndex(parent, fields)
-        : new ChildIndex([]);
-    return selectPage(query, stored, new ChildIndex(local), (id) => this.#changedNodes.has(id));
+        : ChildIndex.build([]);
+    return selectPage(query, stored, ChildIndex.build(local), (id) => this.#changedNodes.has(id));
   }
 
   /**
