@@ -108,3 +108,10 @@ their clocks every 200 ms, so the upload has to follow the restart at once.
 `commitsWriteAboveEarlierReadFromShardWithFastClock` made one shard's timestamps lead by setting one
 clock, which no longer has an effect. It now sets all clocks, lets only one node read the others, and
 asserts that the lead exists.
+
+## The tests against the last release
+
+`WrongClockTest` was run on a copy of `f144a83`, with only `LocalCluster.setNodeEnvironment` added. Both tests failed, but early: one
+because the node with the wrong clock rejected a valid token as expired, and one on a metric that did not exist yet. With tokens
+that outlast the jump, and without that metric, both reach the wrong answer: a read at an instant after the acknowledgement returns
+the old credit, 0, in place of 1 and 3. `ClockScriptTest` calls classes that the release lacks, and was not run there.

@@ -62,6 +62,40 @@ By itself, BoringSSL cut the event loop's CPU for a handshake and one small requ
 (four alternating rounds of 2,000 after one of 7.9 and 2.5 ms, at a load average of 90 on 32 cores, with epoll as well).
 The other changes were measured only together.
 
+## The TypeScript SDK
+
+It missed both goals that the Java SDK met. `backlog.ts` shared one connection pool among a process's devices, so its
+closed loop ran almost no handshakes, and its counts did not say why a request failed. With a pool for each device, the
+backlog reached only 73%, and each sync had 1.5 connection resets and 1.2 probes.
+
+The resets come from `AcceptQueue`, which closes the oldest waiting connection when it is full. The SDK retried after 40 ms
+on the next node, where it displaced another device, and it sent a probe after each repeated failure. A probe that succeeded was
+followed by a backoff and a handshake with another node. Java sees the stages of a connection, needs no probe, and
+abandons a late one. Also, this benchmark's syncs cost a third of the simulator's, so handshakes weigh three times as much.
+
+Three 4-core servers with TLS and six shards; 30,000 devices in 40 processes on 40 cores, arriving within 10 s. The closed loop
+gave 1,090 syncs/s cold and 1,177 warm. One run each, in this order:
+
+| SDK | Syncs/s | Of 1,177 | Uploads for each sync: answered, failed | Probes |
+|---|---|---|---|---|
+| Before | 864 | 73% | 1.13, 1.87 | 1.23 |
+| One probe for each round of URLs, its connection reused, and a backoff of 3 times the failed wait, up to 5 s | 904 | 77% | 1.05, 1.02 | 0.15 |
+| The same with 5 times, up to 10 s (chosen) | 1,072 | 91% | 1.00, 0.71 | 0.01 |
+
+The released rule differs from that run. It probes at the second failure and then at every third, and a device whose probe
+succeeded gets no long backoff: otherwise a weak link would need over 30 s to shrink its batches. Five further runs of that rule are
+not comparable, because slow client machines started 21 to 78 s late. In the best backlog, 24,000 devices started on time, and the
+first 21 s had 1,137 syncs/s and 1.6 requests for each sync.
+
+| After a pause of 45 s | Syncs in each second | Uploads for each sync: answered, failed | Probes |
+|---|---|---|---|
+| Before, 30,000 devices | 0, 168, 484, 523, 492, 344, 422, 650, 666, 779, 825, 868, 1,003, 1,086 | 1.25, 6.45 | 5.4 |
+| Released rule, the 24,000 devices that started on time | 43, 357, 349, 831, 1,128, 774, 695, 982, 1,065, 1,129, 897, 1,186, 1,301 | 1.20, 3.74 | 1.3 |
+
+So the rate first reaches 90% in the fifth second instead of the fourteenth, and stays near it only from the ninth: the goal of 5 s
+is still **missed**. A probable cause, not profiled: `fetch` cannot cancel a connect, so the nodes first run the handshakes of
+requests that have already timed out. The cost of the change is that a device can return 10 s after an outage instead of 5 s.
+
 ## Slow readers
 
 Linux grows a socket's send buffer to 4 MB, and wakes the writer only when a third of it is free. So a node

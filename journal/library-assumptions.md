@@ -43,3 +43,9 @@ also writes an empty batch, which such a database refuses with its error.
 
 The first tests hung. Their files had one key each, which RocksDB moves to another level without
 reading them.
+
+## On real processes
+
+Reaching 32 sorted runs takes several hundred megabytes of writes, so the agent of `LibraryFaultTest` flushes before each write
+instead. strace then fails one compaction with `ENOSPC`, and stalls the later ones. At `f144a83` the store grows past the
+limit of 48 files, and the follower with the store exception keeps running. Both tests fail there.
