@@ -85,7 +85,7 @@ gave 1,090 syncs/s cold and 1,177 warm. One run each, in this order:
 The released rule differs from that run. It probes at the second failure and then at every third, and a device whose probe
 succeeded gets no long backoff: otherwise a weak link would need over 30 s to shrink its batches. Five further runs of that rule are
 not comparable, because slow client machines started 21 to 78 s late. In the best backlog, 24,000 devices started on time, and the
-first 21 s had 1,137 syncs/s and 1.6 requests for each sync.
+first 21 s had 1,136 syncs/s. The request counts of these runs include the late devices: 1.6 for each sync in that one.
 
 | After a pause of 45 s | Syncs in each second | Uploads for each sync: answered, failed | Probes |
 |---|---|---|---|
