@@ -1,0 +1,47 @@
+# Runs on busy machines
+
+These figures stood in the manual. They come from machines that other work kept busy, and precede the engine of 0.2.0, so
+they show orders of magnitude only. The manual keeps each command.
+
+## Back office
+
+`bench/time-features`, one cold run on three nodes that shared 20 AMD EPYC cores with other work
+(load average about 70), in milliseconds:
+
+| Request | 1,000 nodes | 100,000 nodes |
+|---|---|---|
+| Insert every node | 399 | 5,196 |
+| Set a field of every node, by path | 440 | 6,723 |
+| Set one field | 50 | 60 |
+| Read the subtree | 201 | 2,905 |
+| Diff, every node changed | 347 | 6,786 |
+| Diff, one node changed | 37 | 94 |
+| Feed of 100 or 10,000 orders with 10 nodes each | 198 | 2,982 |
+| History of 100 or 10,000 versions | 92 | 787 |
+| Its newest 100 versions | 52 | 31 |
+| Inbox of 10 or 1,000 refusals | 50 | 248 |
+
+## Live updates
+
+`bench/time-live-updates`: 30,000 streams on three nodes, without TLS. Nodes and clients shared 20
+AMD EPYC cores with other work (load average 40 to 70). A delay runs from sending the transaction to
+receiving the frame, so it includes the commit.
+
+| | Result |
+|---|---|
+| Live heap | 7.5 KB a stream: 419 MB on all nodes, against 194 MB without streams |
+| Idle CPU | 0.20 cores on all nodes, against 0.11 |
+| A change for 10 devices | p50 92 ms, p99 181 ms; maximum 2,107 ms, in a run whose slowest commit took 1,954 ms |
+| A change for all 30,000 | p50 259 ms, p99 636 ms; maximum 779 ms |
+
+Under the load of `bench/run-nomadtree`, live updates are 2.4% of the servers' CPU samples while
+every node has a stream. The part that runs without streams is 0.03%.
+
+## Replication
+
+`ReplicationBenchmark`. On a 32-core AMD EPYC machine that was busy with other work. The ranges cover three runs.
+
+| Three replicas of one group, in one process; 10 KB entries | Entries/s | p50 | p99 | CPU per entry, all replicas |
+|---|---|---|---|---|
+| 1 append at a time | 550–910 | 1.0–1.4 ms | 2–6 ms | 1.8–1.9 ms |
+| 64 appends at a time | 12,600–22,400 | 2.3–3.8 ms | 11–16 ms | 0.23–0.27 ms |
