@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.query.ChildQuery;
+import io.nomadtree.client.store.SqliteStore;
+import io.nomadtree.core.Chunks;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Changes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -12,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device on a full disk, and with damaged files. A full disk needs root, to mount a tmpfs. */
 class StoreRecoveryTest extends TabletTestBase {
+  private static final int PRODUCT_COUNT = 300;
+  private static final NodeId PRODUCTS = new NodeId(2, 0, 0);
   private static final int PAGE_BYTES = 4096;
   private static final String MARKER = "in the damaged page";
   private static final String ORDER = "{'op':'add','node':'~/west/acme','field':'total','delta':1}";
@@ -130,6 +138,59 @@ class StoreRecoveryTest extends TabletTestBase {
     assertThat(tablet.read("/").get("children")).isEmpty();
     assertThat(tablet.device().getPendingTransactions()).hasSize(2).isEqualTo(pending);
     assertThat(listFilesWithText(store, "CREATE TABLE nodes")).isEmpty();
+  }
+
+  @Test
+  void indexesReplicaOfFormat1AndErasesTheIndexWithIt() throws IOException {
+    FormatFixtures.extract("device-store-1", store);
+    try (SqliteStore opened = SqliteStore.open(store)) {
+      var entries = opened.readEntries(0, Integer.MAX_VALUE);
+      addProducts(opened, 0);
+      assertThat(countIndexedProducts(opened)).isEqualTo(PRODUCT_COUNT);
+      // Only the index has the names in lower case.
+      assertThat(listFilesWithText(store, "product-7")).isNotEmpty();
+
+      opened.eraseReplica(opened.readState());
+
+      assertThat(countIndexedProducts(opened)).isZero();
+      assertThat(listFilesWithText(store, "product-7")).isEmpty();
+      assertThat(opened.readEntries(0, Integer.MAX_VALUE)).isNotEmpty().isEqualTo(entries);
+    }
+  }
+
+  @Test
+  void queriesOnFullDiskAndFollowsTheNextDownload() throws Exception {
+    mountDisk();
+    try (SqliteStore opened = SqliteStore.open(store)) {
+      addProducts(opened, 0);
+      fillDisk();
+      assertThat(countIndexedProducts(opened)).isEqualTo(PRODUCT_COUNT);
+
+      Files.delete(disk.resolve("filler"));
+      addProducts(opened, 1);
+
+      assertThat(countIndexedProducts(opened)).isEqualTo(2 * PRODUCT_COUNT);
+    }
+  }
+
+  private static void addProducts(SqliteStore opened, int group) {
+    Changes.Builder changes = Changes.newBuilder();
+    for (int i = 0; i < PRODUCT_COUNT; i++) {
+      changes
+          .addNodesBuilder()
+          .setId(new NodeId(1, group, i).toBytes())
+          .setParent(PRODUCTS.toBytes())
+          .setName("PRODUCT-" + i + "-" + group);
+    }
+    opened.applyDownload(
+        opened.readState(),
+        List.of(Chunks.compress(changes.build().toByteArray())),
+        /* clearsReplica= */ false);
+  }
+
+  private static int countIndexedProducts(SqliteStore opened) {
+    List<String> fields = ChildQuery.orderBy(ChildQuery.NODE_NAME).listIndexFields();
+    return opened.getIndex(PRODUCTS, fields).getEntryCount();
   }
 
   private void syncWest() {
