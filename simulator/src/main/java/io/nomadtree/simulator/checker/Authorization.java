@@ -195,7 +195,8 @@ final class Authorization {
   }
 
   private boolean isWrittenByChain(Fact fact) {
-    for (Version version : tree.getHistory(fact).getVersionsAbove(0).reversed()) {
+    long creation = tree.getNode(fact.nodeId()).getCreation().getTimestamp();
+    for (Version version : tree.getHistory(fact).getVersionsAbove(creation - 1).reversed()) {
       Write write = version.write();
       boolean isOwn = chain.isOwn(write) && !write.isExpansion();
       if (isOwn ? !write.isRelative() : version.isChange()) {

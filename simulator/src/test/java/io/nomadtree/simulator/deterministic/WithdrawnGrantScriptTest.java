@@ -29,6 +29,19 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void coversAnEditOfAnOwnCounterOnANodeThatAnotherDeviceHadDeleted() {
+    restrictRepToWest();
+    NodeId totals = NodeId.ofEnsured(acme, "totals");
+    share(tx -> tx.set(tx.ensure(acme, "totals"), "count", 7));
+    share(tx -> tx.delete(totals));
+    queue(tx -> tx.add(tx.ensure(acme, "totals"), "count", 1));
+    TransactionId edit = queue(tx -> tx.set(totals, "count", 2));
+    rep.setPrincipal(new Principal("west-rep", false, List.of(), List.of("/east"), List.of()));
+
+    assertCommitted(edit);
+  }
+
+  @Test
   void deniesDeleteInUploadOnlySync() {
     withdrawWest();
     TransactionId delete = queue(tx -> tx.delete(acme));
