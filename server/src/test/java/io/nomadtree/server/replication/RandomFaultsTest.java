@@ -27,6 +27,12 @@ class RandomFaultsTest {
         .isEmpty();
   }
 
+  @Test
+  void doesTheSameWhileGroupsAreOftenIdle() {
+    assertThat(collectRaftExceptions(() -> Seeds.runEach(150, seed -> runScenario(seed, 1000))))
+        .isEmpty();
+  }
+
   /** MicroRaft only logs the exceptions in its tasks, including its failed assertions. */
   static List<String> collectRaftExceptions(Runnable scenarios) {
     ListAppender<ILoggingEvent> errors = new ListAppender<>();
@@ -52,8 +58,12 @@ class RandomFaultsTest {
     }
   }
 
-  /** Returns the trace hash. */
   private static long runScenario(long seed) {
+    return runScenario(seed, 20);
+  }
+
+  /** Returns the trace hash. Requests are up to 1 to 16 times {@code gapUnitMillis} apart. */
+  private static long runScenario(long seed, int gapUnitMillis) {
     Simulation simulation = new Simulation(seed);
     Random random = simulation.getRandom();
     int nodeCount = List.of(1, 2, 3, 3, 3, 3, 5, 5).get(random.nextInt(8));
@@ -68,7 +78,7 @@ class RandomFaultsTest {
             EnumSet.allOf(Fault.class),
             () -> cluster.countUnrecoveredNodes() < nodeCount / 2);
 
-    int maxGapMillis = 20 << random.nextInt(5);
+    int maxGapMillis = gapUnitMillis << random.nextInt(5);
     while (simulation.getNowMillis() < FAULT_DURATION_MILLIS) {
       submitRequests(cluster.getLiveReplicas(1 + random.nextInt(groupCount)), random);
       simulation.runFor(random.nextInt(maxGapMillis));
