@@ -11,6 +11,9 @@ final class LogLatencyMeter {
   private static final long INTERVAL_MILLIS = 1000;
   private static final int INTERVAL_COUNT = 5;
 
+  /** A write waits for two commits, whose thread wakes for its task and for three disk requests. */
+  private static final int WAKE_UP_COUNT = 8;
+
   private static final int MIN_SLOWDOWN_FACTOR = 4;
 
   /** A smaller difference costs a sync less than a leadership transfer does. */
@@ -40,12 +43,13 @@ final class LogLatencyMeter {
 
   /**
    * Takes the monotonic times at which the oldest write of a group commit was queued and synced.
+   * The waits for a core are subtracted, so that a busy CPU does not look like a slow disk.
    */
-  void recordCommit(long queuedMillis, long durableMillis) {
+  void recordCommit(long queuedMillis, long durableMillis, long wakeUpMicros) {
     if (sampleCount++ == 0) {
       intervalStartMillis = Math.max(intervalStartMillis, queuedMillis);
     }
-    totalMillis += durableMillis - queuedMillis;
+    totalMillis += Math.max(0, durableMillis - queuedMillis - WAKE_UP_COUNT * wakeUpMicros / 1000);
     if (durableMillis - intervalStartMillis >= INTERVAL_MILLIS) {
       lastLatencyMillis = (int) (totalMillis / sampleCount);
       meanMillisByInterval[intervalIndex] = lastLatencyMillis;

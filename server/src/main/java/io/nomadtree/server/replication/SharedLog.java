@@ -126,7 +126,10 @@ final class SharedLog {
     WriteBatch batch = new WriteBatch();
     writes.forEach(write -> batch.addAll(write.batch));
     commit(batch);
-    latencyMeter.recordCommit(writes.getFirst().queuedMillis, environment.getMonotonicMillis());
+    latencyMeter.recordCommit(
+        writes.getFirst().queuedMillis,
+        environment.getMonotonicMillis(),
+        environment.getWakeUpMicros());
     writes.forEach(write -> write.onDurable.run());
   }
 

@@ -20,6 +20,9 @@ public interface Environment {
    */
   double measureCpuLoad();
 
+  /** Returns how long a thread that is woken has recently waited for a core. */
+  long getWakeUpMicros();
+
   long nextRandomLong();
 
   /** Returns whether the node's code is still being compiled, which makes it a slow leader. */

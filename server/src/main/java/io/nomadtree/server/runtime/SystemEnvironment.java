@@ -87,6 +87,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public long getWakeUpMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(workers.getMeanWakeUpNanos());
+  }
+
+  @Override
   public long nextRandomLong() {
     return RANDOM.get().nextLong();
   }

@@ -33,6 +33,8 @@ final class WorkerPool {
   /** The weight of a task's duration in its executor's mean is one in this many. */
   private static final int SMOOTHING_DIVISOR = 8;
 
+  private static final int WAKE_UP_SMOOTHING_DIVISOR = 32;
+
   /** The source of I/O events. One thread at a time polls it. */
   interface Poller {
     /** Handles the pending events, after waiting for one if {@code blocks}. */
@@ -65,6 +67,11 @@ final class WorkerPool {
     private Executor createExecutor(long minNanos) {
       TaskSource source = new TaskSource(this, minNanos);
       return body -> submitTask(new Task(source, body, clock.getAsLong()));
+    }
+
+    private boolean hasOverdueTask(long nowNanos) {
+      return countStartableTasks() > 0
+          && nowNanos - tasks.element().queuedNanos > CHECK_PERIOD_NANOS;
     }
 
     private int countStartableTasks() {
@@ -155,6 +162,7 @@ final class WorkerPool {
 
   private boolean isPolling;
   private long lastPollNanos;
+  private long meanWakeUpNanos;
   private volatile boolean isClosed;
 
   /**
@@ -208,13 +216,16 @@ final class WorkerPool {
       long nowNanos = clock.getAsLong();
       boolean hasOverdueTask = false;
       for (TaskQueue queue : queues) {
-        hasOverdueTask |=
-            queue.countStartableTasks() > 0
-                && nowNanos - queue.tasks.element().queuedNanos > CHECK_PERIOD_NANOS;
+        hasOverdueTask |= queue.hasOverdueTask(nowNanos);
       }
       woken = hasOverdueTask ? activateWorker() : activateWorkerIfNeeded(null, nowNanos);
     }
     LockSupport.unpark(woken);
+  }
+
+  /** Returns how long a woken worker has recently waited for a core. */
+  synchronized long getMeanWakeUpNanos() {
+    return meanWakeUpNanos;
   }
 
   /** Returns whether one worker waits for the sockets, and no other is active. */
@@ -255,7 +266,7 @@ final class WorkerPool {
     long nowNanos = clock.getAsLong();
     finishStep(worker, nowNanos);
     worker.stepStartNanos = nowNanos;
-    Task next = peekStartableTask();
+    Task next = peekStartableTask(nowNanos);
     boolean isNextShort = next != null && next.source.meanNanos <= SHORT_NANOS;
     if (isNextShort ? worker.hasOverdueActions(nowNanos) : !worker.deferredActions.isEmpty()) {
       worker.step = Step.RUN_ACTIONS;
@@ -286,10 +297,19 @@ final class WorkerPool {
     } else if (worker.step == Step.POLL || worker.step == Step.POLL_BLOCKING) {
       isPolling = false;
       lastPollNanos = nowNanos;
+    } else if (worker.step == Step.WAKE) {
+      meanWakeUpNanos +=
+          (nowNanos - worker.stepStartNanos - meanWakeUpNanos) / WAKE_UP_SMOOTHING_DIVISOR;
     }
   }
 
-  private @Nullable Task peekStartableTask() {
+  /** A queue with overdue tasks gets half of its limit before any other, so that none starves. */
+  private @Nullable Task peekStartableTask(long nowNanos) {
+    for (TaskQueue queue : queues) {
+      if (2L * queue.runningCount < queue.maxRunningCount && queue.hasOverdueTask(nowNanos)) {
+        return queue.tasks.element();
+      }
+    }
     for (TaskQueue queue : queues) {
       if (queue.countStartableTasks() > 0) {
         return queue.tasks.element();
@@ -299,7 +319,7 @@ final class WorkerPool {
   }
 
   private @Nullable Thread activateWorkerIfNeeded(@Nullable Worker submitter, long nowNanos) {
-    if (isPolling && peekStartableTask() == null) {
+    if (isPolling && peekStartableTask(nowNanos) == null) {
       return null;
     }
     double capacity = estimateCapacity(submitter, nowNanos);
@@ -358,6 +378,7 @@ final class WorkerPool {
       worker.start();
     }
     worker.step = Step.WAKE;
+    worker.stepStartNanos = clock.getAsLong();
     activeWorkers.add(worker);
     return worker;
   }

@@ -41,6 +41,18 @@ class SlowDiskTest {
   }
 
   @Test
+  void tellsABusyCpuFromASlowDisk() {
+    simulation.getNode(1).getProcess().setWakeUpMicros(5000);
+    setFsyncMillis(1, 40);
+    appendFor(30_000);
+    assertThat(cluster.awaitLeader().getLeaderTerm()).isEqualTo(firstTerm);
+
+    setFsyncMillis(1, 135);
+    appendFor(8000);
+    assertThat(cluster.awaitLeader().getNodeId()).isNotEqualTo(1);
+  }
+
+  @Test
   void keepsTheLeaderThroughShortStalls() {
     for (int i = 0; i < 10; i++) {
       setFsyncMillis(1, 900);

@@ -65,6 +65,21 @@ class WorkerPoolTest implements WorkerPool.Poller {
   }
 
   @Test
+  void runsAnOverdueTaskBeforeThoseOfAHigherPriority() throws Exception {
+    Executor low = runInstantTasks(lowPriority.createExecutor());
+    Executor high = runInstantTasks(highPriority.createExecutor());
+
+    socketEvents.add(
+        () -> {
+          low.execute(() -> events.add("overdue"));
+          nowNanos.addAndGet(2 * WorkerPool.CHECK_PERIOD_NANOS);
+          high.execute(() -> events.add("high"));
+        });
+
+    assertThat(List.of(events.take(), events.take())).containsExactly("overdue", "high");
+  }
+
+  @Test
   void handsOverThePollBeforeALongTask() throws Exception {
     Executor executor = runInstantTasks(lowPriority.createLongTaskExecutor());
     socketEvents.add(() -> executor.execute(permits::acquireUninterruptibly));

@@ -1,6 +1,7 @@
 package io.nomadtree.server.simulation;
 
 import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
@@ -33,6 +34,7 @@ public final class SimulatedProcess implements Environment, Transport {
   private boolean isWarmingUp;
   private final List<Runnable> heldTasks = new ArrayList<>();
   private boolean isPaused;
+  private long wakeUpMicros;
 
   SimulatedProcess(Simulation simulation, SimulatedNode node) {
     this.simulation = simulation;
@@ -80,6 +82,16 @@ public final class SimulatedProcess implements Environment, Transport {
   @Override
   public long getMonotonicMillis() {
     return monotonicOriginMillis + simulation.getNowMillis();
+  }
+
+  @Override
+  public long getWakeUpMicros() {
+    return wakeUpMicros;
+  }
+
+  /** Sets what the process measures. It slows nothing down. */
+  public void setWakeUpMicros(long value) {
+    wakeUpMicros = value;
   }
 
   @Override
