@@ -76,3 +76,19 @@ transactions, and 399 MB in each node's data directory, Raft log included.
 
 After the last run, the export of all 751,120 nodes equalled the source's at the backup's timestamp
 byte for byte, as did the listing of the 48,034 transactions.
+
+## Larger clusters
+
+One command moves all bytes, so its streams and its CPU limit a large cluster. It now runs four streams for each node instead of eight
+in all. In a restore, 55% of its samples compressed again what it had just decompressed, so a page that belongs to one shard now goes as it is,
+and stays compressed on its way to the leader. On three servers of 4 cores with TLS, one run each:
+
+| 3.7 GB of CSV | Backup | Restore | The restore command's CPU |
+|---|---|---|---|
+| Old data path | 4.07 GB in 52 s | 127 s | 154 s |
+| New data path, and pages as they are | 2.76 GB in 31 s | 82 s | 59 s |
+
+A backup in parts, written by several machines, was not built: the parts need one timestamp and one end of the restore.
+
+The first fleet that synced with a restored cluster had 83,320 violations. The simulator had not recorded the epoch of a download, so the
+checker took every commit of the new epoch for a lost one. With that recorded, the same kind of run has none.

@@ -93,3 +93,41 @@ compilers. Measure again when a JDK's cache holds compiled code.
 
 **Wrong guesses:** that replayed profiles would let C2 start at once and end sooner, and that more compiler threads would
 shorten the ramp. They only delayed the first sync.
+
+## The collector and the heap's pages
+
+The collector took 8 to 10% of the CPU, and page faults 2 to 4%. Runs of `bench/run-nomadtree` with 96 connections on six cores drifted by more than that
+within minutes, so the shares of the profile decide. Pauses are those of three nodes in a whole run. Each figure is one run.
+
+| Old data path | GC % | Faults % | Pauses; mean ms | CPU ms for each sync |
+|---|---|---|---|---|
+| Before | 8.2, 8.3 | 2.1, 2.9 | 564, 553; 30, 27 | 9.24, 9.16 |
+| Parallel collector, 1 GiB young | 15.7 | 3.2 | 1,257, of which 12 full; 22 | 9.81 |
+| Pre-touch | 5.8, 5.3 | 0.8, 0.9 | 312, 299; 23, 24 | 9.28, 9.14 |
+| … tenuring after one collection, pauses of 100 ms | 4.5 | 0.8 | 208; 27 | 9.18 |
+| … two GC threads, pauses of 60 ms | 4.7 | 1.0 | 279; 36 | 9.46 |
+| … a heap of 5 GiB, whose caches are twice as large | 3.8 | 0.8 | 239; 24 | 8.17 |
+
+| New data path | GC % | Faults % | Pauses; mean ms | CPU ms for each sync |
+|---|---|---|---|---|
+| Before | 9.6 | 4.3 | 867; 32 | 7.10 |
+| Young generation of at least 30% | 8.0 | 4.9 | 238; 51 | 6.97 |
+| Pre-touch | 5.4 | 0.6 | 356; 22 | 5.99 |
+| **Both (chosen)** | 4.5 | 0.7 | 246; 25 | 6.41 |
+| … marking at 60%, a reserve of 10%, tenuring after two collections | 4.1 | 0.5 | 233; 25 | 7.11 |
+| ZGC with pre-touch | 10.3 | 0.8 | | 7.56 |
+
+A collection copies the syncs in progress, whatever the young generation's size. Promotion into untouched pages made the pauses
+miss their goal, so G1 shrank the young generation and only paused more often. The gain is that of a node's first minutes: once
+it has used its whole heap, pre-touching changes nothing. Local clusters leave it off, because a test would hold 7.5 GiB.
+The last G1 row gives up the reserve that prevents full collections, for 0.4%. The default heap stays, so that a node fits in 4 GB.
+
+Two clusters then ran at the same time on the same cores, which cancels the drift. CPU ms for each sync, in two pairs each:
+
+| Option | On | Off | Kept |
+|---|---|---|---|
+| Transparent huge pages | 7.55, 7.18 | 7.63, 7.65 | Yes |
+| Compact object headers | 7.81, 8.18 | 7.91, 8.17 | Yes: no gain in CPU is shown, and objects are smaller |
+
+**Wrong guess:** that the parallel collector's cheaper barriers would win. One unpaired run without huge pages was 9% faster than
+its neighbors, which was drift.
