@@ -20,6 +20,8 @@ The log is rewritten from memory once its deltas outweigh its base. The storage 
 map with atomic batches, so Node.js uses LevelDB (`classic-level`, whose binaries are in its package)
 under the same layout, and one fixture covers both.
 
+Since [queries](queries.md), the log holds the chunks decompressed.
+
 ## The worst gap: decoding
 
 `npm run bench`, three runs each, in milliseconds. The two versions ran 20 minutes apart.

@@ -57,7 +57,7 @@ export async function measureDevice(
   for (let index = 0; index < 200; index++) {
     const batch = new Map([["probe", new Uint8Array(1000)]]);
     writeMillis.push(
-      await timeMillis(() => storage.write(batch, { key: "state", value: undefined })),
+      await timeMillis(() => storage.write(batch, { key: "absent", value: undefined })),
     );
   }
   await device.subscribe([path]);

@@ -1,5 +1,5 @@
 /**
- * The durable form of a replica: a log of the downloaded chunks, as the server compressed them. A
+ * The durable form of a replica: a log of the downloaded chunks, decompressed for a fast start. A
  * download costs one record for each chunk instead of one for each node, and becomes the replica's
  * with a single write of the log's bounds. See journal/typescript-store.md.
  */
@@ -59,7 +59,7 @@ export function stageChunks(
   state: StateChange,
 ): Promise<void> {
   const endIndex = store.chunkLog.endIndex + BigInt(contents.length);
-  const newChunks = createChunks(store.chunkLog, contents, true);
+  const newChunks = createChunks(store.chunkLog, contents.map(decompressChunk));
   return store.write({ state, chunkLog: { ...store.chunkLog, endIndex }, newChunks });
 }
 
@@ -79,7 +79,7 @@ export async function commitDownload(
   state: StateChange,
 ): Promise<ReplicaPatch> {
   const log = store.chunkLog;
-  const newChunks = createChunks(log, lastContents, true);
+  const newChunks = createChunks(log, lastContents.map(decompressChunk));
   const staged = await store.readChunks(log.appliedEndIndex, log.endIndex);
   if (staged === undefined) {
     throw new NomadtreeError("INTERNAL", "a staged download chunk is missing");
@@ -110,7 +110,7 @@ export async function compactLog(store: DeviceStore, replica: Replica): Promise<
   for (let index = 0; index < nodes.length; index += NODES_PER_COMPACTED_CHUNK) {
     contents.push(encodeNodes(nodes.slice(index, index + NODES_PER_COMPACTED_CHUNK)));
   }
-  const newChunks = createChunks(log, contents, false);
+  const newChunks = createChunks(log, contents);
   await store.write({ chunkLog: createLog(log.endIndex, newChunks), newChunks });
   replica.indexes.markUnstored();
 }
@@ -126,14 +126,10 @@ function createLog(firstIndex: bigint, chunks: readonly StoredChunk[]): ChunkLog
   });
 }
 
-function createChunks(
-  log: ChunkLog,
-  contents: readonly Uint8Array[],
-  isCompressed: boolean,
-): StoredChunk[] {
+function createChunks(log: ChunkLog, contents: readonly Uint8Array[]): StoredChunk[] {
   return contents.map((content, index) => {
     const startsDownload = index === 0 && log.endIndex === log.appliedEndIndex;
-    return create(StoredChunkSchema, { content, isCompressed, startsDownload });
+    return create(StoredChunkSchema, { content, startsDownload });
   });
 }
 
@@ -141,8 +137,13 @@ function parseRecord(record: Uint8Array): StoredChunk {
   return runDecoder(() => fromBinary(StoredChunkSchema, record));
 }
 
+function decompressChunk(content: Uint8Array): Uint8Array {
+  return runDecoder(() => decompress(content));
+}
+
+/** Version 0.1 stored the chunks as the server compressed them. */
 function decodeChunk({ content, isCompressed }: StoredChunk): Changes {
-  return runDecoder(() => decodeChanges(isCompressed ? decompress(content) : content));
+  return runDecoder(() => decodeChanges(isCompressed ? decompressChunk(content) : content));
 }
 
 function runDecoder<T>(decode: () => T): T {
