@@ -19,7 +19,12 @@ function toPattern(line: string): string {
 test.for([
   {
     clusterName: "my-cluster",
-    pages: ["tutorial", "guides/find-an-order", "guides/reassign-a-territory"],
+    pages: [
+      "tutorial",
+      "guides/find-an-order",
+      "guides/reassign-a-territory",
+      "guides/rename-a-field",
+    ],
   },
   { clusterName: "tls-cluster", pages: ["guides/rotate-keys"] },
 ])("the commands of $pages work", { timeout: 900_000 }, async ({ clusterName, pages }) => {
