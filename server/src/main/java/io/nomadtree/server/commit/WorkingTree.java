@@ -175,11 +175,19 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public void requireHistories(Collection<NodeId> nodes) {
-    List<NodeId> missing = nodes.stream().filter(node -> peekHistory(node) == null).toList();
-    if (!missing.isEmpty()) {
-      missing.forEach(node -> needs.addNode(getNode(node), Lock.EXCLUSIVE));
-      throw new MissingFact();
-    }
+    MissingFact.forEach(
+        nodes,
+        node -> {
+          NodeHistory history = peekHistory(node);
+          if (history == null) {
+            needs.addNode(getNode(node), Lock.EXCLUSIVE);
+            throw new MissingFact();
+          }
+          // Another operation can have read it under a shared lock, before its shard created it.
+          if (history.isEmpty()) {
+            confirmAbsent(node);
+          }
+        });
   }
 
   @Override

@@ -55,7 +55,7 @@ public interface TreeFacts extends Ancestry {
   /** Returns the latest header of a node that another node or a slot refers to. */
   Header getHeader(NodeId node);
 
-  /** Asks for all missing histories of {@code nodes} at once. */
+  /** Asks for all missing histories of {@code nodes} at once. An empty one is then final. */
   void requireHistories(Collection<NodeId> nodes);
 
   /** Returns only once it is final that {@code node}, whose history is empty, has never existed. */

@@ -8,6 +8,8 @@ import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.TransactionId;
@@ -134,6 +136,40 @@ class ProtocolScriptTest extends ScriptedTestBase {
     simulation.getNetwork().heal();
 
     assertRefused(rename, GuardFailure.NAME_TAKEN, move);
+  }
+
+  @Test
+  void refusesReadOfChildrenWhoseNewChildAnotherOperationFoundAbsent() {
+    NodeId parent = insertOnShard(1, NodeId.ROOT);
+    commit(office, tx -> tx.rename(parent, "parent"));
+    SimulatedDevice inserter = addDeviceOnShard(1);
+    rep = addDeviceOnShard(2);
+    rep.getDevice().subscribe("/parent");
+    sync(rep);
+    Insert child =
+        Insert.newBuilder().setParent(parent.toBytes()).setPlacementKey(createKey(3)).build();
+    TransactionId insert =
+        inserter
+            .getDevice()
+            .transact(tx -> tx.append(Operation.newBuilder().setInsert(child).build()))
+            .id();
+    // It fails before its addition, whose node the upload still reads under a shared lock.
+    queue(
+        tx -> {
+          tx.expectEquals(acme, "phone", "wrong");
+          tx.add(NodeId.ofInserted(insert, 0, child), "count", 1);
+        });
+    TransactionId read = queue(tx -> tx.readValidatedChildren(parent));
+    // Shard 1 applies the commit with its decision, and shard 3 does not hear of it.
+    inserter.startSync(0);
+    simulation.runUntil("shard 3 to prepare", 10_000, () -> getPreparedAttemptCount(3) > 0);
+    simulation.getNetwork().block(1, 3);
+    simulation.runFor(50);
+    rep.startSync(0);
+    simulation.runFor(200);
+    simulation.getNetwork().heal();
+
+    assertRefused(read, GuardFailure.CHILDREN_CHANGED, insert);
   }
 
   @Test

@@ -206,7 +206,7 @@ abstract class ScriptedTestBase {
     return getNode(path).getDecimal(field).intValueExact();
   }
 
-  private long createKey(int shardId) {
+  final long createKey(int shardId) {
     return (shardId - 1) * SHARD_KEY_RANGE + (++keyCount << 32);
   }
 
