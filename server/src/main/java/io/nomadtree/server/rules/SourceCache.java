@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceCache {
   private static final int MAX_ENTRY_COUNT = 500_000;
-  private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 8;
+  private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 32;
 
   /** One source field at one timestamp. */
   record Key(NodeId node, String field, long timestamp) {}
@@ -53,6 +53,8 @@ public final class SourceCache {
 
   private final ShardRouter router;
   private final Map<Long, Partition> partitions = new ConcurrentHashMap<>();
+
+  private final Map<Integer, CompletableFuture<Void>> lastLoadsByShard = new ConcurrentHashMap<>();
 
   /** An upper bound, since it does not count removals. Guarded by this. */
   private int entryCount;
@@ -86,12 +88,45 @@ public final class SourceCache {
                     .stream()
                     .map(
                         group ->
-                            loadFromShard(
+                            enqueueLoad(
                                 shardMap.getShard(group.getKey()),
                                 group.getValue(),
                                 knownPast,
                                 results))
                     .toList()));
+  }
+
+  /**
+   * Runs one load at a time for each shard. Concurrent uploads miss the same entries, so most find
+   * theirs in the cache once their turn comes. A failure also fails the loads that wait for it.
+   */
+  private CompletableFuture<Void> enqueueLoad(
+      ShardMap.Shard shard, List<Key> keys, long knownPast, Map<Key, RuleTree.Source> results) {
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<Void> load =
+        start.thenCompose(
+            _ -> {
+              List<Key> missing = new ArrayList<>();
+              for (Key key : keys) {
+                RuleTree.Source source = find(key.node, key.field, key.timestamp);
+                if (source == null) {
+                  missing.add(key);
+                } else {
+                  results.put(key, source);
+                }
+              }
+              return missing.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : loadFromShard(shard, missing, knownPast, results);
+            });
+    CompletableFuture<Void> previous = lastLoadsByShard.put(shard.id(), load);
+    if (previous == null || previous.isDone()) {
+      start.complete(null);
+    } else {
+      Futures.onComplete(
+          previous, router.getScheduler(), start::complete, start::completeExceptionally);
+    }
+    return load;
   }
 
   private CompletableFuture<Void> loadFromShard(

@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.SourcePartitionQuery;
 import io.nomadtree.server.proto.SourceQuery;
 import io.nomadtree.server.proto.SourceRead;
 import io.nomadtree.server.proto.StoredFieldVersion;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +80,10 @@ public final class SourceReader {
       ShardState state, SourcePartitionQuery query, long finalThrough) {
     while (true) {
       long horizon = state.getCounters().getHorizon();
-      state.checkRetained(finalThrough);
+      if (finalThrough < horizon) {
+        throw Futures.createUnavailable(
+            "the retention horizon has passed the read of a copy's source");
+      }
       try (TreeReader reader = state.getTree().openReader()) {
         SourcePartition partition = new SourceReader(reader, horizon, finalThrough).read(query);
         if (state.getCounters().getHorizon() == horizon) {
@@ -101,10 +106,13 @@ public final class SourceReader {
                     finalThrough,
                     MAX_CHANGE_BYTES);
     partition.setIsReset(changed == null);
-    if (changed != null) {
-      changed.forEach(node -> partition.addChangedNodes(node.toBytes()));
-    }
     Map<Cell, List<Long>> timestampsByCell = new LinkedHashMap<>();
+    List<String> fields =
+        query.getReadsList().stream().map(SourceRead::getField).distinct().toList();
+    for (NodeId node : Objects.requireNonNullElse(changed, Set.<NodeId>of())) {
+      partition.addChangedNodes(node.toBytes());
+      fields.forEach(field -> timestampsByCell.put(new Cell(node, field), List.of()));
+    }
     for (SourceRead read : query.getReadsList()) {
       NodeId node = NodeId.of(read.getNode());
       timestampsByCell.put(new Cell(node, read.getField()), read.getTimestampsList());
