@@ -78,6 +78,30 @@ Of its two open points, a grant that was withdrawn before the base is now reject
 and 472 differ from the tree in an ensured node that the view holds without its fields, which is a documented limit.
 An edit there observes nothing. Views are still trusted.
 
+## A second round of forged histories
+
+A model that had not written the seven latest amendments wrote histories that resemble what each accepts. `ForgedExcuseTest` has them. Seven passed:
+
+| Forged history | What passed it | Fix |
+|---|---|---|
+| A `mergeWithChildren` discards an uncarried namesake | The check of displayed views, as a node that the view lacked | No excuse covers a namesake |
+| A merge with an observed hash copies a failed addition | The same check, which looked only at merges of earlier SDKs | It also looks at a copy that replaces a discarded value |
+| Another device sets a counter away and back, and the author adds to it and then overwrites it | The same check, because any own version above the base ended its search | Only an own overwrite ends it |
+| A refusal misses an addition that a `set` follows | The check of verdicts | Only the newest run of additions can be missed |
+| A refusal misses the decisive addition behind an own `max` | The same | The sum is checked there too |
+| A resolution lacks its author; another subject gets it with one | Nothing checked the receiver | Both are violations |
+
+The restore scenario now also bounds a backup's horizon by the bases that the devices have sent.
+
+The nine seeds in which server and checker named different causes for a taken name were all in step 4. The checker took an own insert as naming
+every edge of its parent, and the server as naming none; the contract says that a fact is one edge. That sentence of the contract has since been replaced.
+
+Full seed 20196339 exceeded 60 s, because each discarded fact rebuilt the whole tree and each node scanned all facts. With an index by node and parent, and each
+reconstruction cached for its operation, it takes 6 s with the JVM's start.
+
+The same review found two faults outside the checker. A delete by ID, behind two own deletes that had hidden an order in turn, would have ended that order
+under a proposed simpler rule, which was then not adopted. And a token could move a node to its one granted name under a parent, and rename it to any name there.
+
 ## Cost
 
 A generated history of 294,000 orders of 14 operations, 6,000 edits and 6,000 refusals, without replicas (320 MB).

@@ -90,15 +90,20 @@ export class PathRules {
    */
   findBypassedRule(destination: PathRules): Rule | undefined {
     return (
-      destination.#listRulesMissingFrom(this).find(({ fields }) => fields.length > 0) ??
-      this.#listRulesMissingFrom(destination).find(({ seal }) => seal)
+      destination.#findRuleMissingFrom(this, ({ fields }) => fields.length > 0) ??
+      this.#findRuleMissingFrom(destination, ({ seal }) => seal !== undefined)
     );
   }
 
-  #listRulesMissingFrom(other: PathRules): Rule[] {
+  /** An allowance for descendants counts too, unless one for this node has permitted the move. */
+  #findRuleMissingFrom(other: PathRules, condition: (rule: Rule) => boolean): Rule | undefined {
+    const isRestricted = this.rules.some(({ allow }) => allow);
+    const isBypassed = (rule: Rule) =>
+      condition(rule) || (rule.allow !== undefined && !isRestricted);
     const isInOther = ({ rule, names }: Pattern) =>
       other.patterns.some((each) => !each.copy && each.rule === rule && dequal(each.names, names));
-    return this.patterns.filter((each) => !each.copy && !isInOther(each)).map(({ rule }) => rule);
+    return this.patterns.find((each) => !each.copy && isBypassed(each.rule) && !isInOther(each))
+      ?.rule;
   }
 }
 

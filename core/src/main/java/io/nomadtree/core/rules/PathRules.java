@@ -155,13 +155,15 @@ final class PathRules {
    * rules for fields that nobody has checked, or lose a seal.
    */
   @Nullable Rule findBypassedRule(PathRules destination) {
-    Rule gained =
-        destination.findRule(
-            pattern -> getRule(pattern).getFieldsCount() > 0 && !patterns.contains(pattern));
-    return gained != null
-        ? gained
-        : findRule(
-            pattern -> getRule(pattern).hasSeal() && !destination.patterns.contains(pattern));
+    Rule gained = destination.findRuleMissingFrom(this, rule -> rule.getFieldsCount() > 0);
+    return gained != null ? gained : findRuleMissingFrom(destination, Rule::hasSeal);
+  }
+
+  /** An allowance for descendants counts too, unless one for this node has permitted the move. */
+  private @Nullable Rule findRuleMissingFrom(PathRules other, Predicate<Rule> condition) {
+    Predicate<Rule> isBypassed = condition.or(rule -> rule.hasAllow() && !isRestricted());
+    return findRule(
+        pattern -> isBypassed.test(getRule(pattern)) && !other.patterns.contains(pattern));
   }
 
   private @Nullable Rule findRule(Predicate<PathPattern> condition) {
