@@ -13,17 +13,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -49,9 +47,6 @@ public final class NetChanges {
   /** Above the indexed items divided by this, reading everything costs little more. */
   private static final int SELECTION_BUDGET_DIVISOR = 16;
 
-  private static final Comparator<Cell> CELL_ORDER =
-      Comparator.comparing(Cell::node).thenComparing(Cell::name);
-
   /**
    * The last change of a field.
    *
@@ -61,7 +56,7 @@ public final class NetChanges {
   public record FieldChange(Cell cell, long timestamp, Header header, ByteString update) {}
 
   private final long placementKey;
-  private final NavigableMap<Cell, FieldChange> fields = new TreeMap<>(CELL_ORDER);
+  private final SortedFieldChanges fields = new SortedFieldChanges();
   private final NavigableSet<Long> structureTimestamps = new TreeSet<>();
   private final NavigableSet<Long> headerTimestamps = new TreeSet<>();
   private final @Nullable ChangedSubtrees subtrees;
@@ -126,7 +121,8 @@ public final class NetChanges {
   }
 
   private boolean add(TreeReader reader, long from, long to, long maxBytes) {
-    Map<Cell, EncodedFieldWrite> lastWrites = new HashMap<>();
+    // In the order of the records, which keeps the writes of one block together.
+    Map<Cell, EncodedFieldWrite> lastWrites = new LinkedHashMap<>();
     LongStream.Builder commits = LongStream.builder();
     ChangeLog.Position position = new ChangeLog.Position(from + 1, 0);
     ChangedSubtrees.Batch marks = subtrees == null ? null : new ChangedSubtrees.Batch();
@@ -149,15 +145,15 @@ public final class NetChanges {
       }
       position = page.next();
     }
-    addTimestamps(commits.build().toArray());
-    WireWriter scratch = new WireWriter(0);
-    lastWrites.forEach((cell, last) -> addField(reader, cell, last, scratch));
+    addFields(reader, lastWrites.values());
     if (subtrees != null && marks != null) {
       lastWrites.forEach((cell, last) -> marks.addFieldWrite(cell.node(), last.getTimestamp()));
       long previousBytes = subtrees.getHeapBytes();
       subtrees.addBatch(reader, marks);
       addHeapBytes(subtrees.getHeapBytes() - previousBytes);
     }
+    // Last, because a range whose reads have failed is added again.
+    addTimestamps(commits.build().toArray());
     return true;
   }
 
@@ -225,6 +221,7 @@ public final class NetChanges {
     NetChanges selection = new NetChanges(placementKey, from, false);
     selection.isSelection = true;
     int budget = MIN_SELECTION_BUDGET + subtrees.getItemCount() / SELECTION_BUDGET_DIVISOR;
+    List<FieldChange> selectedFields = new ArrayList<>();
     Set<NodeId> visited = new HashSet<>(List.of(top));
     Deque<NodeId> pending = new ArrayDeque<>(visited);
     while (!pending.isEmpty()) {
@@ -232,7 +229,7 @@ public final class NetChanges {
       selection.addHeaders(ancestry.getHistory(node), from, to);
       Scope scope = keptScopes.apply(node);
       if (scope != null && scope.carriesFields()) {
-        copyFields(node, from, selection);
+        listFieldsOf(node, from, selectedFields);
       }
       ChangedSubtrees.Parent parent = subtrees.findParent(node);
       if (parent == null || scope == null || !scope.carriesAnyChild()) {
@@ -250,6 +247,7 @@ public final class NetChanges {
             }
           });
     }
+    selection.fields.insertAll(selectedFields);
     return selection;
   }
 
@@ -265,28 +263,43 @@ public final class NetChanges {
     }
   }
 
-  private void copyFields(NodeId node, long from, NetChanges selection) {
-    for (FieldChange change : fields.tailMap(new Cell(node, ""), true).values()) {
-      if (!change.cell.node().equals(node)) {
-        return;
-      }
-      if (change.timestamp > from) {
-        selection.fields.put(change.cell, change);
+  private void listFieldsOf(NodeId node, long from, List<FieldChange> output) {
+    int found = fields.search(new Cell(node, ""));
+    for (int i = found >= 0 ? found : -found - 1;
+        i < fields.getCount() && fields.get(i).cell.node().equals(node);
+        i++) {
+      if (fields.get(i).timestamp > from) {
+        output.add(fields.get(i));
       }
     }
   }
 
-  private void addField(TreeReader reader, Cell cell, EncodedFieldWrite last, WireWriter scratch) {
-    FieldChange known = fields.get(cell);
-    if (known == null || known.timestamp < last.getTimestamp()) {
-      Header header =
-          Objects.requireNonNull(reader.getHistory(cell.node()).getAt(last.getTimestamp()));
+  private void addFields(TreeReader reader, Collection<EncodedFieldWrite> lastWrites) {
+    List<FieldChange> added = new ArrayList<>();
+    WireWriter scratch = new WireWriter(0);
+    long addedBytes = 0;
+    for (EncodedFieldWrite last : lastWrites) {
+      Cell cell = last.getCell();
+      long timestamp = last.getTimestamp();
+      int index = fields.search(cell);
+      if (index >= 0 && fields.get(index).timestamp >= timestamp) {
+        continue;
+      }
+      Header header = Objects.requireNonNull(reader.getHistory(cell.node()).getAt(timestamp));
       scratch.truncate(0);
-      writeUpdate(scratch, cell, reader.readWrittenValue(last, last.getTimestamp()));
+      writeUpdate(scratch, cell, reader.readWrittenValue(last, timestamp));
       ByteString update = ByteString.copyFrom(scratch.buildByteString().asReadOnlyByteBuffer());
-      fields.put(cell, new FieldChange(cell, last.getTimestamp(), header, update));
-      addHeapBytes(update.size() + (known == null ? HEAP_BYTES_PER_FIELD : -known.update.size()));
+      FieldChange change = new FieldChange(cell, timestamp, header, update);
+      if (index >= 0) {
+        addedBytes += update.size() - fields.get(index).update.size();
+        fields.set(index, change);
+      } else {
+        addedBytes += update.size() + HEAP_BYTES_PER_FIELD;
+        added.add(change);
+      }
     }
+    fields.insertAll(added);
+    addHeapBytes(addedBytes);
   }
 
   private synchronized void addHeapBytes(long byteCount) {
@@ -294,7 +307,7 @@ public final class NetChanges {
   }
 
   public synchronized int getFieldCount() {
-    return fields.size();
+    return fields.getCount();
   }
 
   /** Returns whether a node was moved, renamed, ended or reopened in {@code (from, to]}. */
@@ -317,18 +330,6 @@ public final class NetChanges {
    */
   public synchronized List<FieldChange> listFields(
       LongPredicate isNeeded, @Nullable Cell after, @Nullable Cell last, long maxBytes) {
-    NavigableMap<Cell, FieldChange> range = after == null ? fields : fields.tailMap(after, false);
-    List<FieldChange> changes = new ArrayList<>();
-    long byteCount = 0;
-    for (FieldChange change : (last == null ? range : range.headMap(last, true)).values()) {
-      if (isNeeded.test(change.timestamp)) {
-        changes.add(change);
-        byteCount += change.update.size();
-        if (byteCount >= maxBytes) {
-          break;
-        }
-      }
-    }
-    return changes;
+    return fields.list(isNeeded, after, last, maxBytes);
   }
 }
