@@ -151,6 +151,13 @@ public final class WireWriter {
         bytes, offset, Math.min(offset + length, position), source, start, start + length);
   }
 
+  /** Makes room for {@code size} bytes in all. */
+  public void ensureCapacity(int size) {
+    if (bytes.length < size) {
+      bytes = Arrays.copyOf(bytes, size);
+    }
+  }
+
   /** Drops the bytes from {@code offset} on. Later writes change the views that include them. */
   public void truncate(int offset) {
     position = Math.min(offset, position);

@@ -108,6 +108,7 @@ final class ChangeScanner {
   private void addSummaryTasks(long firstChange, @Nullable NetChanges partitionSummary) {
     // All devices whose watermark precedes the same change get the same tasks.
     long since = firstChange - 1;
+    output.setFirstChange(firstChange);
     NetChanges summary = selectScope(partitionSummary, since);
     if (summary == null) {
       addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(firstChange, 0));

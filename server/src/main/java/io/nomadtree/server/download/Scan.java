@@ -29,7 +29,7 @@ final class Scan {
   /** Smaller results are compressed by the caller, together with those of other shards. */
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
 
-  private static final int EXPECTED_TASK_BYTES = 4 << 10;
+  private static final int EXPECTED_CHANGE_BYTES = 12 << 10;
 
   private final ScanRequest request;
   private final ShardState state;
@@ -41,7 +41,7 @@ final class Scan {
   private final ScanResponse.Builder response = ScanResponse.newBuilder();
 
   /** The results of private steps that are in no chunk yet. */
-  private WireWriter changes = new WireWriter(0);
+  private final WireWriter changes = new WireWriter(0);
 
   /** Whether a commit above the watermark can have been acknowledged before the sync began. */
   private final boolean mayHaveLaterCommits;
@@ -82,23 +82,6 @@ final class Scan {
     return partitions;
   }
 
-  /**
-   * Removes the tasks that need no read, and returns whether any remain. The read gate must have
-   * admitted {@link #listPartitions}.
-   */
-  boolean removeUnchangedTasks() {
-    checkAccess();
-    ChangeFilter filter = state.getTree().getChangeFilter();
-    tasks.removeIf(
-        task ->
-            isOnThisShard.test(task.node().placementKey())
-                && DeltaScanner.isUnchanged(task, filter, request.getFrom()));
-    if (changes.getSize() == 0 && !isSnapshotRead()) {
-      changes = new WireWriter(Math.min(tasks.size() * EXPECTED_TASK_BYTES, MIN_COMPRESSED_BYTES));
-    }
-    return !tasks.isEmpty();
-  }
-
   private void checkAccess() {
     if (state.isRevoked(request.getSubject())) {
       throw ScanService.createRevokedError(request.getSubject());
@@ -121,12 +104,26 @@ final class Scan {
   /** The caller must run the scan again after {@code permit}, because that is then held. */
   record Queued(CompletableFuture<Void> permit) implements Outcome {}
 
-  /** Runs the tasks that {@code admission} allows. */
-  Outcome run(ReadGate.Admission admission) {
+  /** The next task has to read the tree. */
+  record NeedsRead() implements Outcome {}
+
+  /**
+   * Runs the tasks that {@code admission} allows.
+   *
+   * @param mayRead if false, only while the change filter and the cache have their results
+   */
+  Outcome run(ReadGate.Admission admission, boolean mayRead) {
     Outcome outcome = null;
-    try {
-      outcome = runTasks(admission);
+    try (TreeReader reader = state.getTree().openReader()) {
+      checkAccess();
+      Outcome result = runTasks(reader, admission, mayRead);
+      checkAccess();
+      outcome = result;
       return outcome;
+    } catch (RuntimeException e) {
+      // Pruning can have passed the range during the reads, and made one of them fail.
+      checkAccess();
+      throw e;
     } finally {
       if (!(outcome instanceof Queued)) {
         releasePermit();
@@ -134,43 +131,41 @@ final class Scan {
     }
   }
 
-  private Outcome runTasks(ReadGate.Admission admission) {
+  private Outcome runTasks(TreeReader reader, ReadGate.Admission admission, boolean mayRead) {
     List<ScanTask> deferredTasks = new ArrayList<>(0);
-    boolean isQueued = false;
+    Outcome interruption = null;
     ChangeFilter filter = state.getTree().getChangeFilter();
-    try (TreeReader reader = state.getTree().openReader()) {
-      checkAccess();
-      StepRunner runner = new StepRunner(request, state, reader, cache, changes);
-      while (!tasks.isEmpty()
-          && !isQueued
-          && !isFull()
-          && !(isSnapshotRead() && foreignTasks.size() + deferredTasks.size() > 0)) {
-        ScanTask task = tasks.removeFirst();
-        long placementKey = task.node().placementKey();
-        if (!isOnThisShard.test(placementKey)) {
-          foreignTasks.add(task);
-        } else if (!admission.allows(placementKey)) {
-          deferredTasks.add(task);
-        } else if (mayHaveLaterCommits && filter.getChangeBound(placementKey) > request.getTo()) {
-          response.setHasLaterCommit(true);
-        } else if (!DeltaScanner.isUnchanged(task, filter, request.getFrom())) {
-          isQueued = !requestPermit(placementKey);
-          if (isQueued) {
-            tasks.addFirst(task);
-          } else if (isSnapshotRead()) {
-            runSnapshotStep(reader, task, admission);
-          } else {
-            runDownloadStep(runner, task);
-          }
+    StepRunner runner = new StepRunner(request, state, reader, cache, changes);
+    while (!tasks.isEmpty()
+        && interruption == null
+        && !isFull()
+        && !(isSnapshotRead() && foreignTasks.size() + deferredTasks.size() > 0)) {
+      ScanTask task = tasks.removeFirst();
+      long placementKey = task.node().placementKey();
+      if (!isOnThisShard.test(placementKey)) {
+        foreignTasks.add(task);
+      } else if (!admission.allows(placementKey)) {
+        deferredTasks.add(task);
+      } else if (mayHaveLaterCommits && filter.getChangeBound(placementKey) > request.getTo()) {
+        response.setHasLaterCommit(true);
+      } else if (!DeltaScanner.isUnchanged(task, filter, request.getFrom())) {
+        StepRunner.Shared cached = isSnapshotRead() ? null : runner.findCached(task);
+        if (cached != null) {
+          addDownloadResult(task, cached);
+        } else if (!mayRead || !requestPermit(placementKey)) {
+          tasks.addFirst(task);
+          interruption = mayRead ? new Queued(permit) : new NeedsRead();
+        } else if (isSnapshotRead()) {
+          runSnapshotStep(reader, task, admission);
+        } else {
+          changes.ensureCapacity(EXPECTED_CHANGE_BYTES);
+          addDownloadResult(task, runner.run(task));
         }
       }
-    } finally {
-      // Pruning can have passed the range during the reads, and made one of them fail.
-      checkAccess();
     }
     deferredTasks.reversed().forEach(tasks::addFirst);
-    if (isQueued) {
-      return new Queued(permit);
+    if (interruption != null) {
+      return interruption;
     }
     return isFull() || deferredTasks.isEmpty() ? new Finished() : new Blocked();
   }
@@ -229,8 +224,8 @@ final class Scan {
     addResult(output.getByteCount(), output.nextTasks, List.of());
   }
 
-  private void runDownloadStep(StepRunner runner, ScanTask task) {
-    switch (runner.run(task)) {
+  private void addDownloadResult(ScanTask task, StepRunner.Result result) {
+    switch (result) {
       case StepRunner.Private(StepOutput output) -> {
         response.addAllChangedAnchors(output.changedAnchors);
         addResult(output.getByteCount(), output.nextTasks, output.anchors);

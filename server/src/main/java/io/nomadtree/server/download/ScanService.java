@@ -71,21 +71,22 @@ public final class ScanService {
 
   private CompletableFuture<ScanResponse> continueScan(Scan scan, long timestamp) {
     return gate.admit(timestamp, scan.listPartitions())
-        .thenCompose(
-            admission ->
-                scan.removeUnchangedTasks()
-                    ? Futures.composeOn(getBulkPool(), () -> runScan(scan, timestamp, admission))
-                    : CompletableFuture.completedFuture(scan.finish()));
+        .thenCompose(admission -> runScan(scan, timestamp, admission, /* mayRead= */ false));
   }
 
+  /**
+   * A scan whose results are all known ends on the scheduler, so the pool's load cannot delay it.
+   */
   private CompletableFuture<ScanResponse> runScan(
-      Scan scan, long timestamp, ReadGate.Admission admission) {
-    return switch (scan.run(admission)) {
+      Scan scan, long timestamp, ReadGate.Admission admission, boolean mayRead) {
+    return switch (scan.run(admission, mayRead)) {
+      case Scan.NeedsRead _ ->
+          Futures.composeOn(getBulkPool(), () -> runScan(scan, timestamp, admission, true));
       case Scan.Finished _ -> CompletableFuture.completedFuture(scan.finish());
       case Scan.Blocked _ ->
           Futures.composeOn(leadership.getExecutor(), () -> continueScan(scan, timestamp));
       case Scan.Queued(CompletableFuture<Void> permit) ->
-          permit.thenComposeAsync(_ -> runScan(scan, timestamp, admission), getBulkPool());
+          permit.thenComposeAsync(_ -> runScan(scan, timestamp, admission, true), getBulkPool());
     };
   }
 

@@ -89,6 +89,10 @@ record ScanTask(
     return new ScanTask(Kind.EDGE_CHECK, position.parent(), null, Scope.STUB, position.name());
   }
 
+  boolean isDelta() {
+    return kind == Kind.DELTA || kind == Kind.CHECKED_DELTA;
+  }
+
   /** Returns whether the task verifies an anchor. No page may be sent before it has run. */
   boolean hasCheck() {
     return kind == Kind.HEADER_CHECK || kind == Kind.EDGE_CHECK || kind == Kind.CHECKED_DELTA;

@@ -39,6 +39,10 @@ public final class StepCache {
     }
   }
 
+  /** The tasks that a delta yields for each watermark from {@code from} up to its first change. */
+  record DeltaPlan(long from, long firstChange, List<ScanTask> nextTasks) {}
+
+  private static final int MAX_PLANS_PER_KEY = 64;
   private static final int BYTES_PER_TASK = 128;
   private static final int BYTES_PER_NAMED_CHILD = 160;
   private static final int MAX_FIELD_PAGES_PER_KEY = 8;
@@ -49,6 +53,7 @@ public final class StepCache {
   private final LruCache<Key, Entry> entries;
   private final LruCache<Key, WalkPage> walkPages;
   private final LruCache<Key, List<FieldPage>> fieldPages;
+  private final LruCache<Key, List<DeltaPlan>> deltaPlans;
   private final Map<Key, Object> computationLocks = new ConcurrentHashMap<>();
   private final AtomicLongArray recentFingerprints = new AtomicLongArray(1 << FINGERPRINT_BITS);
 
@@ -56,7 +61,8 @@ public final class StepCache {
     this.pages = pages;
     entries = new LruCache<>(maxBytes / 2);
     walkPages = new LruCache<>(maxBytes / 4);
-    fieldPages = new LruCache<>(maxBytes / 4);
+    fieldPages = new LruCache<>(maxBytes / 16 * 3);
+    deltaPlans = new LruCache<>(maxBytes / 16);
   }
 
   /** The scopes of an entry's next tasks are parts of those in its key. */
@@ -114,6 +120,27 @@ public final class StepCache {
       }
     }
     fieldPages.put(key, retained, byteCount);
+  }
+
+  @Nullable DeltaPlan findDeltaPlan(Key key, long from) {
+    for (DeltaPlan plan : Objects.requireNonNullElse(deltaPlans.get(key), List.<DeltaPlan>of())) {
+      if (plan.from <= from && from < plan.firstChange) {
+        return plan;
+      }
+    }
+    return null;
+  }
+
+  /** Adds {@code added} in place of the plan with the same first change, or else the oldest. */
+  synchronized void addDeltaPlan(Key key, DeltaPlan added) {
+    List<DeltaPlan> retained = new ArrayList<>(List.of(added));
+    for (DeltaPlan plan : Objects.requireNonNullElse(deltaPlans.get(key), List.<DeltaPlan>of())) {
+      if (plan.firstChange != added.firstChange && retained.size() < MAX_PLANS_PER_KEY) {
+        retained.add(plan);
+      }
+    }
+    long taskCount = retained.stream().mapToLong(plan -> 1 + plan.nextTasks.size()).sum();
+    deltaPlans.put(key, retained, estimateHeapBytes(key) + BYTES_PER_TASK * taskCount);
   }
 
   /** Runs {@code computation} once no other thread runs one for {@code key}. */

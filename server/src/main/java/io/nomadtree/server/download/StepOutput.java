@@ -39,6 +39,7 @@ final class StepOutput {
   private final @Nullable WireWriter changes;
   private final int changesStart;
   private long workBytes;
+  private long firstChange;
   private long lowestWatermark = NodeHistory.LATEST;
 
   /** {@code changes} is null in a snapshot read, which yields only nodes and tasks. */
@@ -74,6 +75,16 @@ final class StepOutput {
 
   long getLowestWatermark() {
     return lowestWatermark;
+  }
+
+  /** Declares that the result depends on the device's watermark only through this next change. */
+  void setFirstChange(long timestamp) {
+    firstChange = timestamp;
+  }
+
+  /** Returns 0 unless it was set. */
+  long getFirstChange() {
+    return firstChange;
   }
 
   void addRemoval(NodeId node) {

@@ -50,29 +50,71 @@ final class StepRunner {
     pageBytes = request.getPageBytes();
   }
 
-  /** The partition of {@code task} is final at the request's watermark. */
-  Result run(ScanTask task) {
-    StepCache.Key key = getCacheKey(task);
-    if (key == null) {
-      return new Private(compute(task));
+  /**
+   * Returns null unless the result is cached. It reads nothing and waits for nothing. The partition
+   * of {@code task} is final at the request's watermark.
+   */
+  @Nullable Shared findCached(ScanTask task) {
+    if (task.isDelta()) {
+      StepCache.DeltaPlan plan =
+          reader.hasNetChanges(task.node().placementKey())
+              ? cache.findDeltaPlan(createPlanKey(task), request.getFrom())
+              : null;
+      return plan == null
+          ? null
+          : new Shared(new StepCache.Entry(List.of(), 0, plan.nextTasks(), List.of()), false);
     }
-    StepCache.Entry entry = cache.find(key, request.getTo());
-    return entry != null
-        ? new Shared(entry, false)
+    StepCache.Key key = getCacheKey(task, findLastChangeBound(task));
+    StepCache.Entry entry = key == null ? null : cache.find(key, request.getTo());
+    return entry == null ? null : new Shared(entry, false);
+  }
+
+  /** Runs a task for which {@link #findCached} has returned null. */
+  Result run(ScanTask task) {
+    if (task.isDelta()) {
+      return computeDelta(task);
+    }
+    StepCache.Key key = getCacheKey(task, findEquivalentWatermark(task));
+    return key == null
+        ? new Private(compute(task))
         : cache.computeExclusively(key, () -> findOrCompute(key));
   }
 
-  private StepCache.@Nullable Key getCacheKey(ScanTask task) {
+  /** Once a second device needs it, the plan for a busy partition is cached until that changes. */
+  private Private computeDelta(ScanTask task) {
+    StepOutput output = compute(task);
+    if (output.getFirstChange() != 0) {
+      StepCache.Key key = createPlanKey(task);
+      if (cache.recordDemand(task, 0, key.to())) {
+        cache.addDeltaPlan(
+            key,
+            new StepCache.DeltaPlan(request.getFrom(), output.getFirstChange(), output.nextTasks));
+      }
+    }
+    return new Private(output);
+  }
+
+  private StepCache.Key createPlanKey(ScanTask task) {
+    return new StepCache.Key(task, 0, findLastChangeBound(task), pageBytes);
+  }
+
+  private StepCache.@Nullable Key getCacheKey(ScanTask task, long equivalentWatermark) {
     return switch (task.kind()) {
       case WALK -> {
         long from = task.previous() == null ? 0 : request.getFrom();
-        yield new StepCache.Key(task, from, findEquivalentWatermark(task), pageBytes);
+        yield new StepCache.Key(task, from, equivalentWatermark, pageBytes);
       }
-      case LOG, STRUCTURE, FIELDS ->
-          new StepCache.Key(task, 0, findEquivalentWatermark(task), pageBytes);
+      case LOG, STRUCTURE, FIELDS -> new StepCache.Key(task, 0, equivalentWatermark, pageBytes);
       case INSERTS -> createKeyForAnyWatermark(task);
       case DELTA, LINKS, HEADER_CHECK, EDGE_CHECK, CHECKED_DELTA -> null;
     };
+  }
+
+  /** As {@link #findEquivalentWatermark}, without a read. */
+  private long findLastChangeBound(ScanTask task) {
+    long placementKey = task.node().placementKey();
+    return Math.min(
+        request.getTo(), state.getTree().getChangeFilter().getChangeBound(placementKey));
   }
 
   private StepCache.Key createKeyForAnyWatermark(ScanTask task) {

@@ -31,6 +31,7 @@ public final class SimulatedProcess implements Environment, Transport {
   private final SyncMarker marker;
   private final long monotonicOriginMillis;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
+  private long bulkDelayMillis;
   private boolean isWarmingUp;
   private final List<Runnable> heldTasks = new ArrayList<>();
   private boolean isPaused;
@@ -111,7 +112,12 @@ public final class SimulatedProcess implements Environment, Transport {
 
   @Override
   public Executor getBulkPool() {
-    return task -> scheduleTask(task, drawDelayMicros(2000));
+    return task -> scheduleTask(task, 1000 * bulkDelayMillis + drawDelayMicros(2000));
+  }
+
+  /** Adds to the time for which later tasks of the bulk pool wait, as on a saturated node. */
+  public void setBulkDelay(long delayMillis) {
+    bulkDelayMillis = delayMillis;
   }
 
   @Override

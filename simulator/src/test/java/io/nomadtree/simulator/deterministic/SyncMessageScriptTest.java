@@ -15,8 +15,10 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest.KindCase;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.SimulatedProcess;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -192,6 +195,34 @@ class SyncMessageScriptTest {
     assertThat(rep.getDevice().findVerdict(order)).isNotNull();
     assertThat(rep.getDevice().getWatermark()).isEqualTo(watermark);
     simulation.getNetwork().heal();
+  }
+
+  @Test
+  void servesCachedRepricingWithoutBulkPool() {
+    populate(12);
+    List<NodeId> products = new ArrayList<>();
+    commit(
+        office,
+        tx -> IntStream.range(0, 600).forEach(_ -> products.add(tx.insert(prices, "", Map.of()))));
+    List<SimulatedDevice> readers = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      readers.add(
+          addDevice(Principal.createAdministrator("reader-" + i), TERRITORY_INDEX, "/prices"));
+      fleet.drain(List.of(readers.getLast()));
+    }
+    commit(office, tx -> products.forEach(product -> tx.set(product, "price", 7)));
+    SimulatedDevice last = readers.removeLast();
+    readers.forEach(reader -> fleet.drain(List.of(reader)));
+    SimulatedProcess leader = simulation.getNode(getShardId(PRICES_INDEX)).getProcess();
+    leader.setBulkDelay(10_000);
+    last.startSync(0);
+    simulation.runFor(500);
+
+    assertThat(
+            last.getDevice()
+                .<Number>read(view -> view.getNode(products.getLast()).getDecimal("price")))
+        .returns(7, Number::intValue);
+    leader.setBulkDelay(0);
   }
 
   private void addOrder(TransactionBuilder tx) {
