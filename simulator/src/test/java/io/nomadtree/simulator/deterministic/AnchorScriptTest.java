@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import java.math.BigInteger;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** The checker compares each download with the tree, here after the cursor's anchors went stale. */
@@ -45,6 +47,34 @@ class AnchorScriptTest extends ScriptedTestBase {
       share(tx -> tx.rename(west, "west"));
       assertThat(resolveOnRep("/west/acme")).isEqualTo(acme);
     }
+  }
+
+  /** The first node's changes fill a page before the shard reaches the second one's check. */
+  @Test
+  void checksAllPathsBeforeFirstPage() {
+    NodeId large = insertOnShard(2, west);
+    NodeId moved = insertOnShard(2, west);
+    commit(
+        office,
+        tx -> {
+          tx.rename(large, "large");
+          tx.rename(moved, "moved");
+        });
+    rep.pinToNode(1);
+    rep.getDevice().subscribe("/west/large", "/west/moved");
+    sync(rep);
+    Random random = new Random(1);
+    commit(
+        office,
+        tx -> {
+          for (int i = 0; i < 1000; i++) {
+            tx.insert(large, "", Map.of("text", new BigInteger(8000, random).toString(36)));
+          }
+          tx.move(moved, east);
+        });
+    sync(rep);
+
+    assertThat(findId("/west/moved")).isNull();
   }
 
   private NodeId resolveOnRep(String path) {
