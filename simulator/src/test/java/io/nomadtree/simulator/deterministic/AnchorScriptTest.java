@@ -2,11 +2,21 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.core.Chunks;
+import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.protocol.Changes;
+import io.nomadtree.protocol.NodeUpdate;
+import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.server.download.TokenSigner;
+import io.nomadtree.server.proto.CursorState;
+import io.nomadtree.server.sync.NodeService;
 import java.math.BigInteger;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The checker compares each download with the tree, here after the cursor's anchors went stale. */
@@ -75,6 +85,39 @@ class AnchorScriptTest extends ScriptedTestBase {
     sync(rep);
 
     assertThat(findId("/west/moved")).isNull();
+  }
+
+  /** Such a cursor has the subscriptions in place of anchors. */
+  @Test
+  void sendsOnlyChangesAfterCursorOfEarlierRelease() {
+    Subscription subscription = Subscription.newBuilder().setPath("/west/acme").build();
+    CursorState cursor =
+        CursorState.newBuilder()
+            .setEpoch(1)
+            .setWatermark(rep.getDevice().getWatermark())
+            .addScope(subscription)
+            .build();
+    commit(office, tx -> tx.set(acme, "phone", "2"));
+    TokenSigner signer = cluster.findNode(cluster.getUrls().getFirst()).getReadServices().signer();
+    SyncRequest request =
+        SyncRequest.newBuilder()
+            .setProtocolVersion(Limits.PROTOCOL_VERSION)
+            .setHomeKey(1)
+            .addSubscriptions(subscription)
+            .setCursor(signer.sign(TokenSigner.Purpose.CURSOR, cursor))
+            .build();
+    Changes.Builder changes = Changes.newBuilder();
+    NodeService.FrameSink sink =
+        frame -> {
+          if (frame.hasChunk()) {
+            changes.mergeFrom(Chunks.decode(frame.getChunk()));
+          }
+          return CompletableFuture.completedFuture(null);
+        };
+    cluster.call((node, operator) -> node.sync(operator, SimulatedLink.toInput(request), sink));
+
+    assertThat(changes.getNodesCount() + changes.getRemovedCount()).isZero();
+    assertThat(changes.getUpdatesList()).map(NodeUpdate::getId).containsExactly(acme.toBytes());
   }
 
   private NodeId resolveOnRep(String path) {
