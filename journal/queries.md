@@ -34,6 +34,8 @@ these products, which is the size that the log reached anyway at its first compa
 Queries meet their goal in both SDKs. Chromium's start-up meets it in eight of ten runs. Java's **misses** it in a new JVM: 0.5 to 0.6 s
 pass before the store is open, in the loading of classes and of SQLite, whatever the store holds.
 
+On 8 cores at a load average of 17 to 20, Chromium's queries took up to 8 ms and its start-up 524 to 737 ms. Java's took up to 22 ms, and 753 to 835 ms.
+
 A word index was not built. It would not find text inside a word, and a scan of one string of 4 MB is already at the speed of memory.
 
 ## Keeping it right
