@@ -45,3 +45,22 @@ every node has a stream. The part that runs without streams is 0.03%.
 |---|---|---|---|---|
 | 1 append at a time | 550–910 | 1.0–1.4 ms | 2–6 ms | 1.8–1.9 ms |
 | 64 appends at a time | 12,600–22,400 | 2.3–3.8 ms | 11–16 ms | 0.23–0.27 ms |
+
+## TypeScript SDK
+
+Before store format 2. Milliseconds, best and worst of three runs of `npm run bench` in `web/`, with a three-node cluster on
+loopback. The machine has 32 AMD EPYC cores, which other work kept at a load average of about 43.
+
+| Measure | Node.js 20 | Chromium |
+|---|---|---|
+| A bare durable write of 1 kB: p50 | 0.7–1.6 | 2.7–4.4 |
+| A durable order of 12 operations: p50 | 1.9–3.4 | 6.1–7.9 |
+| The same: p99 | 6.2–11 | 19–28 |
+| The same beside 500,000 nodes: p50 | 3.0–4.0 | 10–11 |
+| A first sync of 1,000 nodes | 64–858 | 95–274 |
+| A first sync of 500,000 nodes | 2,610–7,130 | 2,900–3,780 |
+| Opening a store of 1,000 nodes | 15–33 | 20–23 |
+| The same with 2,000 pending orders | 453–638 | 480–510 |
+| Opening a store of 500,000 nodes | 1,910–2,150 | 1,980–2,500 |
+
+The worst first syncs in Node.js are the server's first downloads of each tree.
