@@ -64,3 +64,7 @@ loopback. The machine has 32 AMD EPYC cores, which other work kept at a load ave
 | Opening a store of 500,000 nodes | 1,910–2,150 | 1,980–2,500 |
 
 The worst first syncs in Node.js are the server's first downloads of each tree.
+
+With format 2 and decompressed chunks, on 8 cores at a load average of about 20, in Node.js and in Chromium: an order's p50 was 1.8–4.8 and
+7.8–11 ms, a first sync of 500,000 nodes took 5,120–11,600 and 3,500–5,210 ms, and opening that store 2,050–2,190 and 1,440–2,300 ms.
+The machines differ, so this does not show whether writing the chunks decompressed slows a first sync.
