@@ -24,7 +24,12 @@ final class NativeLibraryIT {
   private static final long PAGE_BYTES = 16 << 10;
 
   @ParameterizedTest
-  @CsvSource({"armeabi-v7a, 40, false", "arm64-v8a, 183, true", "x86, 3, false", "x86_64, 62, true"})
+  @CsvSource({
+    "armeabi-v7a, 40, false",
+    "arm64-v8a, 183, true",
+    "x86, 3, false",
+    "x86_64, 62, true"
+  })
   void hasBothLibrariesForEachAbi(String abi, short machine, boolean is64Bit) throws IOException {
     try (InputStream sqlite = getClass().getResourceAsStream("/lib/" + abi + "/libsqlitejdbc.so");
         ZipFile zstdArchive = new ZipFile(System.getProperty("zstdArchive"))) {

@@ -1,7 +1,5 @@
 package io.nomadtree.client.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -10,7 +8,6 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Value;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

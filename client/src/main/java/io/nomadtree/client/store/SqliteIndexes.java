@@ -20,7 +20,10 @@ final class SqliteIndexes {
 
   private static final int MAX_INDEX_COUNT = 16;
 
-  /** Above it, even an unchanged snapshot is written again. Loading an index reads each changed child. */
+  /**
+   * Above it, even an unchanged snapshot is written again. Loading an index reads each changed
+   * child.
+   */
   private static final int MAX_CHANGE_COUNT = 500;
 
   private record Definition(NodeId parent, List<String> fields) {
