@@ -53,6 +53,10 @@ each run committed the same 106,259 transactions. The rows are in the order of t
 | The same | Off | 47.2 | 129 | | |
 | The answer holds the changed prices, and a node runs one load at a time | On | 44.4 | 127 | 2.2% | 0.7% |
 | The same | Off | 45.1 | 117 | | |
+| The same | On | 38.2 | 150 | 2.1% | 0.6% |
+| The same | Off | 43.9 | 107 | | |
+| The same | On | 46.8 | 101 | 2.2% | 0.7% |
+| The same | Off | 39.9 | 136 | | |
 
 The first version missed the target: after a repricing, all uploads in flight read the same pages. The two fixes were not measured apart. With them the difference is below the
-noise of these runs. This is one pair for each version, on a server that is not fully compiled, so it does not prove the 5% for a warm one.
+noise of these runs. The medians are 44.4 and 43.9 s, but single runs differ by a fifth, and the server is not fully compiled. So only the profile supports the 5% for a warm one.
