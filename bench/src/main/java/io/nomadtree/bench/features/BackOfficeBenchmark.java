@@ -91,6 +91,9 @@ final class BackOfficeBenchmark {
       measureOrders(device);
       measureInbox(device);
     }
+    report.measure(
+        "JSON: delete the subtree",
+        () -> api.commit(Stream.of("{'op':'delete','node':'%s'}".formatted(path))));
   }
 
   private void measureOrders(Device device) throws Exception {

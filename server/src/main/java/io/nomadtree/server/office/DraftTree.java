@@ -170,12 +170,14 @@ final class DraftTree implements Observations.View {
 
   @Override
   public List<NodeId> listChildren(NodeId node) {
-    return Stream.concat(
-            createdNodes.contains(node) ? Stream.empty() : snapshot.listChildren(node).stream(),
-            attachedChildren.getOrDefault(node, Set.of()).stream())
-        .distinct()
-        .filter(child -> !endings.containsKey(child) && getParent(child).equals(node))
-        .toList();
+    List<NodeId> stored = createdNodes.contains(node) ? List.of() : snapshot.listChildren(node);
+    Set<NodeId> attached = attachedChildren.getOrDefault(node, Set.of());
+    return stored.isEmpty() && attached.isEmpty()
+        ? List.of()
+        : Stream.concat(stored.stream(), attached.stream())
+            .distinct()
+            .filter(child -> !endings.containsKey(child) && getParent(child).equals(node))
+            .toList();
   }
 
   @Override

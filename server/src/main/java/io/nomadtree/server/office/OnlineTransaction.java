@@ -36,6 +36,13 @@ import java.util.function.Predicate;
  */
 final class OnlineTransaction {
   private static final int REQUEST_HASH_BYTES = 16;
+
+  /**
+   * Of a larger subtree, a delete or merge observes only this part, and the history decides. The
+   * whole hash would only spare a retry its consent, and takes a read of every node.
+   */
+  private static final int MAX_OBSERVED_NODE_COUNT = 10_000;
+
   private static final List<String> NODE_KEYS = List.of("node", "parent", "target", "into", "ref");
 
   private final ClusterAccess cluster;
@@ -90,7 +97,8 @@ final class OnlineTransaction {
 
   private Transaction translateRequest() {
     Metadata metadata = OperationParser.parseMetadata(request);
-    SnapshotTree snapshot = new SnapshotTree(cluster, cluster.getTimestamp(request, "base"));
+    SnapshotTree snapshot =
+        new SnapshotTree(cluster, cluster.getTimestamp(request, "base"), MAX_OBSERVED_NODE_COUNT);
     prefetchNodes(snapshot);
     ServerDraft draft = new ServerDraft(cluster, id, new DraftTree(snapshot));
     new OperationParser(draft, new HashMap<>()).appendOperations(operations);

@@ -39,6 +39,7 @@ final class SnapshotTree {
 
   private final ClusterAccess cluster;
   private final long timestamp;
+  private final int maxSubtreeNodeCount;
   private final Map<Slot, Optional<NodeId>> holders = new HashMap<>();
   private final Map<NodeId, Slot> slots = new HashMap<>();
 
@@ -56,6 +57,12 @@ final class SnapshotTree {
   private long byteCount;
 
   SnapshotTree(ClusterAccess cluster, long timestamp) {
+    this(cluster, timestamp, MAX_SUBTREE_NODE_COUNT);
+  }
+
+  /** {@link #prefetchSubtree} stops after the page that reaches {@code maxSubtreeNodeCount}. */
+  SnapshotTree(ClusterAccess cluster, long timestamp, int maxSubtreeNodeCount) {
+    this.maxSubtreeNodeCount = maxSubtreeNodeCount;
     this.cluster = cluster;
     this.timestamp = timestamp;
   }
@@ -122,11 +129,13 @@ final class SnapshotTree {
     }
     List<NodeId> listed = children.getOrDefault(node, List.of());
     listedNames =
-        listed.stream()
-            .flatMap(child -> Optional.ofNullable(slots.get(child)).stream())
-            .map(Slot::name)
-            .filter(name -> !name.isEmpty())
-            .collect(Collectors.toSet());
+        listed.isEmpty()
+            ? Set.of()
+            : listed.stream()
+                .flatMap(child -> Optional.ofNullable(slots.get(child)).stream())
+                .map(Slot::name)
+                .filter(name -> !name.isEmpty())
+                .collect(Collectors.toSet());
     return listed;
   }
 
@@ -214,8 +223,7 @@ final class SnapshotTree {
       }
       cluster.reserveReplyMemory(byteCount, 0);
       read.setPageToken(page.getNextPageToken());
-      isCut =
-          isRecursive && (listings.size() >= MAX_SUBTREE_NODE_COUNT || byteCount >= maxByteCount);
+      isCut = isRecursive && (listings.size() >= maxSubtreeNodeCount || byteCount >= maxByteCount);
     } while (!read.getPageToken().isEmpty() && !isCut);
     listings.forEach(children::putIfAbsent);
   }

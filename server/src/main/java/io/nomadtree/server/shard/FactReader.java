@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.ChangeFilter;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.EdgeReader;
 import io.nomadtree.server.tree.FieldVersion;
@@ -46,6 +47,7 @@ final class FactReader {
   private static final int ESTIMATED_BYTES_PER_HISTORY = 100;
 
   private final TreeReader reader;
+  private final ChangeFilter changes;
   private final FactSet.Builder facts = FactSet.newBuilder();
   private final PackedWriter answers = new PackedWriter();
 
@@ -59,15 +61,18 @@ final class FactReader {
   /** A direct-mapped cache of answered nodes. A parent that has left it is answered again. */
   private final @Nullable NodeId[] recentNodes = new NodeId[RECENT_NODE_COUNT];
 
-  private FactReader(TreeReader reader, @Nullable KeyRange parentRange) {
+  private FactReader(TreeReader reader, ChangeFilter changes, @Nullable KeyRange parentRange) {
     this.reader = reader;
+    this.changes = changes;
     this.parentRange = parentRange;
   }
 
   /** {@code parentRange} is the shard's, or null to answer without parents in other partitions. */
   static FactSet read(ShardState state, FactQuery query, @Nullable KeyRange parentRange) {
     try (TreeReader reader = state.getTree().openReader()) {
-      FactSet.Builder facts = new FactReader(reader, parentRange).readTreeFacts(query);
+      FactSet.Builder facts =
+          new FactReader(reader, state.getTree().getChangeFilter(), parentRange)
+              .readTreeFacts(query);
       TransactionStore transactions = new TransactionStore(state.getStore());
       for (TransactionId id : query.getTransactionsList()) {
         facts.addTransactions(readTransaction(transactions, id));
@@ -176,10 +181,12 @@ final class FactReader {
     NodeId root = NodeId.of(query.getNode());
     SubtreeFact.Builder subtree = SubtreeFact.newBuilder();
     Deque<Visit> stack = new ArrayDeque<>();
-    if (reader.getLiveHeader(root, NodeHistory.LATEST) != null) {
-      stack.push(visitSubtreeNode(root, query.getSince(), subtree));
-    } else { // The chunk can reopen it before it deletes it.
+    if (reader.getLiveHeader(root, NodeHistory.LATEST) == null) {
+      // The chunk can reopen it before it deletes it.
       subtree.addAllReferences(reader.readReferences(root, query.getSince()));
+    } else if (changes.getWriteBound(root.placementKey()) > query.getSince()
+        || changes.mayHaveLinks(root.placementKey())) {
+      stack.push(visitSubtreeNode(root, query.getSince(), subtree));
     }
     while (!stack.isEmpty()) {
       if (answers.getSize()

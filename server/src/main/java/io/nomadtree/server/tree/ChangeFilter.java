@@ -13,9 +13,14 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class ChangeFilter {
   private static final int SLOT_BITS = 18;
   private static final int LINK_BITS = 22;
+  private static final int HIDDEN_WRITE_BITS = 14;
 
   private final long initialTimestamp;
   private final AtomicLongArray lastChanges;
+
+  /** For the records that hold only references or forwardings, which are no changes. */
+  private final AtomicLongArray lastHiddenWrites;
+
   private final AtomicLongArray linkBits;
   private final int sizeShift;
 
@@ -29,6 +34,7 @@ public final class ChangeFilter {
     this.initialTimestamp = initialTimestamp;
     this.sizeShift = sizeShift;
     lastChanges = new AtomicLongArray(1 << (SLOT_BITS - sizeShift));
+    lastHiddenWrites = new AtomicLongArray(1 << (HIDDEN_WRITE_BITS - sizeShift));
     linkBits = new AtomicLongArray((1 << (LINK_BITS - sizeShift)) / Long.SIZE);
     try (RangeCursor cursor = new RangeCursor(store)) {
       TreeKeys.forEachPartition(cursor, TreeKeys.createLinkPrefix().build(), this::addLink);
@@ -40,6 +46,12 @@ public final class ChangeFilter {
     return Math.max(initialTimestamp, lastChanges.get(getSlot(placementKey)));
   }
 
+  /** As {@link #getChangeBound}, but it also counts the writes that no device sees. */
+  public long getWriteBound(long placementKey) {
+    return Math.max(
+        getChangeBound(placementKey), lastHiddenWrites.get(hash(placementKey, HIDDEN_WRITE_BITS)));
+  }
+
   public boolean mayHaveLinks(long placementKey) {
     int index = hash(placementKey, LINK_BITS);
     return (linkBits.get(index / Long.SIZE) & (1L << (index % Long.SIZE))) != 0;
@@ -47,6 +59,10 @@ public final class ChangeFilter {
 
   void addChange(long placementKey, long timestamp) {
     lastChanges.accumulateAndGet(getSlot(placementKey), timestamp, Math::max);
+  }
+
+  void addHiddenWrite(long placementKey, long timestamp) {
+    lastHiddenWrites.accumulateAndGet(hash(placementKey, HIDDEN_WRITE_BITS), timestamp, Math::max);
   }
 
   void addLink(long placementKey) {

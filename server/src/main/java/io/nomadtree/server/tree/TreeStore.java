@@ -98,6 +98,8 @@ public final class TreeStore {
           .add(record);
     }
     hotState.apply(logRecords, indexedRecords, batchNumber);
+    addHiddenWrites(logRecords);
+    addHiddenWrites(indexedRecords);
     logRecords.forEach(record -> putRecord(record, batchNumber, batch));
     if (!indexedRecords.isEmpty()) {
       putIndexedRecords(indexedRecords, batchNumber, batch);
@@ -204,6 +206,14 @@ public final class TreeStore {
     }
     indexedPartitions.add(placementKey, batchNumber, batch);
     hotState.removeLog(placementKey, batchNumber);
+  }
+
+  private void addHiddenWrites(List<EncodedWrite> records) {
+    for (EncodedWrite record : records) {
+      if (!record.changesTree()) {
+        changeFilter.addHiddenWrite(record.getPlacementKey(), record.getTimestamp());
+      }
+    }
   }
 
   private void putIndexedRecords(List<EncodedWrite> records, long batchNumber, WriteBatch batch) {
