@@ -67,7 +67,7 @@ final class Evaluator {
     this.upload = upload;
     this.facts = facts;
     needs = new Needs(facts, 0);
-    Set<Long> nonces = HashSet.newHashSet(chunk.size());
+    NonceSet nonces = new NonceSet(chunk.size());
     for (QueuedTransaction queued : chunk) {
       nonces.add(queued.getEnvelope().getId().getNonce());
     }
@@ -80,11 +80,11 @@ final class Evaluator {
       if (!node.isEnsured()
           && history != null
           && !history.isEmpty()
-          && nonces.remove(node.group())) {
+          && nonces.contains(node.group())) {
         takenNonces.add(node.group());
       }
     }
-    tree = new WorkingTree(facts, needs, nonces);
+    tree = new WorkingTree(facts, needs, nonce -> nonces.contains(nonce) && !isTaken(nonce));
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
@@ -106,6 +106,10 @@ final class Evaluator {
         new RuleFacts(tree, chain, authorizer, needs, upload.sources(), timestamp),
         tree,
         chain);
+  }
+
+  private boolean isTaken(long nonce) {
+    return !takenNonces.isEmpty() && takenNonces.contains(nonce);
   }
 
   /** Returns the locks that the evaluation used and the facts that it lacked. */
@@ -185,7 +189,7 @@ final class Evaluator {
 
   private @Nullable Failure evaluateOperations(QueuedTransaction queued, Writer transactionWriter) {
     Transaction transaction = queued.getEnvelope();
-    if (takenNonces.contains(transactionWriter.nonce())) {
+    if (isTaken(transactionWriter.nonce())) {
       return Failure.createInvalid(
           ErrorCode.MALFORMED,
           "the nonce of transaction "

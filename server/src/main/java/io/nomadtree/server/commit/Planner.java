@@ -12,7 +12,6 @@ import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -23,15 +22,12 @@ import java.util.Set;
 final class Planner {
   private final Facts facts;
   private final Needs needs;
-  private final Set<Long> nonces;
-
-  /** That of the current transaction, which is in {@link #nonces}. */
-  private long nonce;
+  private final NonceSet nonces;
 
   private Planner(List<QueuedTransaction> chunk, Facts facts) {
     this.facts = facts;
     needs = new Needs(facts, QueuedTransaction.countOperations(chunk));
-    nonces = HashSet.newHashSet(chunk.size());
+    nonces = new NonceSet(chunk.size());
   }
 
   /** Returns the shards that the first round of {@code transaction} alone would ask. */
@@ -44,8 +40,7 @@ final class Planner {
   static Needs plan(List<QueuedTransaction> chunk, Facts facts) {
     Planner planner = new Planner(chunk, facts);
     for (QueuedTransaction queued : chunk) {
-      planner.nonce = queued.getEnvelope().getId().getNonce();
-      planner.nonces.add(planner.nonce);
+      planner.nonces.add(queued.getEnvelope().getId().getNonce());
       for (DecodedOperation operation : queued.operations()) {
         switch (operation) {
           case DecodedOperation.Insertion insertion -> planner.planInsertion(insertion);
@@ -165,6 +160,6 @@ final class Planner {
   }
 
   private boolean isNew(NodeId node) {
-    return !node.isEnsured() && (node.group() == nonce || nonces.contains(node.group()));
+    return !node.isEnsured() && nonces.contains(node.group());
   }
 }

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   private final Facts facts;
   private final Needs needs;
-  private final Set<Long> chunkNonces;
+  private final LongPredicate isChunkNonce;
   private final Map<Cell, Slot> slots = new HashMap<>();
 
   private final OverlayIndex overlay = new OverlayIndex(this);
@@ -64,10 +65,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private int initializedNodeCount;
 
   /** Discards the overlay of an earlier evaluation, which the entries of {@code facts} hold. */
-  WorkingTree(Facts facts, Needs needs, Set<Long> chunkNonces) {
+  WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce) {
     this.facts = facts;
     this.needs = needs;
-    this.chunkNonces = chunkNonces;
+    this.isChunkNonce = isChunkNonce;
     initializeNodes();
     for (int i = 0; i < facts.fields.size(); i++) {
       facts.fields.get(i).written = null;
@@ -135,11 +136,11 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     for (; initializedNodeCount < facts.nodes.size(); initializedNodeCount++) {
       NodeState state = facts.nodes.get(initializedNodeCount);
       NodeHistory history = state.node.isRoot() ? NodeHistory.ROOT : state.stored;
-      // The evaluator has removed the nonces that stored nodes have.
+      // The evaluator excludes the nonces that stored nodes have.
       state.hasChunkNonce =
           (history == null || history.isEmpty())
               && !state.node.isEnsured()
-              && chunkNonces.contains(state.node.group());
+              && isChunkNonce.test(state.node.group());
       state.history = state.hasChunkNonce ? NodeHistory.EMPTY : history;
       state.initialFields = null;
     }

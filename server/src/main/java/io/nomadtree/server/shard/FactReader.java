@@ -116,7 +116,7 @@ final class FactReader {
 
   private NodeHistory readHistory(NodeId node) {
     NodeHistory history = reader.getHistory(node);
-    PackedHistories.write(answers, node, history);
+    PackedHistories.write(answers, history);
     recentNodes[node.hashCode() & (RECENT_NODE_COUNT - 1)] = node;
     for (int i = 0; i < history.headers().size(); i++) {
       collectAncestry(Ancestry.getLocalParent(node, history.headers().get(i)));

@@ -24,13 +24,13 @@ public final class PackedHistories {
     histories.forEach(
         (node, history) -> {
           output.writeNode(node);
-          write(output, node, history);
+          write(output, history);
         });
     return output.build();
   }
 
-  /** Writes the history without the ID of its {@code node}. */
-  static void write(PackedWriter output, NodeId node, NodeHistory history) {
+  /** Writes the history without the ID of its node. */
+  static void write(PackedWriter output, NodeHistory history) {
     List<Header> headers = history.headers();
     output.writeInt(headers.size());
     for (int i = 0; i < headers.size(); i++) {
@@ -45,14 +45,13 @@ public final class PackedHistories {
         output.writeBoolean(header.isCombined());
       }
     }
-    if (node.isEnsured()) {
-      output.writeInt(history.forwardings().size());
-      for (Header forwarding : history.forwardings()) {
-        output.writeWriter(forwarding.writer());
-        output.writeNode(forwarding.parent());
-        output.writeUniqueText(forwarding.name());
-        output.writeNode(Objects.requireNonNull(forwarding.mergedInto()));
-      }
+    output.writeInt(history.forwardings().size());
+    for (int i = 0; i < history.forwardings().size(); i++) {
+      Header forwarding = history.forwardings().get(i);
+      output.writeWriter(forwarding.writer());
+      output.writeNode(forwarding.parent());
+      output.writeUniqueText(forwarding.name());
+      output.writeNode(Objects.requireNonNull(forwarding.mergedInto()));
     }
   }
 
@@ -82,8 +81,7 @@ public final class PackedHistories {
       boolean isCombined = into != null && input.readBoolean();
       headers[i] = new Header(writer, creator, parent, name, endedRoot, into, isCombined);
     }
-    return new NodeHistory(
-        List.of(headers), node.isEnsured() ? readForwardings(input, node) : List.of());
+    return new NodeHistory(List.of(headers), readForwardings(input, node));
   }
 
   private static List<Header> readForwardings(PackedReader input, NodeId node) {

@@ -135,6 +135,20 @@ class SyncMessageScriptTest {
   }
 
   @Test
+  void authorizesWorkInNearPartitionWithoutAskingItsShardAgain() {
+    populate(12);
+    commit(office, tx -> insert(tx, warehouse, "shelf", WAREHOUSE_INDEX));
+    fleet.drain(List.of(rep));
+    rep.getDevice().transact(tx -> tx.add(tx.resolve("/stock/north/shelf"), "stock", 1));
+
+    assertThat(recordSync("near partition"))
+        .filteredOn(call -> call.getShardId() == getShardId(WAREHOUSE_INDEX))
+        .map(call -> call.getRequest().getKindCase())
+        .containsOnlyOnce(KindCase.PREPARE)
+        .doesNotContain(KindCase.HEADERS);
+  }
+
+  @Test
   void sendsScansBeforeParticipantHasApplied() {
     populate(12);
     fleet.drain(List.of(rep));
