@@ -18,6 +18,7 @@ import io.nomadtree.server.rpc.Futures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -44,6 +45,24 @@ class OnlineTransactionTest extends OfficeTestBase {
     assertThat(order.requiredAt("/fields/note").textValue()).isEqualTo("<é>");
     assertThat(order.requiredAt("/fields/account/pinnedTimestamp").textValue())
         .isBetween(start, verdict.get("commitTimestamp").textValue());
+  }
+
+  @Test
+  void deletesSubtreePastTheObservedPartOnlyIfItIsUnchanged() {
+    String insert = "{'op':'insert','parent':'~/west/acme'}";
+    String before = west.commit(Collections.nCopies(10_500, insert).toArray(String[]::new));
+    west.commit("{'op':'insert','parent':'~/west/acme','name':'zzz'}");
+    String delete = "{'op':'delete','node':'~/west/acme'}";
+
+    JsonNode stale =
+        west.post(
+            "/v1/transact",
+            "{'idempotencyKey':'~k','base':'%s','operations':[%s]}",
+            before,
+            delete);
+
+    assertThat(stale.get("status").textValue()).isEqualTo("refused");
+    west.commit(delete);
   }
 
   @Test

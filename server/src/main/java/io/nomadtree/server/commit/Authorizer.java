@@ -47,6 +47,10 @@ final class Authorizer implements AccessCheck {
 
   private long base = -1;
   private int structureVersion;
+
+  /** Whether a position that was used for a base can be another than the node's current one. */
+  private boolean canPathsDiffer;
+
   private boolean usedRecordedGrants;
   private boolean isLimitedToOwnWrites;
 
@@ -124,12 +128,14 @@ final class Authorizer implements AccessCheck {
       return true;
     }
     clearStaleMemos();
-    if ((currentAtBase != null && currentAtBase.allows(node, childName, right))
-        || isAllowedByWithdrawnGrant(node, childName, right)) {
-      usedRecordedGrants |= !approximateCurrent.allows(node, childName, right);
-      return true;
+    boolean isTokenGrant = currentAtBase != null && currentAtBase.allows(node, childName, right);
+    if (!isTokenGrant && !isAllowedByWithdrawnGrant(node, childName, right)) {
+      return false;
     }
-    return false;
+    if (!isTokenGrant || canPathsDiffer) {
+      usedRecordedGrants |= !approximateCurrent.allows(node, childName, right);
+    }
+    return true;
   }
 
   private boolean isAllowedAsOwnPendingNode(NodeId node, Grants.Right right) {
@@ -219,6 +225,7 @@ final class Authorizer implements AccessCheck {
   private void clearStaleMemos() {
     if (structureVersion != tree.getStructureVersion()) {
       structureVersion = tree.getStructureVersion();
+      canPathsDiffer = true;
       lockedCurrent.clearMemo();
       approximateCurrent.clearMemo();
     }
@@ -234,6 +241,7 @@ final class Authorizer implements AccessCheck {
     if (node.isEnsured() || history.isEmpty()) {
       return getLastPosition(node, history);
     }
+    canPathsDiffer |= history.headers().size() > 1;
     Header header = history.getAt(base);
     if (header != null) {
       return new Position(header.parent(), header.name());
@@ -243,7 +251,9 @@ final class Authorizer implements AccessCheck {
     if (link == null) {
       return getPositionAfterOwnMove(node);
     }
-    return new Position(getRequestedParent(link, creation), creation.name());
+    NodeId parent = getRequestedParent(link, creation);
+    canPathsDiffer |= !parent.equals(creation.parent());
+    return new Position(parent, creation.name());
   }
 
   /** With an inherited base, the author can have moved a node that another one created since. */

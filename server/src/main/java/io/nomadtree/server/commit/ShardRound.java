@@ -22,12 +22,14 @@ import java.util.List;
 
 /** One shard's part of a round: it encodes the locks and queries, and decodes the answers. */
 final class ShardRound {
+  private static final int INITIAL_BYTES = 1024;
+
   /** For the queries that are no {@link Query}. */
   final FactQuery.Builder query = FactQuery.newBuilder();
 
   private final Facts facts;
-  private final PackedWriter locks = new PackedWriter();
-  private final PackedWriter encodedItems = new PackedWriter();
+  private final PackedWriter locks = new PackedWriter(INITIAL_BYTES);
+  private final PackedWriter encodedItems = new PackedWriter(INITIAL_BYTES);
   private final List<Query> items = new ArrayList<>(32);
 
   ShardRound(Facts facts) {

@@ -44,15 +44,15 @@ final class FactReader {
   /** Bounds what the subtrees of one query add to the answer, which has to fit in one message. */
   private static final int MAX_SUBTREE_BYTES = 32 << 20;
 
-  private static final int ESTIMATED_BYTES_PER_HISTORY = 100;
+  private static final int ANSWER_BYTES_PER_QUERY_BYTE = 5;
 
   private final TreeReader reader;
   private final ChangeFilter changes;
   private final FactSet.Builder facts = FactSet.newBuilder();
-  private final PackedWriter answers = new PackedWriter();
+  private final PackedWriter answers;
 
   /** The fields and nodes that no item asks for. */
-  private final PackedWriter fields = new PackedWriter();
+  private final PackedWriter fields = new PackedWriter(0);
 
   private final Map<NodeId, NodeHistory> histories = new LinkedHashMap<>();
   private final Map<NodeId, NodeHistory> parents = new LinkedHashMap<>();
@@ -61,7 +61,9 @@ final class FactReader {
   /** A direct-mapped cache of answered nodes. A parent that has left it is answered again. */
   private final @Nullable NodeId[] recentNodes = new NodeId[RECENT_NODE_COUNT];
 
-  private FactReader(TreeReader reader, ChangeFilter changes, @Nullable KeyRange parentRange) {
+  private FactReader(
+      TreeReader reader, ChangeFilter changes, FactQuery query, @Nullable KeyRange parentRange) {
+    answers = new PackedWriter(ANSWER_BYTES_PER_QUERY_BYTE * query.getItems().size());
     this.reader = reader;
     this.changes = changes;
     this.parentRange = parentRange;
@@ -71,7 +73,7 @@ final class FactReader {
   static FactSet read(ShardState state, FactQuery query, @Nullable KeyRange parentRange) {
     try (TreeReader reader = state.getTree().openReader()) {
       FactSet.Builder facts =
-          new FactReader(reader, state.getTree().getChangeFilter(), parentRange)
+          new FactReader(reader, state.getTree().getChangeFilter(), query, parentRange)
               .readTreeFacts(query);
       TransactionStore transactions = new TransactionStore(state.getStore());
       for (TransactionId id : query.getTransactionsList()) {
@@ -191,7 +193,7 @@ final class FactReader {
     while (!stack.isEmpty()) {
       if (answers.getSize()
               + fields.getSize()
-              + (long) histories.size() * ESTIMATED_BYTES_PER_HISTORY
+              + (long) histories.size() * PackedHistories.ESTIMATED_BYTES
           > MAX_SUBTREE_BYTES) {
         subtree.clear().setIsTruncated(true);
         break;

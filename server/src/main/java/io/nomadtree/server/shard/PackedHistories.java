@@ -14,13 +14,16 @@ import java.util.function.BiConsumer;
 
 /** The encoding of node histories between shards. */
 public final class PackedHistories {
+  /** Of a history with one header, and its node. */
+  static final int ESTIMATED_BYTES = 100;
+
   private PackedHistories() {}
 
   public static ByteString encode(Map<NodeId, NodeHistory> histories) {
     if (histories.isEmpty()) {
       return ByteString.EMPTY;
     }
-    PackedWriter output = new PackedWriter();
+    PackedWriter output = new PackedWriter(ESTIMATED_BYTES * histories.size());
     histories.forEach(
         (node, history) -> {
           output.writeNode(node);

@@ -27,11 +27,15 @@ public final class PackedWriter {
 
   private final int[] recentTextIndexes = new int[RECENT_TEXT_COUNT];
   private int textCount;
-  private byte[] buffer = new byte[512];
+  private byte[] buffer;
   private int position;
   private long previousPlacementKey;
   private long previousGroup;
   private long previousTimestamp = Writer.NONE.timestamp();
+
+  public PackedWriter(int initialBytes) {
+    buffer = new byte[initialBytes];
+  }
 
   int getSize() {
     return position;

@@ -15,7 +15,7 @@ class PackedLocksTest {
 
   @Test
   void decodesMoreNamesThanWriterRemembers() {
-    PackedWriter output = new PackedWriter();
+    PackedWriter output = new PackedWriter(0);
     List<LockKey> expected = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
       expected.add(LockKey.ofField(new Cell(new NodeId(1, 2, i), "field-" + i % 100)));
