@@ -218,6 +218,10 @@ final class Authorizer implements AccessCheck {
    */
   private @Nullable Position getPositionAt(NodeId node, long timestamp) {
     NodeHistory cached = findCachedHistory(node, timestamp);
+    if (cached == null) {
+      // The same round refreshes the cache without waiting, so that later refusals need no lock.
+      needs.ancestors.putIfAbsent(node, 0L);
+    }
     Header header = (cached != null ? cached : tree.getHistory(node)).getAt(timestamp);
     return header == null ? null : new Position(header.parent(), header.name());
   }

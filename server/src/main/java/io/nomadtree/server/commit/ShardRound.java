@@ -102,7 +102,8 @@ final class ShardRound {
     PackedHistories.decode(
         answers.getParents(),
         (node, history) ->
-            facts.ancestors.put(node, new AncestorCache.Entry(history, query.getParentsThrough())));
+            facts.ancestors.put(
+                node, new AncestorCache.Entry(history, answers.getParentsThrough())));
     if (!answers.getFields().isEmpty()) {
       readOtherFields(new PackedReader(answers.getFields()), answers.getBatchNumber());
     }

@@ -70,7 +70,7 @@ final class FactReader {
   }
 
   /** {@code parentRange} is the shard's, or null to answer without parents in other partitions. */
-  static FactSet read(ShardState state, FactQuery query, @Nullable KeyRange parentRange) {
+  static FactSet.Builder read(ShardState state, FactQuery query, @Nullable KeyRange parentRange) {
     try (TreeReader reader = state.getTree().openReader()) {
       FactSet.Builder facts =
           new FactReader(reader, state.getTree().getChangeFilter(), query, parentRange)
@@ -79,7 +79,7 @@ final class FactReader {
       for (TransactionId id : query.getTransactionsList()) {
         facts.addTransactions(readTransaction(transactions, id));
       }
-      return facts.setHorizon(state.getCounters().getHorizon()).build();
+      return facts.setHorizon(state.getCounters().getHorizon());
     }
   }
 

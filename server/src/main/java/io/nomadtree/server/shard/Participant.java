@@ -101,11 +101,15 @@ public final class Participant {
       logged = leadership.append(ShardEntry.newBuilder().setPrepare(round));
       scheduleResolve();
     }
-    KeyRange parentRange =
-        isFinal(request.getQuery().getParentsThrough()) ? leadership.getRange() : null;
+    long minimumThrough = request.getQuery().getParentsThrough();
+    long finalThrough = minimumThrough == 0 ? -1 : getFinalTimestamp();
+    KeyRange parentRange = finalThrough >= minimumThrough ? leadership.getRange() : null;
     CompletableFuture<FactSet> facts =
         CompletableFuture.supplyAsync(
-            () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange),
+            () ->
+                FactReader.read(leadership.getState(), request.getQuery(), parentRange)
+                    .setParentsThrough(Math.max(0, finalThrough))
+                    .build(),
             leadership.getEnvironment().getCommitPool());
     Futures.onComplete(
         facts.thenCombine(logged, (factSet, _) -> factSet),
@@ -125,20 +129,16 @@ public final class Participant {
   }
 
   /**
-   * Returns whether nothing can commit on this shard at or below a positive {@code timestamp} any
-   * more, so that {@link ReadGate} would admit any read at it without waiting.
+   * Returns a timestamp at or below which nothing can commit on this shard any more, so that {@link
+   * ReadGate} would admit any read at it without waiting. It needs a holder, whose token all later
+   * ones exceed.
    */
-  private boolean isFinal(long timestamp) {
-    if (timestamp == 0 || timestamp > leadership.getState().getCounters().getCeiling()) {
-      return false;
-    }
-    // The asking attempt is a holder too, and all later tokens exceed its own.
+  private long getFinalTimestamp() {
+    long timestamp = leadership.getState().getCounters().getCeiling();
     for (LockHolder holder : lockTable.getHolders()) {
-      if (holder.token <= timestamp) {
-        return false;
-      }
+      timestamp = Math.min(timestamp, holder.token - 1);
     }
-    return true;
+    return timestamp;
   }
 
   /** Applies or aborts an attempt of another shard, and completes once that is durable. */

@@ -149,6 +149,27 @@ class SyncMessageScriptTest {
   }
 
   @Test
+  void refusesInOneRoundOnceAnEarlierRefusalHasRefreshedTheAncestors() {
+    populate(12);
+    commit(office, tx -> insert(tx, warehouse, "shelf", WAREHOUSE_INDEX));
+    fleet.drain(List.of(rep));
+    NodeId shelf = rep.getDevice().read(view -> view.getNode("/stock/north/shelf").id());
+    simulation.runFor(1000);
+    rep.getDevice().transact(tx -> tx.add(shelf, "stock", 1));
+    rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    fleet.awaitSyncs(List.of(rep));
+    commit(office, tx -> tx.set(shelf, "label", "office"));
+    commit(office, tx -> tx.set(shelf, "owner", "office"));
+    rep.getDevice().transact(tx -> tx.set(shelf, "label", "rep"));
+    rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    fleet.awaitSyncs(List.of(rep));
+    TransactionId edit = rep.getDevice().transact(tx -> tx.set(shelf, "owner", "rep")).id();
+
+    assertThat(recordSync("refusal")).filteredOn(call -> call.getRequest().hasPrepare()).hasSize(1);
+    assertThat(rep.getDevice().findVerdict(edit).getConflict().getAuthor()).isEqualTo("office");
+  }
+
+  @Test
   void sendsScansBeforeParticipantHasApplied() {
     populate(12);
     fleet.drain(List.of(rep));
