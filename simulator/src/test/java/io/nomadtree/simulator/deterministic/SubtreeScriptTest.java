@@ -20,6 +20,13 @@ import org.junit.jupiter.api.Test;
 /** The guards of expectChildren and delete against the author's own queue. */
 class SubtreeScriptTest extends ScriptedTestBase {
   @Test
+  void refusesDeleteInPartitionWhoseOnlyNewWriteIsReference() {
+    TransactionId reference =
+        commit(office, tx -> tx.set(bolt, "buyer", NodeReference.live(contact)));
+    assertRefused(queue(tx -> tx.delete(contact)), GuardFailure.UNSEEN_CHANGE, reference);
+  }
+
+  @Test
   void commitsDeleteOfOwnMoveAfterUnseenDeleteOfSibling() {
     NodeId notes = shareEnsured(bolt, "notes");
     commit(office, tx -> tx.delete(notes));
