@@ -14,8 +14,9 @@ import java.util.zip.ZipInputStream;
 
 /**
  * The files under {@code formats/}, each written by the first release of its format version. They
- * are never regenerated. All hold one scenario: orders, moves, a delete, a merge, two refusals of
- * which one is dismissed, the revoked subject "stolen", and two pending transactions of "rep".
+ * are never regenerated. Those up to data directory 3 hold one scenario: orders, moves, a delete, a
+ * merge, two refusals of which one is dismissed, the revoked subject "stolen", and two pending
+ * transactions of "rep".
  */
 final class FormatFixtures {
   private FormatFixtures() {}
