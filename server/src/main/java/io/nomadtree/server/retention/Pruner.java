@@ -28,12 +28,18 @@ public final class Pruner {
   private static final int MAX_STEPS_PER_ENTRY = 2000;
   private static final int MAX_CHUNK_BYTES_PER_ENTRY = 1 << 20;
 
+  /**
+   * A pass visits every partition, so it waits for this fraction of the retained time to expire.
+   */
+  private static final int PASSES_PER_RETAINED_SPAN = 8;
+
   private final Leadership leadership;
   private final ShardState state;
   private long prunedHorizon;
+  private long treeHorizon;
   private boolean isRunning;
 
-  /** Where the pass over the change index continues; null once it has ended. */
+  /** Where the pass over the records continues; null once it has ended. */
   private byte @Nullable [] position;
 
   public Pruner(Leadership leadership) {
@@ -57,12 +63,14 @@ public final class Pruner {
     long horizon = state.getCounters().getHorizon();
     if (!isRunning && horizon > prunedHorizon) {
       isRunning = true;
-      position = new byte[0];
-      continuePass(horizon);
+      long retainedSpan = state.getCounters().getClock() - horizon;
+      boolean visitsTree = horizon - treeHorizon >= retainedSpan / PASSES_PER_RETAINED_SPAN;
+      position = visitsTree ? new byte[0] : null;
+      continuePass(horizon, visitsTree);
     }
   }
 
-  private void continuePass(long horizon) {
+  private void continuePass(long horizon, boolean visitsTree) {
     Futures.onComplete(
         CompletableFuture.supplyAsync(
             () -> collectGarbage(horizon), leadership.getEnvironment().getBulkPool()),
@@ -72,11 +80,12 @@ public final class Pruner {
               > 0) {
             leadership.whenDone(
                 leadership.append(ShardEntry.newBuilder().setWrites(writes)),
-                () -> continuePass(horizon));
+                () -> continuePass(horizon, visitsTree));
           } else if (position != null) {
-            continuePass(horizon);
+            continuePass(horizon, visitsTree);
           } else {
             prunedHorizon = horizon;
+            treeHorizon = visitsTree ? horizon : treeHorizon;
             isRunning = false;
           }
         },

@@ -46,7 +46,7 @@ final class PartitionReader implements AutoCloseable {
   /** The last batch that a result from an indexed partition can have included. */
   private long observedBatch;
 
-  /** Its blocks are read once, so they get no rows. */
+  /** If it is a log, its derived index is cached, so its blocks get no rows. */
   private @Nullable Long traversedPartition;
 
   // The partition that was read last.
@@ -312,7 +312,9 @@ final class PartitionReader implements AutoCloseable {
     if (current != null && !current.mayHaveBlock(firstId)) {
       return Block.createEmpty(firstId);
     }
-    if (traversedPartition != null && traversedPartition == firstId.placementKey()) {
+    if (current != null
+        && traversedPartition != null
+        && traversedPartition == firstId.placementKey()) {
       return Block.read(getIndex(firstId.placementKey()), firstId);
     }
     Cell key = HotState.createBlockKey(firstId);
