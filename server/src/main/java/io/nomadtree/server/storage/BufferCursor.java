@@ -66,6 +66,10 @@ final class BufferCursor {
     return address;
   }
 
+  WriteBuffer getBuffer() {
+    return buffer;
+  }
+
   RecordArena getArena() {
     return arena;
   }

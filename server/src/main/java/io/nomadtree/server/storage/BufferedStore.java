@@ -37,7 +37,7 @@ final class BufferedStore implements KeyValueStore {
   private final Object writeLock = new Object();
 
   private final Object flushLock = new Object();
-  private volatile Version version = new Version(List.of(new WriteBuffer()), new CursorPool());
+  private volatile Version version;
   private volatile @Nullable StorageException flushFailure;
 
   /** The size of the last flushed file over that of its buffer, or a typical value. */
@@ -46,6 +46,7 @@ final class BufferedStore implements KeyValueStore {
   BufferedStore(RocksStore files, WriteBufferBudget budget, KeyFilter.Pool filterPool) {
     this.files = files;
     this.budget = budget;
+    version = new Version(List.of(budget.createBuffer()), new CursorPool());
     try {
       boolean isComplete = files.isEmpty() || files.get(KeyFilter.RESERVED_PREFIX) != null;
       keyFilter =
@@ -69,9 +70,17 @@ final class BufferedStore implements KeyValueStore {
       return null;
     }
     for (WriteBuffer buffer : version.buffers) {
-      int address = buffer.find(key);
-      if (address != RecordArena.NONE) {
-        return buffer.getArena().isDelete(address) ? null : buffer.getArena().copyValue(address);
+      if (!buffer.retain()) {
+        // The files hold this buffer and the earlier ones.
+        break;
+      }
+      try {
+        int address = buffer.find(key);
+        if (address != RecordArena.NONE) {
+          return buffer.getArena().isDelete(address) ? null : buffer.getArena().copyValue(address);
+        }
+      } finally {
+        buffer.release();
       }
     }
     return files.get(key);
@@ -110,20 +119,23 @@ final class BufferedStore implements KeyValueStore {
     while (true) {
       files.checkUsable();
       Version current = version;
-      BufferCursor[] buffers = new BufferCursor[current.buffers.size()];
-      for (int i = 0; i < buffers.length; i++) {
-        WriteBuffer buffer = current.buffers.get(i);
-        buffers[i] = new BufferCursor(buffer, buffer.getLastAddress(), staysWithinPrefix);
+      List<BufferCursor> buffers = new ArrayList<>(2);
+      for (WriteBuffer buffer : current.buffers) {
+        if (buffer.retain()) {
+          buffers.add(new BufferCursor(buffer, buffer.getLastAddress(), staysWithinPrefix));
+        }
       }
       Cursor idle = staysWithinPrefix ? current.idleCursors.take() : null;
       Cursor cursor =
           new MergingCursor(
-              buffers,
+              buffers.toArray(BufferCursor[]::new),
               idle != null ? idle : files.openCursor(staysWithinPrefix),
               staysWithinPrefix ? current.idleCursors::release : Cursor::close,
               staysWithinPrefix);
       // Once the active buffer is frozen, the files can hold later writes than this cursor may see.
-      if (version.getActiveBuffer() == current.getActiveBuffer()) {
+      // An idle cursor lacks the file of a buffer that has been freed.
+      if (version.getActiveBuffer() == current.getActiveBuffer()
+          && buffers.size() == current.buffers.size()) {
         return cursor;
       }
       cursor.close();
@@ -205,7 +217,7 @@ final class BufferedStore implements KeyValueStore {
       if (getActiveBytes() > 0) {
         keyFilter.writeHashes();
         List<WriteBuffer> buffers = new ArrayList<>(version.buffers);
-        buffers.addFirst(new WriteBuffer());
+        buffers.addFirst(budget.createBuffer());
         version = new Version(List.copyOf(buffers), version.idleCursors);
       }
     }
@@ -241,6 +253,7 @@ final class BufferedStore implements KeyValueStore {
           WriteBuffer buffer = version.buffers.getLast();
           compressionRatio = (double) files.ingest(buffer) / buffer.getByteCount();
           removeOldestBuffers(1);
+          buffer.release();
           buffer.getFlushResult().complete(null);
           budget.signalFlush();
         }

@@ -17,7 +17,7 @@ final class MergingCursor implements KeyValueStore.Cursor {
   private final boolean staysWithinPrefix;
   private boolean isClosed;
 
-  /** {@code releaser} receives {@code files} when this cursor is closed. */
+  /** {@code releaser} receives {@code files}, and the buffers are released, when this is closed. */
   MergingCursor(
       BufferCursor[] buffers,
       KeyValueStore.Cursor files,
@@ -62,6 +62,9 @@ final class MergingCursor implements KeyValueStore.Cursor {
     if (!isClosed) {
       isClosed = true;
       releaser.accept(files);
+      for (BufferCursor buffer : buffers) {
+        buffer.getBuffer().release();
+      }
     }
   }
 

@@ -40,10 +40,25 @@ public final class RecordArena {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
   private final byte[][] slabs = new byte[1 << (Integer.SIZE - 1 - OFFSET_BITS)][];
+  private final SlabPool pool;
   private byte[] slab = new byte[0];
   private int slabIndex;
   private int position;
   private long allocatedBytes;
+
+  RecordArena(SlabPool pool) {
+    this.pool = pool;
+  }
+
+  /** Returns the full-size arrays to the pool. No record may be read afterwards. */
+  void release() {
+    for (int i = 1; i <= slabIndex; i++) {
+      if (slabs[i].length == SlabPool.SLAB_BYTES) {
+        pool.release(slabs[i]);
+      }
+    }
+    Arrays.fill(slabs, null);
+  }
 
   long getAllocatedBytes() {
     return allocatedBytes;
@@ -55,7 +70,8 @@ public final class RecordArena {
     int size = HEADER_BYTES + key.length + (value == null ? 0 : value.size());
     if (size > slab.length - position) {
       int slabBytes = 1 << Math.min(FIRST_SLAB_BITS + 2 * slabIndex, OFFSET_BITS);
-      slab = new byte[Math.max(size, slabBytes - ARRAY_HEADER_BYTES)];
+      int length = Math.max(size, slabBytes - ARRAY_HEADER_BYTES);
+      slab = length == SlabPool.SLAB_BYTES ? pool.take() : new byte[length];
       slabs[++slabIndex] = slab;
       position = 0;
       allocatedBytes += slab.length;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,10 @@ final class WriteBuffer {
   /** A longer chain stays sorted between reads. */
   private static final int MAX_SHORT_CHAIN_LENGTH = 32;
 
-  private final RecordArena arena = new RecordArena();
+  private final RecordArena arena;
+
+  /** The store has one until the buffer is flushed, and each reader has one. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** The newest record of each section, followed by that of each hash slot. */
   private final AtomicIntegerArray heads = new AtomicIntegerArray(SECTION_COUNT + (1 << SLOT_BITS));
@@ -41,6 +45,21 @@ final class WriteBuffer {
   private long recordCount;
   private volatile int lastAddress = RecordArena.NONE;
   private volatile long byteCount;
+
+  WriteBuffer(SlabPool pool) {
+    arena = new RecordArena(pool);
+  }
+
+  /** Returns false if the buffer has been flushed and freed. Otherwise {@link #release} follows. */
+  boolean retain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      arena.release();
+    }
+  }
 
   RecordArena getArena() {
     return arena;

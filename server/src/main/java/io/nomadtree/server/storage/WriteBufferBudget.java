@@ -19,6 +19,7 @@ final class WriteBufferBudget implements AutoCloseable {
   private static final long CURSOR_LIFETIME_SECONDS = 5;
 
   private final long maxBytes;
+  private final SlabPool slabs = new SlabPool();
   private final Set<BufferedStore> stores = ConcurrentHashMap.newKeySet();
   private final ExecutorService flushers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("flush-", 1).factory());
@@ -30,10 +31,17 @@ final class WriteBufferBudget implements AutoCloseable {
     this.maxBytes = maxBytes;
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> stores.forEach(BufferedStore::releaseIdleResources),
+            () -> {
+              stores.forEach(BufferedStore::releaseIdleResources);
+              slabs.clearIfIdle();
+            },
             CURSOR_LIFETIME_SECONDS,
             CURSOR_LIFETIME_SECONDS,
             TimeUnit.SECONDS);
+  }
+
+  WriteBuffer createBuffer() {
+    return new WriteBuffer(slabs);
   }
 
   void addStore(BufferedStore store) {

@@ -88,6 +88,24 @@ class BufferedStoreTest {
   }
 
   @Test
+  void cursorKeepsItsBufferWhileLaterOnesReuseTheMemoryOfOthers() {
+    try (var engine = new FileStorageEngine(directory, 256 << 20, _ -> false)) {
+      KeyValueStore store = engine.openStore("state");
+      IntStream.range(0, 3000).forEach(number -> writeNumber(store, number));
+      try (KeyValueStore.Cursor cursor = store.openCursor()) {
+        for (int round = 0; round < 3; round++) {
+          store.flush();
+          IntStream.range(3000, 8000).forEach(number -> writeNumber(store, number));
+          assertThat(readNumber(cursor, 7)).isEqualTo(2999);
+        }
+      }
+      try (KeyValueStore.Cursor cursor = store.openCursor()) {
+        assertThat(readNumber(cursor, 7)).isEqualTo(7999);
+      }
+    }
+  }
+
+  @Test
   void flushedCursorSeesTheWritesBeforeItAndKeepsNoBuffer() {
     try (var engine = new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, _ -> true)) {
       KeyValueStore store = engine.openStore("state");
