@@ -16,35 +16,26 @@ import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Removes a shard's history below the horizon: change records, replaced field versions, and the
- * operations of committed transactions. Headers, tombstones, each field's last version, verdicts
- * and failed transactions stay. The leader finds the garbage and deletes it through the log, in
- * small entries. Confined to the shard's scheduler.
+ * Removes a shard's history below the horizon: the operations of committed transactions, and
+ * through a {@link TreePruner} that of the tree. Headers, tombstones, each field's last version,
+ * verdicts and failed transactions stay. The leader finds the garbage and deletes it through the
+ * log, in small entries. Confined to the shard's scheduler.
  */
 public final class Pruner {
-  private static final int MAX_STEPS_PER_ENTRY = 2000;
   private static final int MAX_CHUNK_BYTES_PER_ENTRY = 1 << 20;
-
-  /**
-   * A pass visits every partition, so it waits for this fraction of the retained time to expire.
-   */
-  private static final int PASSES_PER_RETAINED_SPAN = 8;
 
   private final Leadership leadership;
   private final ShardState state;
+  private final TreePruner treePruner;
   private long prunedHorizon;
-  private long treeHorizon;
   private boolean isRunning;
-
-  /** Where the pass over the records continues; null once it has ended. */
-  private byte @Nullable [] position;
 
   public Pruner(Leadership leadership) {
     this.leadership = leadership;
     state = leadership.getState();
+    treePruner = new TreePruner(leadership);
   }
 
   /** Completes once the horizon is durable. Pruning continues in the background. */
@@ -60,49 +51,35 @@ public final class Pruner {
   }
 
   private void startPass() {
+    treePruner.startIfDue();
     long horizon = state.getCounters().getHorizon();
     if (!isRunning && horizon > prunedHorizon) {
       isRunning = true;
-      long retainedSpan = state.getCounters().getClock() - horizon;
-      boolean visitsTree = horizon - treeHorizon >= retainedSpan / PASSES_PER_RETAINED_SPAN;
-      position = visitsTree ? new byte[0] : null;
-      continuePass(horizon, visitsTree);
+      continuePass(horizon);
     }
   }
 
-  private void continuePass(long horizon, boolean visitsTree) {
+  private void continuePass(long horizon) {
     Futures.onComplete(
         CompletableFuture.supplyAsync(
-            () -> collectGarbage(horizon), leadership.getEnvironment().getBulkPool()),
+            () -> removePayloads(horizon), leadership.getEnvironment().getBulkPool()),
         leadership.getExecutor(),
         writes -> {
-          if (writes.getDeletedKeysCount() + writes.getPutKeysCount() + writes.getLogUpdatesCount()
-              > 0) {
+          if (writes.getPutKeysCount() > 0) {
             leadership.whenDone(
                 leadership.append(ShardEntry.newBuilder().setWrites(writes)),
-                () -> continuePass(horizon, visitsTree));
-          } else if (position != null) {
-            continuePass(horizon, visitsTree);
+                () -> continuePass(horizon));
           } else {
             prunedHorizon = horizon;
-            treeHorizon = visitsTree ? horizon : treeHorizon;
             isRunning = false;
           }
         },
         _ -> isRunning = false);
   }
 
-  private ShardWrites.Builder collectGarbage(long horizon) {
-    ShardWrites.Builder writes = ShardWrites.newBuilder();
-    if (position != null) {
-      position = state.getTree().collectGarbage(horizon, position, MAX_STEPS_PER_ENTRY, writes);
-    }
-    removePayloads(horizon, writes);
-    return writes;
-  }
-
   /** Continues after the last chunk that is pruned. No chunk is added below the horizon. */
-  private void removePayloads(long horizon, ShardWrites.Builder writes) {
+  private ShardWrites.Builder removePayloads(long horizon) {
+    ShardWrites.Builder writes = ShardWrites.newBuilder();
     byte[] prefix = ShardKeys.TransactionIndex.ALL.getPrefix("");
     byte[] lastKey = ShardKeys.TransactionIndex.ALL.getKey("", horizon);
     byte[] prunedKey = state.getStore().get(ShardKeys.getPrunedChunkKey());
@@ -128,5 +105,6 @@ public final class Pruner {
     if (visitedKey != null) {
       ShardState.addPut(writes, ShardKeys.getPrunedChunkKey(), ByteString.copyFrom(visitedKey));
     }
+    return writes;
   }
 }

@@ -15,6 +15,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.node.NodeTuning;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
+import io.nomadtree.server.tree.TreeKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,9 +30,6 @@ import org.junit.jupiter.api.TestInfo;
 final class RetentionTest extends FaultTestBase {
   /** The cluster computes a horizon every 200 ms, so this many rounds span three periods. */
   private static final int HORIZON_ROUND_COUNT = 15;
-
-  /** The keys of the tree and of its change index sort below this one. */
-  private static final int FIRST_KEY_AFTER_TREE = 4;
 
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final String SHORT_PINS_TAG = "short-pins";
@@ -237,10 +235,12 @@ final class RetentionTest extends FaultTestBase {
               .findAny()
               .orElseThrow();
       try (var cursor = engine.openStore(name).openCursor()) {
-        for (cursor.seek(new byte[] {1});
-            cursor.getKey()[0] < FIRST_KEY_AFTER_TREE;
-            cursor.next()) {
-          keyCount++;
+        for (int prefix : TreeKeys.listPartitionPrefixes()) {
+          for (cursor.seek(new byte[] {(byte) prefix});
+              cursor.getKey() != null && cursor.getKey()[0] == prefix;
+              cursor.next()) {
+            keyCount++;
+          }
         }
       }
     }
