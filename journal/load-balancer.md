@@ -44,6 +44,21 @@ shared its machine with six busy loops. The figures are syncs/s of each phase.
 It stays, for nodes that are short of CPU. It does nothing for a [slow disk](slow-disk.md), which
 leaves the CPU idle. The new rule gives up whatever the 7% were, and was not run on many servers.
 
+## On the new engine
+
+Two clusters as above ran at the same time for 14 minutes, near `28a9b3b0`.
+
+| Cluster | Result |
+|---|---|
+| Healthy | No leader changed. The rate in periods of 150 s was 729, 715, 754, 708, 656 and 659 syncs/s |
+| One node starved, balancer on | 658, 680, 716, 746, 681, 686 and 685 syncs/s |
+| The same, off | 542, 592, 545, 753, 715 and 572 |
+
+The gain is 12%, and two phases without the balancer were as fast as with it. It stays.
+
+A second cause of leader changes showed on servers of 2 cores: [a busy CPU looked like a slow disk](worker-pool.md#what-went-wrong).
+Version 0.1.0 moved no leadership for a slow disk, so that cannot explain its soak.
+
 ## The falling rate
 
 The leader changes are not its cause. From the first to the last two full phases after the warm-up, the
