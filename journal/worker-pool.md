@@ -26,9 +26,22 @@ Only Netty's event loop may write to its channel, so the sockets are now the JDK
 
 ## Results
 
-ALTERNATE_TABLE
+Three alternations on one machine, of the comparison's workload with 96 connections for 20 s, and then at 50 syncs/s for 20 s. "After" has this change and
+[fewer Raft messages](peer-packets.md), but none of the other steps of the new engine, and not the fixes under "What went wrong".
 
-One run of each step on each of three machines, at 50 syncs/s, before these three alternations. A dash is a run without a sample.
+| | Before | After |
+|---|---|---|
+| Saturated, syncs/s | 520, 594, 568 | 565, 647, 798 |
+| Saturated, CPU ms for each sync | 10.2, 9.2, 9.7 | 9.8, 8.7, 7.0 |
+| At 50/s: server CPU, ms/s | 1,254, 1,053, 1,112 | 866, 871, 614 |
+| Context switches/s | 19,400, 19,800, 19,700 | 10,100, 10,000, 10,100 |
+| Packets/s | 3,390, 3,388, 3,361 | 2,367, 2,368, 2,402 |
+| p50, ms | 13.4, 12.0, 12.5 | 11.3, 10.8, 8.2 |
+| p99, ms | 39.1, 24.3, 25.7 | 36.7, 80.0, 18.5 |
+
+The host seems to have been quieter in the last run. The p99 of 1,000 syncs shows no gain; the cause of the 80 ms was not found.
+
+One run of each step on each of three machines, at 50 syncs/s, showed no saturated gain. A dash is a run without a sample.
 
 | | Before | The pool and the sockets | And [fewer Raft messages](peer-packets.md) |
 |---|---|---|---|
@@ -83,7 +96,7 @@ error is 3 to 5, and 2 for the workers' CPU time.
 
 ## Wrong guesses
 
-- That half the context switches would raise the saturated rate. They fell from 37 to 28 for each sync, and no gain shows.
+- That half the context switches would raise the saturated rate. They fell from 37 to 28 for each sync, and the gain was between nothing and 9% in all but one run.
   A sender that writes itself makes more write calls, since the event loop's queue had batched them.
 - That 1 ms was the better threshold: two whole runs were 25 and 26% faster with it. The switches showed that to be noise.
 - That a reused log file needs no metadata write. On ext4 without a journal, each fdatasync also writes the inode, for its
