@@ -298,7 +298,7 @@
   </build>
 
   <profiles>
-    <!-- Tests an existing build without changing it, so that .ci/run can start several Mavens. -->
+    <!-- Tests an existing build without changing it, so that run-tests can start several Mavens. -->
     <profile>
       <id>prebuilt</id>
       <properties>
