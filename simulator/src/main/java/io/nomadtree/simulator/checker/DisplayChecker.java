@@ -220,7 +220,9 @@ final class DisplayChecker {
       return true;
     }
     boolean isHidden =
-        !chain.getFailedPredecessors().isEmpty() || !display.isCarried(fact) || isOwn;
+        !chain.getFailedPredecessors().isEmpty()
+            || !display.isCarried(fact)
+            || isLastChangedByChain(chain, fact);
     return isHidden
         && (reconstructView(chain, display).hasValue(fact, value)
             || (!display.isCarried(fact)
@@ -231,6 +233,14 @@ final class DisplayChecker {
                                 .reconstructView(
                                     chain.getBase(), includesFailed, OperationFilter.ALL)
                                 .hasValue(fact, value))));
+  }
+
+  /** Returns whether only writes that changed nothing follow the last own write of a fact. */
+  private boolean isLastChangedByChain(Chain chain, Fact fact) {
+    return tree.getHistory(fact).getVersionsAbove(0).reversed().stream()
+        .filter(version -> version.isChange() || chain.isOwn(version.write()))
+        .limit(1)
+        .anyMatch(version -> chain.isOwn(version.write()));
   }
 
   /** Own work cannot have hidden a {@code value} that another chain changed above the base. */

@@ -107,6 +107,19 @@ class SaveDuringSyncScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void editCommitsOverAnOwnAdditionThatACloneCommittedAndAWriteThatChangedNothing() {
+    rep.delayNextRequest(5000);
+    rep.startSync(0);
+    queue(tx -> tx.add(acme, "stock", -1));
+    sync(fleet.addClone(rep));
+    fleet.awaitSyncs(List.of(rep));
+    TransactionId edit = queue(tx -> tx.set(acme, "stock", 1));
+    commit(office, tx -> tx.max(acme, "stock", 2));
+
+    assertCommitted(edit);
+  }
+
+  @Test
   void editDoesNotOverwriteAValueThatAFailedPendingWriteHid() {
     TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "office"));
     TransactionId first = queueDuringSync(tx -> tx.set(acme, "phone", "first"));
