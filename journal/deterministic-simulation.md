@@ -400,29 +400,34 @@ The second ran at `8d8a082`, from seed 20,000,001. The counts are of the seeds t
 | Restores | 8,000 | 2 | 744,853 | 88,913 | 58 | 43 |
 | All short histories | 4.78 million possible ones | 0 | 16,410,692 | 1,291,713 | 700 | 476 |
 
-So a million seeds in a row have not passed yet. Of the 147 failures, 9 reported a loss. Eight of those
-pass on the same server with the checker of `24ae682`, which reports no loss for a field that nobody has
-written. The two restore seeds were a gap in the recording. Server and checker have changed since, without
-another long run.
+Of the 147 failures, 9 reported a loss. Eight of those pass on the same server with the checker of `24ae682`, which
+reports no loss for a field that nobody has written. The two restore seeds were a gap in the recording. Replayed at
+`f00854c`, 31 failures remained. [validation.md](validation.md) has the rules that ended them, and
+[exact-checker.md](exact-checker.md) what closed the gaps of the checker.
+
+## The last failures
+
+Each run used fresh seeds, in the same proportions, and each kind was fixed before the next run. The commit path, the
+storage and the network were rewritten between the second run and the third, and no failure came from that.
+
+| Code | First seed | Seeds that finished | Failed |
+|---|---|---|---|
+| Shortly before `5ad5aee` | 30,000,001 | 375,000 | 7 |
+| `4d8c3a8` | 40,000,001 | 981,000 | 6 |
+| `8430db3`, with one later change of the checker | 50,000,001 | 354,500 | 6 |
+| `8f0ae12`, with one later change of the checker | 60,000,001 | 1,000,000 | 2 |
+
+| Wrong | Failure | Seeds | Test |
+|---|---|---|---|
+| Server | `HISTORY_PRUNED` for a resend with a lost view | 4 | `RetentionScriptTest.resendWithALostViewNeedsNoPrunedPredecessor` |
+| SDKs | `HISTORY_PRUNED`, because the pin had passed the effective base | 1 | `ObservedStateTest.pinCoversTheBaseOfACoveredDeleteThatAPendingTransactionHadInItsView` |
+| Server and checker | `invalid` for a rename to a name whose holder a failed delete had hidden | 3 | `OrderCauseScriptTest.renameDependsOnTheFailedDeleteThatHidTheHolderOfTheName` |
+| Server | `HISTORY_PRUNED` under a withdrawn grant | 1 | `RetentionScriptTest.withdrawnGrantCoversAnEditOfAReopenedNodeWhoseMergeIsPruned` |
+| Checker | It still denied what that fix allows. **Wrong guess:** that it accepted either verdict | 6 | `WithdrawnGrantScriptTest.coversAnEditOfAnOwnCounterOnANodeThatAnotherDeviceHadDeleted` |
+| **Server** | A read of children missed a child that its shard had yet to create, if another operation of the upload had found it absent under a shared lock. The seed only named a wrong cause. By reading, a read without a hash could have committed | 1 | `ProtocolScriptTest.refusesReadOfChildrenWhoseNewChildAnotherOperationFoundAbsent` |
+| Check of displayed views | It reported the loss of a value that the author had written, or of an uncarried node that had not changed | 3 | `SaveDuringSyncScriptTest.editCommitsOverAnOwnAdditionThatACloneCommittedAndAWriteThatChangedNothing`; full 30061053 and 40106247 have no script |
+| Test code | A backup had more than one page. The check of a large delete exceeded 60 s | 2 | |
 
 ## Open
 
-Replayed at `f00854c`, 31 of the failures remain. A seed that passes there may only have shifted.
-
-| Seeds | Commit | Disagreement |
-|---|---|---|
-| 19, such as conflict 20208935, 20265359 and 20123704, and full 20049299 | `f00854c` | In those that were opened, only `effective_base` of a failed verdict differs. Probably the server cannot see that a pruned predecessor was a delete |
-| Conflict 20003954, 20531483, 20650194; full 20000003, 20124402, 20165368, 20172429, 20235204, 20292281 | `f00854c` | Server and checker name different causes for `NAME_TAKEN`. Not analysed |
-| Conflict 20092103, 20222911; full 20243837 | `f00854c` | An order is refused on data that its view displayed, which the checker forbids. Not analysed |
-| Full 10252894 | `725d4e4` | A forwarded own move kept a name taken, and the refusal names a rename away and back. Putting all of step 2 before undone writes breaks two merge scripts |
-| Full 20090825 | `8d8a082` | A delete that observed nothing ends a node that its own transaction had just ensured under an uncarried parent. The contract allows it, and the check of displayed views reports a loss. The seed has shifted since |
-| Full 20196339 | `8d8a082` | Exceeds the runner's 60 s in `DisplayChecker.isUncarriedLoss`, so it has no result |
-
-A model's review with forged histories left these open:
-
-- A rename's new path is authorized with the node's parent at the base, and that parent's present path. If both have moved,
-  a rename can commit although neither the old nor the present tree has its new path in a grant. The checker accepts
-  that, and by reading, the server does too. `docs/security.md` does not state the rule.
-- The check of displayed views misses a `mergeWithChildren` that discards an uncarried namesake, and a merge with an
-  observed hash that copies a failed write. The check of verdicts rejects both.
-- The restore scenario takes the server's horizon as given, and a resolution with an empty author passes.
+No seed is known to fail.
