@@ -425,7 +425,7 @@ storage and the network were rewritten between the second run and the third, and
 | Server | `HISTORY_PRUNED` under a withdrawn grant | 1 | `RetentionScriptTest.withdrawnGrantCoversAnEditOfAReopenedNodeWhoseMergeIsPruned` |
 | Checker | It still denied what that fix allows. **Wrong guess:** that it accepted either verdict | 6 | `WithdrawnGrantScriptTest.coversAnEditOfAnOwnCounterOnANodeThatAnotherDeviceHadDeleted` |
 | **Server** | A read of children missed a child that its shard had yet to create, if another operation of the upload had found it absent under a shared lock. The seed only named a wrong cause. By reading, a read without a hash could have committed | 1 | `ProtocolScriptTest.refusesReadOfChildrenWhoseNewChildAnotherOperationFoundAbsent` |
-| Check of displayed views | It reported the loss of a value that the author had written, or of an uncarried node that had not changed | 3 | `SaveDuringSyncScriptTest.editCommitsOverAnOwnAdditionThatACloneCommittedAndAWriteThatChangedNothing`; full 30061053 and 40106247 have no script |
+| Check of displayed views | It reported the loss of a value that the author had written, or of an uncarried node that had not changed | 3 | `SaveDuringSyncScriptTest.editCommitsOverAnOwnAdditionThatACloneCommittedAndAWriteThatChangedNothing`, `HiddenByOwnWorkScriptTest` |
 | Test code | A backup had more than one page. The check of a large delete exceeded 60 s | 2 | |
 
 ## Open
