@@ -57,6 +57,13 @@ pauses, but needed 15% more CPU at 500 syncs/s than the tuned G1, and had no bet
 - Nodes on one machine compete: a restarted node warms up on the cores that the others need for a storm.
 - Local clusters have it off, because most of them live for seconds.
 
+## A longer warm-up for batches
+
+On the new data path, the compiler still had 12% of the samples in `saturation.json`: many methods now run once for each batch, and
+two to six sample clients rarely form one. With 12 clients and 20,000 syncs instead of 6,000, it had 9%, and a sync took 11.4 ms instead
+of 13.6. That is one run each, and the second build had other gains too; the compiler's own time fell from 1.7 to 1.0 ms for each sync.
+Three nodes on five cores now warm up in 138 s instead of 106, and the scratch files reach 622 MB.
+
 ## Starting without a warm-up
 
 The goal was 80% of the speed within 10 s, after which the scratch nodes could be deleted, and the full rate

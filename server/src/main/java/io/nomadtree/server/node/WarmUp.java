@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * journal/jvm-warm-up.md.
  */
 final class WarmUp {
-  /**
-   * Exceeds the 5,000 calls after which the JVM optimizes a method that runs once for each sync.
-   */
-  private static final int MIN_SYNC_COUNT = 6000;
+  /** The JVM optimizes a method after 5,000 calls, and many run once for each batch of syncs. */
+  private static final int MIN_SYNC_COUNT = 20_000;
+
+  /** Enough for uploads to form batches. */
+  private static final int CLIENT_COUNT = 12;
 
   private static final long MIN_HEAP_BYTES = 1L << 30;
   private static final long MIN_FREE_DISK_BYTES = 2L << 30;
@@ -104,7 +105,7 @@ final class WarmUp {
     try (SampleConnection connection = cluster.openConnection()) {
       SampleFleet fleet = new SampleFleet(connection, cluster.createTokenIssuer());
       List<Thread> clients = new ArrayList<>();
-      for (int i = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6); i > 0; i--) {
+      for (int i = CLIENT_COUNT; i > 0; i--) {
         clients.add(Thread.ofPlatform().daemon().name("warm-up-", i).start(() -> runClient(fleet)));
       }
       try {
