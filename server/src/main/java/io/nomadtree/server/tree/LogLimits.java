@@ -6,7 +6,7 @@ package io.nomadtree.server.tree;
  * @param maxLogBytes a larger partition gets a stored index, because deriving one takes too long
  */
 record LogLimits(int maxLogBytes) {
-  private static final int DEFAULT_MAX_LOG_BYTES = 512 << 10;
+  static final int DEFAULT_MAX_LOG_BYTES = 512 << 10;
 
   /** Several derived indexes must fit in a cache of {@code cacheBytes}. */
   static LogLimits forCache(long cacheBytes) {

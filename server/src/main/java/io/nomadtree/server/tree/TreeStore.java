@@ -9,9 +9,13 @@ import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +96,16 @@ public final class TreeStore {
       indexedRecords.add(new EncodedWrite(serialized));
       storeIndex(indexedRecords.getLast().getPlacementKey(), batchNumber, batch);
     }
+    List<EncodedWrite> records = new ArrayList<>(writes.getPartitionWritesCount());
+    long byteCount = 0;
     for (ByteString serialized : writes.getPartitionWritesList()) {
-      EncodedWrite record = new EncodedWrite(serialized);
+      records.add(new EncodedWrite(serialized));
+      byteCount += serialized.size();
+    }
+    if (byteCount > LogLimits.DEFAULT_MAX_LOG_BYTES) {
+      listOverfilledPartitions(records).forEach(key -> storeIndex(key, batchNumber, batch));
+    }
+    for (EncodedWrite record : records) {
       (indexedPartitions.contains(record.getPlacementKey()) ? indexedRecords : logRecords)
           .add(record);
     }
@@ -104,6 +116,27 @@ public final class TreeStore {
     if (!indexedRecords.isEmpty()) {
       putIndexedRecords(indexedRecords, batchNumber, batch);
     }
+  }
+
+  /**
+   * Returns the partitions for which {@code records} alone are more than a log holds. Those with a
+   * relative write are left out: it needs the versions of an index that the store already has.
+   */
+  private static List<Long> listOverfilledPartitions(List<EncodedWrite> records) {
+    Map<Long, Long> bytesByKey = new TreeMap<>();
+    Set<Long> keysWithRelativeWrites = new HashSet<>();
+    for (EncodedWrite record : records) {
+      bytesByKey.merge(record.getPlacementKey(), (long) record.getSerialized().size(), Long::sum);
+      record.forEachField(
+          field -> {
+            if (field.isRelative()) {
+              keysWithRelativeWrites.add(record.getPlacementKey());
+            }
+          });
+    }
+    bytesByKey.keySet().removeAll(keysWithRelativeWrites);
+    bytesByKey.values().removeIf(byteCount -> byteCount <= LogLimits.DEFAULT_MAX_LOG_BYTES);
+    return List.copyOf(bytesByKey.keySet());
   }
 
   /** Call it for each key that an entry puts directly, as a restore does. */

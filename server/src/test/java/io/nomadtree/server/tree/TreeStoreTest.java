@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
@@ -135,6 +136,25 @@ class TreeStoreTest {
       assertThat(reader.readValue(total, 101).getDecimal()).isEqualTo("7");
     }
     assertThat(store.getCursorStepCount()).isEqualTo(stepCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entryThatOverfillsALogIndexesItAtOnceUnlessItHasARelativeWrite(boolean hasAddition) {
+    applyOrder(1);
+    PartitionWrite.Builder record =
+        hasAddition ? createAddition(2, 10) : TreeFixture.createRecord(0, 2);
+    Cell text = new Cell(NodeId.ROOT, "text");
+    TreeFixture.addField(record, text, OperationKind.SET, 0)
+        .setOperand(Values.ofText("x".repeat(600_000)));
+    tree.apply(record);
+    tree.apply(createAddition(3, 100));
+
+    assertThat(tree.listKeys(TreeKeys.createMarkerPrefix())).hasSize(hasAddition ? 0 : 1);
+    assertThat(readBalances(1, 3)).containsExactly("1", hasAddition ? "111" : "101");
+    try (TreeReader reader = tree.openReader()) {
+      assertThat(reader.readValue(text, 2).getText()).hasSize(600_000);
+    }
   }
 
   @Test
