@@ -237,12 +237,15 @@ final class Block {
     return ByteString.EMPTY;
   }
 
+  private int getNodeStart(int offset) {
+    return offset < bytes[start + START_COUNT]
+        ? BigEndian.getInt(bytes, start + NODE_STARTS + Integer.BYTES * offset)
+        : 0;
+  }
+
   /** Returns a reader that is positioned on an inserted node, or null if there is none. */
   private @Nullable PackedNodeReader findNode(int offset) {
-    int nodeStart =
-        offset < bytes[start + START_COUNT]
-            ? BigEndian.getInt(bytes, start + NODE_STARTS + Integer.BYTES * offset)
-            : 0;
+    int nodeStart = getNodeStart(offset);
     if (nodeStart == 0) {
       return null;
     }
@@ -255,10 +258,13 @@ final class Block {
   List<NodeId> getInsertedChildren(NodeId parent) {
     List<NodeId> children = new ArrayList<>(0);
     int startCount = bytes[start + START_COUNT];
-    for (int offset = TreeKeys.getBlockOffset(parent) + 1; offset < startCount; offset++) {
-      PackedNodeReader node = findNode(offset);
-      if (node != null && node.getParent().equals(parent)) {
-        children.add(node.getId());
+    int parentOffset = TreeKeys.getBlockOffset(parent);
+    for (int offset = parentOffset + 1; offset < startCount; offset++) {
+      int nodeStart = getNodeStart(offset);
+      if (nodeStart != 0
+          && PackedNodeReader.hasParent(bytes, nodesStart + nodeStart - 1, parentOffset)) {
+        children.add(
+            new NodeId(firstId.placementKey(), firstId.group(), firstId.ordinal() + offset));
       }
     }
     return children;

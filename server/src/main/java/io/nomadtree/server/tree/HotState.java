@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class HotState {
   private static final int SLOT_BITS = 14;
   private static final int SPARE_ROW_BYTES = 128;
+
+  /** {@code target} returns null if the rows are not cached. */
+  private record Update(Supplier<@Nullable Rows> target, Consumer<Rows> change) {}
 
   final ChangeTail changeTail;
   final TreeCaches caches;
@@ -138,19 +142,32 @@ final class HotState {
 
   /** Applies the records of one entry, of logs and of indexed partitions. */
   void apply(List<EncodedWrite> logRecords, List<EncodedWrite> indexedRecords, long batchNumber) {
-    logRecords.forEach(record -> writes.recordWrite(record.getPlacementKey(), batchNumber));
-    for (EncodedWrite record : indexedRecords) {
-      record.forEachModification(
-          field -> writes.recordWrite(createBlockKey(field.getCell().node()), batchNumber),
-          (node, _) -> writes.recordWrite(createBlockKey(node), batchNumber),
-          slot -> writes.recordWrite(slot, batchNumber));
-    }
-    VarHandle.fullFence();
     if (!hasReaders) {
-      return;
+      writes.recordAnyWrite(batchNumber);
+      // A first reader either sees that, or is seen here.
+      if (!hasReaders) {
+        return;
+      }
     }
     // The creator of a node locks none of its fields, so a reader must see them before the node.
-    List<Runnable> headerUpdates = new ArrayList<>(0);
+    List<Update> updates = new ArrayList<>();
+    List<Update> headerUpdates = new ArrayList<>(0);
+    for (EncodedWrite record : indexedRecords) {
+      record.forEachModification(
+          field ->
+              updates.add(
+                  recordWrite(
+                      createBlockKey(field.getCell().node()),
+                      batchNumber,
+                      rows -> rows.applyField(field))),
+          (node, header) ->
+              headerUpdates.add(
+                  recordWrite(
+                      createBlockKey(node), batchNumber, rows -> rows.applyHeader(node, header))),
+          slot -> updates.add(recordWrite(slot, batchNumber, rows -> rows.applyName(slot))));
+    }
+    logRecords.forEach(record -> writes.recordWrite(record.getPlacementKey(), batchNumber));
+    VarHandle.fullFence();
     for (EncodedWrite record : logRecords) {
       PartitionLog log = logsByKey.get(record.getPlacementKey());
       if (log != null
@@ -159,36 +176,25 @@ final class HotState {
               batchNumber,
               (node, header) ->
                   headerUpdates.add(
-                      () -> update(log, batchNumber, rows -> rows.applyHeader(node, header))))) {
+                      new Update(() -> log, rows -> rows.applyHeader(node, header))))) {
         dueLogs.add(log, this::isCurrent);
       }
     }
-    for (EncodedWrite record : indexedRecords) {
-      record.forEachModification(
-          field ->
-              update(
-                  indexedRows.get(createBlockKey(field.getCell().node())),
-                  batchNumber,
-                  rows -> rows.applyField(field)),
-          (node, header) ->
-              headerUpdates.add(
-                  () ->
-                      update(
-                          indexedRows.get(createBlockKey(node)),
-                          batchNumber,
-                          rows -> rows.applyHeader(node, header))),
-          slot -> update(indexedRows.get(slot), batchNumber, rows -> rows.applyName(slot)));
-    }
-    headerUpdates.forEach(Runnable::run);
-  }
-
-  private static void update(@Nullable Rows rows, long batchNumber, Consumer<Rows> change) {
-    if (rows != null) {
-      synchronized (rows) {
-        rows.lastBatchNumber = batchNumber;
-        change.accept(rows);
+    updates.addAll(headerUpdates);
+    for (Update update : updates) {
+      Rows rows = update.target.get();
+      if (rows != null) {
+        synchronized (rows) {
+          rows.lastBatchNumber = batchNumber;
+          update.change.accept(rows);
+        }
       }
     }
+  }
+
+  private Update recordWrite(Cell key, long batchNumber, Consumer<Rows> change) {
+    writes.recordWrite(key, batchNumber);
+    return new Update(() -> indexedRows.get(key), change);
   }
 
   void recordPacking(long placementKey, long addedBytes) {

@@ -55,6 +55,12 @@ final class PackedNodeReader {
         + Long.BYTES;
   }
 
+  /** Returns whether the node at {@code index} is a child of the one at an offset of its block. */
+  static boolean hasParent(byte[] bytes, int index, int parentOffset) {
+    // An offset is one byte, which no other parent code begins with.
+    return bytes[index + 1] == parentOffset;
+  }
+
   /** Moves to the next node, and returns whether there is one. */
   boolean nextNode() {
     while (isInFields) {

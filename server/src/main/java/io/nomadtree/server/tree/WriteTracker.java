@@ -10,12 +10,15 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * is written; any thread reads.
  */
 final class WriteTracker {
-  private final long initialBatchNumber;
+
   private final int slotBits;
   private final AtomicLongArray batchNumbers;
 
+  /** The batches up to this one can have written any key. */
+  private volatile long untrackedBatchNumber;
+
   WriteTracker(int slotBits, long initialBatchNumber) {
-    this.initialBatchNumber = initialBatchNumber;
+    untrackedBatchNumber = initialBatchNumber;
     this.slotBits = slotBits;
     batchNumbers = new AtomicLongArray(1 << slotBits);
   }
@@ -29,9 +32,14 @@ final class WriteTracker {
     batchNumbers.setRelease(Hashes.getSlot(key, slotBits), batchNumber);
   }
 
+  /** Records a batch without its keys. */
+  void recordAnyWrite(long batchNumber) {
+    untrackedBatchNumber = batchNumber;
+  }
+
   /** Returns a batch that is at least the last one that wrote {@code key}. */
   long getLastBatchNumber(long key) {
-    return Math.max(initialBatchNumber, batchNumbers.get(Hashes.getSlot(key, slotBits)));
+    return Math.max(untrackedBatchNumber, batchNumbers.get(Hashes.getSlot(key, slotBits)));
   }
 
   boolean isUnchangedSince(Cell cell, long batchNumber) {
