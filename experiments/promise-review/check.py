@@ -223,6 +223,8 @@ def main() -> None:
     print({kind: len(entries) for kind, entries in records.items()}, "live nodes:", len(checker.model.nodes))
     print(dict(collections.Counter((event["verdict"]["status"], event["verdict"].get("error", {}).get("code")) for event in records["event"])))
     print(dict(collections.Counter(f"{error['route']} {error['code']}" for error in records["error"])))
+    horizon = max((record["horizon"] or "" for record in records["history"]), default="")
+    print("verdicts below the last horizon:", sum(event["timestamp"] < horizon for event in records["event"]))
     for promise, details in violations.items():
         print(f"VIOLATED {len(details)} times: {promise}", *details[:2], sep="\n  ")
     raise SystemExit(1 if violations else 0)

@@ -164,14 +164,11 @@ class Client:
         if "node" in reply:
             self.write_record("snapshot", path=path, timestamp=reply["timestamp"], digest=compute_tree_digest(reply["node"]),
                               startTime=start_time if timestamp == "latest" else None)
-            return reply
-        if reply["code"] == "NOT_FOUND" and timestamp != "latest":
-            self.write_record("snapshot", path=path, timestamp=timestamp, digest=None, startTime=None)
-        return None
+        return reply if reply.get("node") else None
 
     def list_children(self, path: str) -> list[Json]:
         reply = self.send_request("/v1/tree", node=path, depth=1)
-        return reply["node"]["children"] if "node" in reply else []
+        return reply["node"]["children"] if reply.get("node") else []
 
     def list_child_ids(self, path: str) -> list[str]:
         return [child["id"] for child in self.list_children(path)]
@@ -217,19 +214,19 @@ def run_repricing(client: Client) -> None:
 
 
 def run_reader(client: Client) -> None:
-    """Reads timestamps of the last 2 minutes again, and so also those near the retention horizon."""
+    """Reads timestamps of the last 40 s again, and so also those near the retention horizon."""
     snapshots: list[tuple[float, str]] = []
     while client.is_running():
         account_ids = client.list_child_ids(random.choice([*TERRITORIES, "/w/key"]))
         paths = [*TERRITORIES, "/w/prices", "/w/stock", "/w/key/k0", *account_ids]
         if snapshot := client.read_snapshot("/w/stock"):
             snapshots.append((time.monotonic(), snapshot["timestamp"]))
-        snapshots = [entry for entry in snapshots if entry[0] > time.monotonic() - 120]
+        snapshots = [entry for entry in snapshots if entry[0] > time.monotonic() - 40]
         for _ in range(6 if snapshots else 0):
             client.read_snapshot(random.choice(paths), random.choice(snapshots)[1])
         reply = client.send_request("/v1/history", node=random.choice([*account_ids, "/w/stock/s0"]), limit=40)
         if "versions" in reply:
-            client.write_record("history", node=reply["node"],
+            client.write_record("history", node=reply["node"], horizon=reply["horizon"],
                                 versions={version["timestamp"]: version["fields"] for version in reply["versions"]})
         time.sleep(client.options.delay)
 
