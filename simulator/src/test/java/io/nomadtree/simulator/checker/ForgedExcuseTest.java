@@ -119,6 +119,46 @@ class ForgedExcuseTest {
   }
 
   @Test
+  void writeThatChangedNothingDoesNotExcuseUnseenAdditionBeforeOwnOne() {
+    office.commit(add(ACME, "stock", 30));
+    rep.commit(add(ACME, "stock", 1));
+    office.commit(max(ACME, "stock", 0));
+    rep.commit(set(ACME, "stock", 0));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void writeThatChangedNothingDoesNotExcuseUnseenAdditionAfterOwnOne() {
+    rep.commit(add(ACME, "stock", 1));
+    office.commit(add(ACME, "stock", 30));
+    office.commit(max(ACME, "stock", 0));
+    rep.commit(set(ACME, "stock", 0));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void ownWriteThatChangedNothingDoesNotExcuseUnseenValue() {
+    office.commit(set(ACME, "stock", 30));
+    rep.commit(max(ACME, "stock", 20));
+    office.commit(max(ACME, "stock", 0));
+    rep.commit(delete(ACME));
+    scenario.assertLoses("discards the field \"stock\"");
+  }
+
+  @Test
+  void writeThatChangedNothingDoesNotExcuseValueThatOnlyEarlierViewDisplayed() {
+    var pending = rep.save(delete(TERMS));
+    var unseen = office.commit(set(TERMS, "days", 30), set(ACME, "stock", 3));
+    rep.download();
+    office.commit(set(ACME, "stock", 10));
+    rep.send(pending).refuse(UNSEEN_CHANGE, unseen.getOperation(0));
+    rep.commit(add(ACME, "stock", 1));
+    office.commit(max(ACME, "stock", 0));
+    rep.commit(set(ACME, "stock", 0));
+    scenario.assertLoses("overwrites");
+  }
+
+  @Test
   void rejectsMissedAdditionBelowOverwrite() {
     var old = office.commit(add(ACME, "stock", -1));
     var concurrent = office.send(add(ACME, "stock", -8));
