@@ -101,6 +101,16 @@ class RulesTest extends OfficeTestBase {
   }
 
   @Test
+  void editedVersionDoesNotKeepNewRulesFromBeingInstalled() {
+    setRules("");
+    admin.commit(formatSet("/.rules", "version", String.valueOf(Integer.MAX_VALUE)));
+
+    JsonNode rules = setRules("{'path':'~/west','sealed':true}");
+
+    assertThat(admin.get("/v1/rules")).isEqualTo(rules);
+  }
+
+  @Test
   void onlyAnAdministratorSetsRulesAndNoRuleStopsOne() {
     assertFails(() -> west.post("/v1/rules/set", "{'rules':[]}"), "NOT_AUTHORIZED");
     setRules("{'path':'/.rules','sealed':true}");

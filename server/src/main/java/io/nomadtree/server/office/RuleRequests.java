@@ -43,6 +43,9 @@ final class RuleRequests {
   /** A device stores its rules with each save. */
   private static final int MAX_DOCUMENT_LENGTH = 64 << 10;
 
+  /** A request that fails after its commit leaves a version that no shard has. */
+  private static final int MAX_UNINSTALLED_VERSION_COUNT = 10_000;
+
   private static final String VERSION = "version";
 
   private RuleRequests() {}
@@ -101,10 +104,7 @@ final class RuleRequests {
             .build());
     Value stored =
         Objects.requireNonNullElse(tree.findValue(RuleParser.NODE, VERSION), Values.ABSENT);
-    int version =
-        1
-            + Math.max(
-                installedVersion, stored.hasDecimal() ? Values.toNumber(stored).intValue() : 0);
+    int version = 1 + Math.max(installedVersion, parseStoredVersion(stored, installedVersion));
     draft.append(
         Operation.newBuilder()
             .setExpect(
@@ -137,6 +137,13 @@ final class RuleRequests {
                 .setKind(OperationKind.SET)
                 .setNode(RuleParser.NODE.toBytes())
                 .setAuthor(cluster.principal().subject()));
+  }
+
+  /** Returns 0 for a value that only a direct edit of the node can have written. */
+  private static int parseStoredVersion(Value stored, int installedVersion) {
+    BigDecimal version = stored.hasDecimal() ? Values.toNumber(stored) : BigDecimal.ZERO;
+    BigDecimal limit = BigDecimal.valueOf((long) installedVersion + MAX_UNINSTALLED_VERSION_COUNT);
+    return version.signum() > 0 && version.compareTo(limit) <= 0 ? version.intValue() : 0;
   }
 
   private static Operation createSet(String field, Value value) {
