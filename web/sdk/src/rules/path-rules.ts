@@ -90,7 +90,7 @@ export class PathRules {
    */
   findBypassedRule(destination: PathRules): Rule | undefined {
     return (
-      destination.#findRuleMissingFrom(this, ({ fields }) => fields.length > 0) ??
+      destination.#findRuleMissingFrom(this, ({ fields, seal }) => fields.length > 0 || seal?.field === "") ??
       this.#findRuleMissingFrom(destination, ({ seal }) => seal !== undefined)
     );
   }

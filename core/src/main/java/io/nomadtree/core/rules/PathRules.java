@@ -152,11 +152,17 @@ final class PathRules {
 
   /**
    * Returns a rule that a move to {@code destination} would bypass, or null. The subtree would gain
-   * rules for fields that nobody has checked, or lose a seal.
+   * rules for fields that nobody has checked, put nodes at a sealed path, or lose a seal.
    */
   @Nullable Rule findBypassedRule(PathRules destination) {
-    Rule gained = destination.findRuleMissingFrom(this, rule -> rule.getFieldsCount() > 0);
+    Rule gained =
+        destination.findRuleMissingFrom(
+            this, rule -> rule.getFieldsCount() > 0 || isAlwaysSealed(rule));
     return gained != null ? gained : findRuleMissingFrom(destination, Rule::hasSeal);
+  }
+
+  static boolean isAlwaysSealed(Rule rule) {
+    return rule.hasSeal() && rule.getSeal().getField().isEmpty();
   }
 
   /** An allowance for descendants counts too, unless one for this node has permitted the move. */

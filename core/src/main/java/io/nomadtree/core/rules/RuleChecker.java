@@ -27,15 +27,24 @@ public final class RuleChecker {
   private final RuleTree tree;
   private final RuleLocator locator;
 
+  /** Finds paths as they were at {@link #sourceTimestamp}. */
+  private final RuleLocator sourceLocator;
+
+  private long sourceTimestamp;
+
   public RuleChecker(CompiledRules compiled, RuleTree tree) {
     this.compiled = compiled;
     this.tree = tree;
-    locator = new RuleLocator(compiled.root, tree);
+    locator = new RuleLocator(compiled.root, tree::findPosition);
+    sourceLocator =
+        new RuleLocator(
+            compiled.root, (node, isExact) -> tree.findPastPosition(node, sourceTimestamp));
   }
 
   /** Call it when the path of a node can have changed. */
   public void clearPaths() {
     locator.clearCache();
+    sourceLocator.clearCache();
   }
 
   /** Checks an insert, or an ensure that creates its node. */
@@ -202,9 +211,8 @@ public final class RuleChecker {
       FieldConstraint constraint, NodeId node, Value value, Reference reference) {
     CopySource copy = constraint.field.getCopyOf();
     if (!reference.getPinned()
-        || !(matchesSource(constraint, value, tree.findSource(reference, copy.getField(), false))
-            || matchesSource(
-                constraint, value, tree.findSource(reference, copy.getField(), true)))) {
+        || !(matchesSource(constraint, value, reference, /* isAtBase= */ false)
+            || matchesSource(constraint, value, reference, /* isAtBase= */ true))) {
       checkProblem(
           constraint,
           node,
@@ -219,7 +227,10 @@ public final class RuleChecker {
   }
 
   private boolean matchesSource(
-      FieldConstraint constraint, Value value, RuleTree.@Nullable Source source) {
+      FieldConstraint constraint, Value value, Reference reference, boolean isAtBase) {
+    long timestamp = tree.getSourceTimestamp(reference, isAtBase);
+    String field = constraint.field.getCopyOf().getField();
+    RuleTree.Source source = tree.findSource(NodeId.of(reference.getNode()), field, timestamp);
     if (source == null) {
       return true;
     }
@@ -227,7 +238,11 @@ public final class RuleChecker {
     if (position == null || !Values.areEqual(source.value(), value)) {
       return false;
     }
-    PathRules rules = locator.findChildRules(position.parent(), position.name());
+    if (timestamp != sourceTimestamp) {
+      sourceTimestamp = timestamp;
+      sourceLocator.clearCache();
+    }
+    PathRules rules = sourceLocator.findChildRules(position.parent(), position.name());
     return rules == null || rules.isSourceOf(constraint.field);
   }
 
@@ -245,7 +260,7 @@ public final class RuleChecker {
       NodeId node, NodeId parent, PathRules parentRules, PathRules rules) {
     checkUnsealed(parent, parentRules);
     for (Rule rule : rules.seals) {
-      if (rule.getSeal().getField().isEmpty()) {
+      if (PathRules.isAlwaysSealed(rule)) {
         throw compiled.createViolation(rule, "node " + node + " is sealed");
       }
     }

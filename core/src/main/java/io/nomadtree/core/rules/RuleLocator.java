@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the rules at the paths of nodes. Not thread-safe. */
 final class RuleLocator {
+  /** See {@link RuleTree#findPosition}. */
+  interface Positions {
+    RuleTree.@Nullable Position findPosition(NodeId node, boolean isExact);
+  }
+
   private final PathRules root;
-  private final RuleTree tree;
+  private final Positions tree;
 
   /** Holds only parents: most nodes are checked once, and are one step from a parent. */
   private final Map<NodeId, PathRules> rulesByParent = new HashMap<>();
 
-  RuleLocator(PathRules root, RuleTree tree) {
+  RuleLocator(PathRules root, Positions tree) {
     this.root = root;
     this.tree = tree;
   }

@@ -32,6 +32,11 @@ public interface RuleTree {
   /** Returns the value of a field, which then stays unchanged until the commit. */
   @Nullable Value readValue(NodeId node, String field);
 
-  /** Returns the target of {@code reference} at its pinned timestamp, or else at the base. */
-  @Nullable Source findSource(Reference reference, String field, boolean isAtBase);
+  /** Returns the pinned timestamp of {@code reference}, or else the base. */
+  long getSourceTimestamp(Reference reference, boolean isAtBase);
+
+  @Nullable Source findSource(NodeId node, String field, long timestamp);
+
+  /** Returns the position that an ancestor of a source had at {@code timestamp}. */
+  @Nullable Position findPastPosition(NodeId node, long timestamp);
 }

@@ -142,8 +142,18 @@ public final class ViewRules implements RuleTree {
   }
 
   @Override
-  public @Nullable Source findSource(Reference reference, String field, boolean isAtBase) {
-    NodeId node = NodeId.of(reference.getNode());
+  public long getSourceTimestamp(Reference reference, boolean isAtBase) {
+    // A view has no history.
+    return 0;
+  }
+
+  @Override
+  public @Nullable Position findPastPosition(NodeId node, long timestamp) {
+    return findPosition(node, /* isExact= */ true);
+  }
+
+  @Override
+  public @Nullable Source findSource(NodeId node, String field, long timestamp) {
     Value value = view.findValue(node, field);
     return value == null ? null : new Source(findPosition(node, /* isExact= */ true), value);
   }

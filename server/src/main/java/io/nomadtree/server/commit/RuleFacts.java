@@ -60,10 +60,29 @@ record RuleFacts(
   }
 
   @Override
-  public @Nullable Source findSource(Reference reference, String field, boolean isAtBase) {
+  public long getSourceTimestamp(Reference reference, boolean isAtBase) {
     long base = chain.getBase();
-    long timestamp = isAtBase ? base : Math.clamp(reference.getPinnedTimestamp(), 0, base);
-    Source source = sources.findSource(NodeId.of(reference.getNode()), field, timestamp);
+    return isAtBase ? base : Math.clamp(reference.getPinnedTimestamp(), 0, base);
+  }
+
+  @Override
+  public @Nullable Position findPastPosition(NodeId node, long timestamp) {
+    try {
+      NodeHistory history = authorizer.getAncestorHistory(node, timestamp);
+      Header header = history.getAt(timestamp);
+      if (header == null) {
+        // A timestamp below the horizon can precede the ancestors that the source had there.
+        header = history.isEmpty() ? tree.getHeader(node) : history.headers().getFirst();
+      }
+      return new Position(header.parent(), header.name());
+    } catch (MissingFact _) {
+      return null;
+    }
+  }
+
+  @Override
+  public @Nullable Source findSource(NodeId node, String field, long timestamp) {
+    Source source = sources.findSource(node, field, timestamp);
     needs.lacksSources |= source == null;
     return source;
   }

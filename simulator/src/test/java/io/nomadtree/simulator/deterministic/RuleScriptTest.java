@@ -68,6 +68,15 @@ class RuleScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void moveOfAnAncestorPutsNoNodeAtASealedPath() {
+    rep = addDevice(new Principal("writer", false, List.of(), List.of("/"), List.of()));
+    TransactionId move = queue(tx -> tx.move(acme, east));
+    setRules("{'path':'/east/*/contact','exceptRoles':'office','sealed':true}");
+
+    assertViolation(move);
+  }
+
+  @Test
   void forwardedWorkIsJudgedWhereItLands() {
     setRules("{'path':'/east','roles':'rep','sealed':true}");
     rep = addDevice(Principal.createAdministrator("sealed-rep").withRoles(List.of("rep")));
@@ -197,13 +206,7 @@ class RuleScriptTest extends ScriptedTestBase {
 
   @Test
   void copyOfAPriceThatHasChangedManyTimesSinceCommits() {
-    share(
-        tx ->
-            tx.insert(
-                tx.insert(NodeId.ROOT, "prices", Map.of(), Placement.SPREAD),
-                "p",
-                Map.of("price", 0)));
-    NodeId product = findId("/prices/p");
+    NodeId product = shareProduct("prices");
     setRules(COPY_RULE);
     share(tx -> tx.set(product, "price", 7));
     TransactionId order =
@@ -217,6 +220,45 @@ class RuleScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.delete(product));
 
     assertCommitted(order);
+  }
+
+  @Test
+  void copyCommitsAfterItsPriceListWasRenamed() {
+    NodeId product = shareProduct("prices");
+    NodeId prices = findId("/prices");
+    setRules(COPY_RULE);
+    TransactionId order = queueLine(product);
+    commit(office, tx -> tx.rename(prices, "old-prices"));
+
+    assertCommitted(order);
+  }
+
+  @Test
+  void copyOfADraftIsAViolationAfterItsPriceListWasPublished() {
+    NodeId product = shareProduct("draft");
+    NodeId draft = findId("/draft");
+    TransactionId order = queueLine(product);
+    commit(office, tx -> tx.set(product, "price", 70));
+    commit(office, tx -> tx.rename(draft, "prices"));
+    setRules(COPY_RULE);
+
+    assertViolation(order);
+  }
+
+  /** Returns a product with the price 0. */
+  private NodeId shareProduct(String listName) {
+    share(
+        tx ->
+            tx.insert(
+                tx.insert(NodeId.ROOT, listName, Map.of(), Placement.SPREAD),
+                "p",
+                Map.of("price", 0)));
+    return findId("/" + listName + "/p");
+  }
+
+  private TransactionId queueLine(NodeId product) {
+    return queue(
+        tx -> tx.insert(acme, "", Map.of("price", 0, "product", NodeReference.pinned(product))));
   }
 
   /**
