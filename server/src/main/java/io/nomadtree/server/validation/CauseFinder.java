@@ -70,7 +70,13 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     }
     MissingFact.forEach(
         nodes,
-        node -> history.listEnsuredPath(node).forEach(step -> facts.add(Fact.ofExistence(step))));
+        node -> {
+          // The guard can have failed before it reached this node.
+          if (tree.getHistory(node).isEmpty()) {
+            tree.confirmAbsent(node);
+          }
+          history.listEnsuredPath(node).forEach(step -> facts.add(Fact.ofExistence(step)));
+        });
 
     Set<Fact> expectedFacts = new LinkedHashSet<>();
     if (failed.guard == GuardFailure.NAME_TAKEN) {
