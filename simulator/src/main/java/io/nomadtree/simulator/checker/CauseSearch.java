@@ -152,7 +152,12 @@ final class CauseSearch {
         extremeValue = extremeValue.subtract(getDelta(version));
       }
     }
+    Set<Version> creators =
+        operation.hasExpect() ? listApparentCreators(versions, missable) : Set.of();
     for (Version version : versions) {
+      if (creators.contains(version)) {
+        causes.add(createRefusal(List.of(version.write())));
+      }
       if (isOtherChange(version) && isAdverse(counter, version)) {
         causes.add(createRefusal(List.of(version.write())));
         if (movesTowardBrokenSide(counter, version)) {
@@ -167,6 +172,20 @@ final class CauseSearch {
     }
     causes.add(findCause((fact, version) -> !fact.equals(counter) && isAdverse(fact, version)));
     return causes;
+  }
+
+  /** Returns others' additions that create the field if the server misses all earlier ones. */
+  private Set<Version> listApparentCreators(List<Version> newestFirst, Set<Version> missable) {
+    Set<Version> creators = new HashSet<>();
+    boolean canBeAbsent = false;
+    for (Version version : newestFirst.reversed()) {
+      if (canBeAbsent && !chain.isOwn(version.write())) {
+        creators.add(version);
+      }
+      canBeAbsent =
+          (canBeAbsent || ModelValues.isAbsent(version.before())) && missable.contains(version);
+    }
+    return creators;
   }
 
   /**

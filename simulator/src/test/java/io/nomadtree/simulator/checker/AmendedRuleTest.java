@@ -23,7 +23,9 @@ import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static io.nomadtree.simulator.checker.Scenario.WEST;
 
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.VerdictBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +165,23 @@ class AmendedRuleTest {
       scenario.assertPasses();
     } else {
       scenario.assertViolates(Promise.EXACTLY_ONCE, "is not the operation that retried");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expectNamesTheSecondAdditionOnlyIfItCanHaveMissedTheOneThatCreatedTheField(
+      boolean isConcurrent) {
+    Transaction read = rep.save(Operations.expectAtMost(ACME, "visits", -16));
+    Scenario.Upload sent = isConcurrent ? rep.send(read) : null;
+    office.commit(add(ACME, "visits", -4));
+    sent = isConcurrent ? sent : rep.send(read);
+    Scenario.Upload second = office.commit(add(ACME, "visits", -2));
+    sent.setTimestamp(1000).refuse(GuardFailure.PREDICATE_FALSE, second.getOperation(0));
+    if (isConcurrent) {
+      scenario.assertPasses();
+    } else {
+      scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
     }
   }
 
