@@ -408,7 +408,7 @@ reports no loss for a field that nobody has written. The two restore seeds were 
 ## The last failures
 
 Each run used fresh seeds, in the same proportions, and each kind was fixed before the next run. The commit path, the
-storage and the network were rewritten between the second run and the third, and no failure came from that.
+storage and the network were rewritten from the third run on, and no failure was traced to that.
 
 | Code | First seed | Seeds that finished | Failed |
 |---|---|---|---|
@@ -416,6 +416,7 @@ storage and the network were rewritten between the second run and the third, and
 | `4d8c3a8` | 40,000,001 | 981,000 | 6 |
 | `8430db3`, with one later change of the checker | 50,000,001 | 354,500 | 6 |
 | `8f0ae12`, with one later change of the checker | 60,000,001 | 1,000,000 | 2 |
+| `7f7c154`, with one later change of the checker | 80,000,001 | 250,000 | 2 |
 
 | Wrong | Failure | Seeds | Test |
 |---|---|---|---|
@@ -425,6 +426,8 @@ storage and the network were rewritten between the second run and the third, and
 | Server | `HISTORY_PRUNED` under a withdrawn grant | 1 | `RetentionScriptTest.withdrawnGrantCoversAnEditOfAReopenedNodeWhoseMergeIsPruned` |
 | Checker | It still denied what that fix allows. **Wrong guess:** that it accepted either verdict | 6 | `WithdrawnGrantScriptTest.coversAnEditOfAnOwnCounterOnANodeThatAnotherDeviceHadDeleted` |
 | **Server** | A read of children missed a child that its shard had yet to create, if another operation of the upload had found it absent under a shared lock. The seed only named a wrong cause. By reading, a read without a hash could have committed | 1 | `ProtocolScriptTest.refusesReadOfChildrenWhoseNewChildAnotherOperationFoundAbsent` |
+| Server | The search for a cause took a node as absent that an earlier commit was about to create. It is the same kind, which the previous fix had closed only for children | 1 | `ProtocolScriptTest.searchesTheParentOfAMergeTargetOnlyIfSimultaneousEnsureCommitsEarlier` |
+| Contract and checker | Under a shared lock, an `expect` missed the addition that created its field, and named the next | 1 | `AmendedRuleTest.expectNamesTheSecondAdditionOnlyIfItCanHaveMissedTheOneThatCreatedTheField` |
 | Check of displayed views | It reported the loss of a value that the author had written, or of an uncarried node that had not changed | 3 | `SaveDuringSyncScriptTest.editCommitsOverAnOwnAdditionThatACloneCommittedAndAWriteThatChangedNothing`, `HiddenByOwnWorkScriptTest` |
 | Test code | A backup had more than one page. The check of a large delete exceeded 60 s | 2 | |
 
