@@ -110,7 +110,7 @@ been measured on a large cluster, and concurrent misses still compute the same p
 
 ## The profile before requests become indexed bytes
 
-Nothing in this section has been built. It is one run for each column of `bench/run-nomadtree` at
+[indexed-requests.md](indexed-requests.md) has what came of it. It is one run for each column of `bench/run-nomadtree` at
 `b8987b5`, with 96 connections on 6 server cores of a virtual machine: 11.2 ms of CPU for each sync.
 The JIT compiler still took 10% of the samples after 40 s of warm-up.
 
