@@ -206,7 +206,7 @@ export class Failover {
       const maxCount = MAX_IDLE_TIMEOUT_DOUBLINGS * this.#urlCount;
       this.timeoutCount = Math.min(this.timeoutCount + 1, maxCount);
     }
-    this.endpoint.urlIndex++;
+    this.endpoint.urlIndex += computeStride(this.#urlCount);
   }
 
   /**
@@ -242,4 +242,20 @@ export class Failover {
 /** Returns between half of `millis` and all of it. */
 function drawJitter(millis: number): number {
   return (millis * (1 + Math.random())) / 2;
+}
+
+/**
+ * Returns the distance to the next URL. It spans a third of the list, because adjacent nodes often
+ * fail together, and is coprime to `count`, so that every URL gets its turn.
+ */
+export function computeStride(count: number): number {
+  let stride = Math.ceil(count / 3);
+  while (computeGcd(stride, count) !== 1) {
+    stride++;
+  }
+  return stride;
+}
+
+function computeGcd(left: number, right: number): number {
+  return right === 0 ? left : computeGcd(right, left % right);
 }

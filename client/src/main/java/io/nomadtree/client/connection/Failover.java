@@ -4,6 +4,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.math.BigInteger;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -101,7 +102,9 @@ public final class Failover {
             idleTimeoutMillis,
             timeoutCount == 0 && urlCount > 1 ? FIRST_CONNECT_TIMEOUT_MILLIS : idleTimeoutMillis,
             0,
-            urlCount > 1 ? urls.get(Math.floorMod(index + 1, urlCount)) : null);
+            urlCount > 1
+                ? urls.get(Math.floorMod(index + computeStride(urlCount), urlCount))
+                : null);
     return call;
   }
 
@@ -166,7 +169,7 @@ public final class Failover {
     if (lastFailure == null || nowMillis < deadlineMillis) {
       lastFailure = (call == null ? "" : call.url() + ": ") + failure.getMessage();
     }
-    urlIndex.incrementAndGet();
+    urlIndex.addAndGet(computeStride(urlCount));
     boolean hasUntriedUrl = failure instanceof IOException && failureCount < urlCount;
     if (hasUntriedUrl && failureCount == 1 && failure instanceof ConnectException) {
       return 0;
@@ -179,6 +182,18 @@ public final class Failover {
       delayMillis = Math.max(delayMillis, requestedMillis / 2 + drawJitter(requestedMillis));
     }
     return Math.min(delayMillis, getRemainingMillis());
+  }
+
+  /**
+   * Returns the distance to the next URL. It spans a third of the list, because adjacent nodes
+   * often fail together, and is coprime to {@code count}, so that every URL gets its turn.
+   */
+  private static int computeStride(int count) {
+    int stride = (count + 2) / 3;
+    while (BigInteger.valueOf(stride).gcd(BigInteger.valueOf(count)).intValue() != 1) {
+      stride++;
+    }
+    return stride;
   }
 
   /** Returns between half of {@code millis} and all of it. */

@@ -1,0 +1,43 @@
+package io.nomadtree.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.connection.Call;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.connection.Failover;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverOrderTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 12, 24, 48})
+  void triesEveryNodeAndNeverTwoOfOneZoneInSuccession(int nodeCount) {
+    List<String> urls = IntStream.range(0, nodeCount).mapToObj(i -> "https://node-" + i).toList();
+    Failover failover =
+        new Failover(ClientOptions.of(urls, "token"), new AtomicInteger(), Duration.ofHours(1));
+    List<String> triedUrls = new ArrayList<>();
+    Call call = Objects.requireNonNull(failover.createCall());
+    for (int i = 0; i < nodeCount; i++) {
+      triedUrls.add(call.url());
+      failover.recordFailure(new IOException("no reply"));
+      Call next = Objects.requireNonNull(failover.createCall());
+      assertThat(next.url()).isEqualTo(call.nextUrl());
+
+      int index = urls.indexOf(call.url());
+      int nextIndex = urls.indexOf(next.url());
+      assertThat(3 * nextIndex / nodeCount)
+          .as("adjacent zones")
+          .isNotEqualTo(3 * index / nodeCount);
+      assertThat(nextIndex % 3).as("alternating zones").isNotEqualTo(index % 3);
+      call = next;
+    }
+    assertThat(triedUrls).containsExactlyInAnyOrderElementsOf(urls);
+  }
+}
