@@ -90,8 +90,10 @@ export class PathRules {
    */
   findBypassedRule(destination: PathRules): Rule | undefined {
     return (
-      destination.#findRuleMissingFrom(this, ({ fields, seal }) => fields.length > 0 || seal?.field === "") ??
-      this.#findRuleMissingFrom(destination, ({ seal }) => seal !== undefined)
+      destination.#findRuleMissingFrom(
+        this,
+        ({ fields, seal }) => fields.length > 0 || seal?.field === "",
+      ) ?? this.#findRuleMissingFrom(destination, ({ seal }) => seal !== undefined)
     );
   }
 
