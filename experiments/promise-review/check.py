@@ -20,7 +20,8 @@ class Model:
         self.children: dict[str, set[str]] = collections.defaultdict(set)
         self.digests: dict[str, int] = {}
         self.field_changes: dict[str, dict[str, Json]] = collections.defaultdict(dict)
-        self.deleted_ids: set[str] = set()
+        self.end_timestamps: dict[str, str] = {}
+        self.merge_targets: dict[str, str] = {}
         self.nodes[ROOT] = {"id": ROOT, "name": None, "validFrom": None, "fields": {}, "parent": None}
 
     def invalidate_digests(self, node_id: str | None) -> None:
@@ -61,15 +62,20 @@ class Model:
                 self.nodes[node["id"]] = node
                 self.set_parent(node, effect["parent"])
             return
-        if kind == "delete" and effect["node"] not in self.nodes:
+        # A repeated delete or merge commits, and changes nothing.
+        is_repeated_merge = kind == "merge" and self.merge_targets.get(effect["node"]) == effect["into"]
+        if (kind == "delete" or is_repeated_merge) and effect["node"] not in self.nodes:
             return
         node = self.nodes[effect["node"]]
+        if kind == "merge":
+            self.merge_targets[node["id"]] = effect["into"]
         self.invalidate_digests(node["id"])
         if kind in ("delete", "merge"):
             self.set_parent(node, None)
             for node_id in self.list_subtree(node["id"]):
                 del self.nodes[node_id], self.children[node_id]
                 self.digests.pop(node_id, None)
+                self.end_timestamps[node_id] = timestamp
         elif kind == "move":
             self.set_parent(node, effect["parent"])
         elif kind == "rename":
@@ -113,10 +119,16 @@ class Checker:
         verdict = event["verdict"]
         if verdict["status"] == "refused" and not verdict.get("dependsOn"):
             cause = self.events.get(verdict["conflict"]["transaction"])
-            self.expect(cause and cause["verdict"]["status"] == "committed" and cause["timestamp"] < event["timestamp"],
-                        "refusal names an earlier commit", verdict)
+            self.expect(cause and cause["verdict"]["status"] == "committed"
+                        and (work.get("base") or "") < cause["timestamp"] < event["timestamp"], "refusal names an earlier commit", verdict)
+        operation = work["operations"][0]
+        if verdict["status"] == "invalid" and not verdict.get("dependsOn"):
+            self.expect(any(self.model.end_timestamps.get(operation.get(key), "g") <= (work.get("base") or "")
+                            for key in ("node", "parent", "into")), "invalid work names a node that had ended at its base", verdict)
+        if "seenValue" in work and (node := self.model.nodes.get(operation["node"])):
+            self.expect(node["fields"].get(operation["field"]) != work["seenValue"], "edit of the seen value commits", verdict)
         if work["label"] == "order":
-            self.expect(work["operations"][0]["parent"] not in self.model.nodes, "order of a live account commits", verdict)
+            self.expect(operation["parent"] not in self.model.nodes, "order of a live account commits", verdict)
 
     def check_commit(self, event: Json, work: Json) -> None:
         nodes, verdict = self.model.nodes, event["verdict"]

@@ -36,9 +36,9 @@ def delay_read(records: Records) -> None:
     next(read for read in records["replica"] if read["path"] == "/w/stock")["startTime"] += 10**6
 
 
-def refuse_order(records: Records) -> None:
-    event = find_commit(records, "order")
-    event["verdict"].update(status="refused", conflict={"transaction": event["transaction"]})
+def fail_commit(records: Records, label: str = "order", status: str = "refused") -> None:
+    event = find_commit(records, label)
+    event["verdict"].update(status=status, conflict={"transaction": event["transaction"]})
 
 
 def drop_version(records: Records) -> None:
@@ -61,8 +61,10 @@ ERRORS: list[tuple[str, Callable[[Records], object]]] = [
     ("no unseen value is overwritten", lambda records: find_work(records, "edit").update(seenValue=1, operations=[
         find_work(records, "edit")["operations"][0] | {"value": 2}])),
     ("no unseen data is deleted", lambda records: find_work(records, "delete")["seenFields"].popitem()),
-    ("order of a live account commits", refuse_order),
-    ("refusal names an earlier commit", refuse_order),
+    ("order of a live account commits", fail_commit),
+    ("edit of the seen value commits", lambda records: fail_commit(records, "edit")),
+    ("invalid work names a node that had ended at its base", lambda records: fail_commit(records, status="invalid")),
+    ("refusal names an earlier commit", fail_commit),
     ("history equals the model", drop_version),
 ]
 
