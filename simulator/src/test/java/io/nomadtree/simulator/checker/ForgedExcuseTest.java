@@ -18,6 +18,7 @@ import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.VerdictBatch;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,37 @@ class ForgedExcuseTest {
     office.commit(max(ACME, "stock", 0));
     rep.commit(set(ACME, "stock", 0));
     scenario.assertLoses("overwrites");
+  }
+
+  @Test
+  void rejectsApparentCreatorOfFieldThatExistedAtTheBase() {
+    office.commit(add(ACME, "visits", 1));
+    rep.advanceBase();
+    var read = rep.send(Operations.expectAtMost(ACME, "visits", 3));
+    office.commit(add(ACME, "visits", 9));
+    var harmless = office.commit(add(ACME, "visits", -1));
+    read.setTimestamp(1000).refuse(GuardFailure.PREDICATE_FALSE, harmless.getOperation(0));
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
+  }
+
+  @Test
+  void rejectsApparentCreatorBelowOverwrite() {
+    var read = rep.send(Operations.expectAtMost(ACME, "visits", 0));
+    office.commit(add(ACME, "visits", 4));
+    var second = office.commit(add(ACME, "visits", -2));
+    office.commit(set(ACME, "visits", 1));
+    office.commit(add(ACME, "visits", 1));
+    read.setTimestamp(1000).refuse(GuardFailure.PREDICATE_FALSE, second.getOperation(0));
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
+  }
+
+  @Test
+  void rejectsApparentCreatorIfThePredicateHolds() {
+    var read = rep.send(Operations.expectAtMost(ACME, "visits", 0));
+    office.commit(add(ACME, "visits", -14));
+    var second = office.commit(add(ACME, "visits", 2));
+    read.setTimestamp(1000).refuse(GuardFailure.PREDICATE_FALSE, second.getOperation(0));
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "its verdict is");
   }
 
   @Test
