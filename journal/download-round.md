@@ -76,3 +76,74 @@ Orders of the comparison, 39 KB in all, on one warm core of a busy machine; the 
 
 A lower level buys little time with many bytes on a mobile link, so the level stays. A shard returns up to 16 KiB uncompressed, and the
 node that serves the device compresses those results together. A smaller hash table and a longer minimum match changed nothing.
+
+## The scan
+
+| Change | Its part of a profile before it | After |
+|---|---|---|
+| One buffer for a scan; pages of 32 inserted records in place of 128 | Scans and their compression: 14.0% of the comparison's CPU | 11.8%, with 2% more bytes in a reply |
+| No ancestry lookup for nodes that the same step inserts | An order's `set` of its total made the scan derive the account's index. Ancestry took 3.1% in `saturation.json` | Not measured by itself |
+| A summary's fields in sorted arrays | 0.6% to walk a key account's tree map | Not measured by itself |
+| Cached results on the shard's scheduler | On 12 nodes of 2 cores, downloads waited 5 to 15 s after their verdicts. The price list had one permit, which passed through the queue with the lowest priority | A script shows that such a scan needs no bulk task. The run was not repeated for this change alone |
+
+A flag for partitions whose nodes never moved or ended would save every ancestry lookup. We dropped it, because one deleted order line
+would clear it for good.
+
+## Result
+
+**The goal of a third is missed: this part costs about three fifths of what it did.** The comparison's steady workload with 96 connections, on 6
+server cores of a shared virtual machine whose speed varied by a third between runs. One profile for each column, in ms for each sync.
+The last column also has the new storage, commit and network code.
+
+| | Before | One round | With the first change of the scan |
+|---|---|---|---|
+| Scans | 0.76 | 0.62 | 0.58 |
+| Compression | 0.34 | 0.27 | 0.20 |
+| Planning, cursor and sending the calls | 0.46 | 0.22 | 0.18 |
+| HTTP and admission | 0.38 | 0.26 | 0.21 |
+| Token and request decoding | 0.16 | 0.19 | 0.09 |
+| **Sum** | **2.09** | **1.56** | **1.25** |
+| Whole sync | 10.56 | 9.09 | 6.58 |
+
+The spike's HTTP threads, with token, parsing, transcoding and compression, take 0.38 ms on another machine. What remains here is flat: the first
+touch of each record and of each partition's rows misses the caches, and half of the HTTP figure is the reply's system call.
+
+The first step by itself, with home routing and one round, **showed no clear gain in the whole**. Old and new ran alternately:
+
+| Workload | Before | After |
+|---|---|---|
+| Comparison, syncs/s | 584, 397, 460 | 568, 376, 360 |
+| Comparison, CPU ms for each sync | 9.2, 12.9, 11.6 | 9.1, 12.5, 13.3 |
+| Comparison, p50 and p99 ms | 147 and 410; 220 and 534; 192 and 434 | 73 and 530; 115 and 776; 99 and 862 |
+| `saturation.json` on new processes: syncs/s, CPU seconds | 170, 119 | 192, 112 |
+| A tenth of `nordane.json` in 60 s on new processes: p99 ms, CPU seconds | 189, 145 | 177, 146 |
+
+At that commit a node could have 8 uploads in flight to a shard, so home routing cut a shard's limit from 24 to 8. That is the likely cause of the
+long tail and of the lower rate. The coordinator's batches have since replaced that window.
+
+Home routing by itself has not been measured with those batches.
+
+## Disturbances
+
+One run each, with 5 server cores and 3 for the devices. All passed the checker.
+
+| Disturbance | The others' p99 ms | Without it | Goal of twice |
+|---|---|---|---|
+| 1,000 first syncs of the price list within 1 s, 3.4 GB in all (`storm.readers`) | 138 | 92 | Met |
+| A busy key account (`busy-key-account.json`) | 110 | 76 | Met |
+| A repricing of 100,000 entries in a storm of 60 s (`mid-storm-repricing.json`) | 1,287 | 92 | **Missed** |
+| 1,000 new simulated tablets within 1 s | 8,452 | 92 | Unknown: the device processes were up to 8 s late |
+
+The repricing stalls every download for about 1.7 s. Its timestamp is fixed before its evaluation, so each later watermark includes it, and waits
+until it is evaluated, logged, applied and encoded. Dating a large commit ahead would let watermarks pass the first two of those steps. We did not build
+it: the p99 of such a short storm needs a stall below 0.6 s.
+
+## Planted bugs
+
+| Bug | Failing seeds of 400 | Script that fails |
+|---|---|---|
+| A scan never objects to a later commit | 4 | |
+| No check of a header | 175 | |
+| No check of an edge | 106 | |
+| A scan does not confirm its leadership | 0 | `SyncMessageScriptTest` |
+| A page leaves before all checks | 0 | `AnchorScriptTest` |

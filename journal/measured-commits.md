@@ -11,6 +11,7 @@
 | The morning sync | `138dc85`; at the rate of a storm of 60 s, `f9c99b9` |
 | Backlogs, outages and sick nodes | Several; see [Congestion collapse](congestion-collapse.md) and the entry of each fault |
 | Orders under heavy back-office activity | `4413cca` |
+| [The download's round](download-round.md) | Its first step against `d4b56c7`, as `ef38f6b` before a rebase; the scan's profile at `4408ae2` and the disturbances at `64489a6`, likewise |
 | Large inputs | `20d560d` |
 | Full size | Loaded at `c7b583d`. For the storms, the nodes were restarted at `e79d1c2` with `5b343be` |
 
