@@ -1,6 +1,7 @@
 # One record for each commit: cold reads and stored bytes
 
 **Not merged.** The code is in [experiments/storage-records](../experiments/storage-records/README.md).
+[Partitions as logs](partition-logs.md) later built the derivation that this attempt left out.
 
 ## Problem
 
