@@ -101,3 +101,9 @@ was derived twice, and followers that tracked writes for caches that they lack. 
 against `f144a83` still had slower rows, in ms: a snapshot read of 4,000 nodes 173 to 183 against 73 to 81, their deletion
 167 to 174 against 33 to 59, and a history of 10,000 versions 460 to 493 against 364 to 408. Those builds differ in more than
 storage.
+
+## Upgrade
+
+The comparison's loaded cluster, written with the old keys (200,000 accounts, 1.7 GB on three nodes), was copied and started
+in 9 s. A run of 15 s on it passed its checks, at 547 syncs/s: its partitions stay indexed, and gain nothing. A kill during the
+first start was not tested. The markers are one atomic write.
