@@ -51,9 +51,10 @@ final class RetentionTest extends FaultTestBase {
             transaction ->
                 transaction.add(transaction.resolve("/territory-1/account-1"), "balance", 1));
       }
-      // The second pass starts only after the first has ended.
-      awaitPruning(rep);
-      awaitPruning(rep);
+      // The tree is pruned in passes of its own, which end during the second wait. A marker on
+      // the counted shard would leave a record there that is only just due.
+      awaitPruning(rep, "/key-account");
+      awaitPruning(rep, "/key-account");
       keyCounts.add(countTreeKeys());
     }
 
@@ -185,11 +186,15 @@ final class RetentionTest extends FaultTestBase {
     }
   }
 
-  /** Commits, and advances the pins of {@code device} and the office until that is pruned. */
   private void awaitPruning(RecordedDevice device) throws Exception {
+    awaitPruning(device, "/territory-1");
+  }
+
+  /** Commits, and advances the pins of {@code device} and the office until that is pruned. */
+  private void awaitPruning(RecordedDevice device, String markerPath) throws Exception {
     Verdict verdict =
         device.commit(
-            transaction -> transaction.add(transaction.resolve("/territory-1"), "markerCount", 1));
+            transaction -> transaction.add(transaction.resolve(markerPath), "markerCount", 1));
     FindTransactionsRequest request =
         FindTransactionsRequest.newBuilder().setTransaction(verdict.getTransaction()).build();
     waitUntil(
