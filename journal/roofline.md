@@ -1,5 +1,7 @@
 # Roofline of one sync
 
+This entry is about the data path up to `f144a83`. [engine.md](engine.md) has the one that replaced it.
+
 ## Problem
 
 PostgreSQL handles 1,610 steady syncs a second on 12 cores, not the 850 that the target assumed

@@ -11,7 +11,7 @@ and keep its fair waits.
 | Option | Outcome |
 |---|---|
 | One attempt for many uploads, as in the spike | Not built. Every upload would wait for the slowest one's lock or second round. Two coordinators take their own shard's locks first, so two batches that clash on both shards always deadlock, and that gets likelier with the square of the batch. Few keys repeat within a batch, so it would save little work on locks and facts |
-| One request with the prepares of many attempts | Not built. A reply would wait for the slowest member. The [workers](event-scheduling.md) already put all messages of one task into one write, and all its entries into one fsync |
+| One request with the prepares of many attempts | Not built. A reply would wait for the slowest member. The [workers](worker-pool.md) already put all messages of one task into one write, and all its entries into one fsync |
 | **Attempts that start together, each with its own locks** | Built: `AttemptBatcher` |
 
 A batch is all attempts that arrived while the last one was being prepared. The next starts when more than half of the last has its answers,
