@@ -15,6 +15,21 @@
 | Large inputs | `20d560d` |
 | Full size | Loaded at `c7b583d`. For the storms, the nodes were restarted at `e79d1c2` with `5b343be` |
 
+## Release 0.2.0
+
+These replace the rows of the same subject above.
+
+| Measurement | Commit |
+|---|---|
+| Large data | Loaded at `c2c2b982`, which is `e84e1fe9` before a rebase, and its devices too. For the storms, the nodes were restarted at `3dfdff1f` |
+| Scaling out; the morning sync | `9d1a947e` |
+| A zone lost, on 12 servers | Nodes at `9d1a947e`, devices at `7dbfd1b8` |
+| Cold data | `9d1a947e`; the earlier build `9ad7fdb4`; reassigned accounts `b7abfe3f` |
+| Busy key account; repricing during a storm | `7f7c1545` |
+| Outage; backup and restore on six servers | `fef66642` |
+| Soak | `b7abfe3f`; with the old stored format `fef66642` |
+| Other features | `7dbfd1b8` against `f144a83` |
+
 ## The morning sync against the baseline
 
 The [baseline](baseline.md), `8f5833f`, had a p99 of 1,448 ms and 2,813 CPU seconds on a busy

@@ -92,31 +92,50 @@ The compiler still had 13% of the nodes' samples on 48 servers, whose earlier ru
 The rest is idle time: the median server is 74% busy instead of 78%. No server was above 85%, besides its stolen time. The
 busiest by packets sent 9,251 a second, 3.9 times the median, so the shared partitions below are close to limiting.
 
+## The third campaign
+
+It measured the data path of release 0.2.0. The sections above describe that of 0.1.0.
+
+| Finding | Evidence | State |
+|---|---|---|
+| With a zone down, a sync waited 19 s | The zone's eight nodes were adjacent in the URL list, and the SDKs tried them in order | The SDKs skip about a third of the list. On 12 servers the p99 was then 151 ms against 72; not run again on 24 |
+| Downloads starved behind commits in the bulk pool | One fleet on 12 servers fell from 200 to 20 syncs/s for 16 s | Fixed |
+| CPU saturation was taken for a slow disk | 21 leadership transfers under saturation | Fixed |
+| One saturated run of 0.1.0 fell from 450 to 150 syncs/s | Not reproduced. Low stock was not confirmed as its cause; the two rows above are candidates | Unexplained |
+| A soak slowed down with the old stored format | 515 to 357 syncs/s in 15 minutes. RocksDB's seeks grew from 14% to 19 to 24% of the CPU as sorted runs accumulated, and compaction from 0 to 7% | See the next two rows |
+| Unpaced pruning of the new format | 331 to 181 syncs/s in 11 minutes on servers of 2 cores, with 41% of the CPU in `Pruner` | Paced: 4 to 8% |
+| A soak still slows down | From minute 4 to 12, seeks outside pruning grew from 2% to 28% of one node's samples, nine tenths of them in `LogContent.read` and `readRecords` | Open. Inferred: the logs outgrow their cache, and each reload seeks in every sorted run |
+| The audit of ten fleets on 48 servers had not ended after 5 minutes | The clients' logs; the one client inspected was idle. Slow listing and a hang were not told apart | Open, so that run has no verdict |
+
+Lost runs: a client machine failed, which cost the check of the warm-up fleet and the first zone fleet. The kernel
+killed the device process of a first 600 s storm on three servers for memory.
+
+From 3 to 48 servers, a sync's CPU now grows from 17 to 28 ms, which alone allows 60% of linear, and its packets from 23
+to 50. The mean server falls from 82% to 67% busy, which explains the rest of the 49%. That run's mean includes its
+ramp and tail; its plateau was about 56%.
+
 ## Cost model: 400,000 devices, 3 TB, 100 nodes
 
 Assumed: nodes of 8 cores, three replicas, and Nordane's shape, so 300,000 devices sync in ten
-minutes. That is 500 syncs/s, the rate of the 60 s storm. The unit costs are measured, and include
+minutes. That is 500 syncs/s, the rate of the 60 s storm. The unit costs are from the third campaign, and include
 the tunnel. The products are arithmetic.
 
 | Resource | Unit cost | Demand | Share of the supply |
 |---|---|---|---|
-| CPU of all nodes | 69 ms for each sync warm on 48 servers; 157 ms cold on 96 | 35 to 79 cores | 4 to 10% |
-| Disk reads | 84 for each cold sync | 420/s on each node | Small for an SSD |
-| Disk space | 4.2 bytes for each byte of CSV, until pruning | 126 GB on each node | |
-| Shards | A split at 8 GiB | 500 to 1,000; 15 to 30 replicas on each node | Of 4,095 |
-| Network | 227 KB sent by the nodes for each sync | 1.1 MB/s on each node | Small |
+| CPU of all nodes | 28 ms for each sync warm on 48 servers; 56 ms with 200 GB on 24 | 14 to 28 cores | 2 to 4% |
+| Disk reads | 6 to 14 for each sync with 200 GB; 107 to 194 without a page cache | 30 to 970/s on each node | Small for an SSD |
+| Disk space | 2.4 bytes for each byte of CSV, until pruning | 72 GB on each node | |
+| Shards | A split at 8 GiB | 300 to 600; 9 to 18 replicas on each node | Of 4,095 |
+| Packets | 50 to 63 for each sync | About 300/s on each node | Small |
 | A warehouse's stock; a key account | Bounded by their 1,000 and 500 reps | 2 and 1 syncs/s each | Small |
-| **CPU of the leader of a partition in every scope** | 1.2 to 1.8 ms for each sync, above the median node; 6.5 ms in the first campaign | 0.9 cores, and 0.8 as any node | **21% of one node** |
-| Import | At most 891 core-seconds for each GB, counting idle cores | 740 core-hours | At most 56 minutes, but for deeper compaction |
+| **CPU of the busiest node** | 1.1 ms for each sync above the mean node, on 24 servers | 0.6 cores, and 0.3 as any node | **11% of one node** |
+| Import | About 170 busy core-seconds for each GB | 140 core-hours | About an hour, at the measured rate for each server |
 | Replacing a node | 14 to 18 MB/s for each replica, in the first campaign | 8 GiB replicas in parallel | About 10 minutes after the timeout |
 
-**The first bottleneck is the leaders of the partitions that every device reads.** It is no longer the price list's bytes,
-which any node serves. It is one scan, and a share of a probe, for each sync. In the 60 s storm the four busiest servers
-were exactly the leaders of the run's root, `territories`, `stock` and `prices`; the first three hold only names that
-never change. More nodes do not divide this term. It saturates 8 cores at about 2,400 syncs/s, when the other nodes are at 47%,
-or sooner if the node's single peer event loop fills first, which was not measured. The remedy is for each node to
-send its concurrent scans of such a shard as one call, as it does with probes.
+**The first bottleneck is probably still the leaders of the partitions that every device reads.** In the second
+campaign the four busiest servers were exactly those leaders; the third did not identify its busiest. More nodes do
+not divide this term. It saturates 8 cores at about 4,700 syncs/s, or sooner if the node's peer event loop fills first,
+which was not measured. The run with 300,000 devices had ten roots, so it does not test this limit.
 
-Second are the costs that grow with the shards: their heartbeats, and the requests that probe every shard (a first
-sync, a changed scope, and a read without a timestamp). With 1,000 shards, 1,000 such syncs in a storm make up to a
-million probes, each a Raft round. No run had more than 192 shards.
+Second are the costs that grow with the shards and peers. At 50 syncs/s on 24 servers, a sync took 157 ms and 188 packets,
+three times its share at 500, so most of that is a fixed cost. No run had more than 192 shards.
