@@ -121,7 +121,8 @@ The first step by itself, with home routing and one round, **showed no clear gai
 At that commit a node could have 8 uploads in flight to a shard, so home routing cut a shard's limit from 24 to 8. That is the likely cause of the
 long tail and of the lower rate. The coordinator's batches have since replaced that window.
 
-Home routing by itself has not been measured with those batches.
+With those batches, one short pair of runs gave 970 syncs/s at the home leaders and 580 at arbitrary nodes (5.8 and 9.6 ms). That is far more
+than the saved calls explain, so the machine's noise is probably in it. It needs repeating.
 
 ## Disturbances
 
