@@ -1,9 +1,97 @@
-# Check of the promises on real processes, after 9282ed7
+# Checks of the promises on real processes
+
+## The new data path, at 7dbfd1b8
+
+This is a model's review. The reviewing model wrote none of the code under review, except for the fixes below. After c3e09b0,
+storage, uploads, downloads and the peer connections were replaced. The simulation runs on one thread and a simulated disk, so this
+check aimed at races and at real files. It found no violation in the data path, and four faults in the [rules](../docs/rules.md).
+
+### The promises
+
+| Source | Promise | Check |
+|---|---|---|
+| Brief 1 | A transaction is durable, atomic and applied once | The feed has exactly the sent transactions, and their effects are the sent operations. Every sum is part of the digests below |
+| Brief 1, back office | A resend returns the same verdict | A tenth of the JSON transactions are resent at once, 2,000 at the end, and 2,000 after the restore |
+| Brief 2 | A snapshot is the tree of its timestamp, or `HISTORY_PRUNED` | Its digest equals the model's. Timestamps of the last 40 s are read repeatedly, so across faults and the horizon |
+| Brief 3 | Only a true conflict refuses, and the refusal names it | An order of a live account commits, as does an edit of the value seen. The cause is an earlier commit |
+| Concepts | Nothing unseen is overwritten or deleted; a fallback runs only if its bound breaks | Against the values that the client had read, and the model's counter |
+| Brief 4 | A replica is the snapshot at its watermark, which covers own and acknowledged commits | The digest of each subscribed path after each sync, and the times of the acknowledgements |
+| Brief 5, replication | A lost majority, a power loss or an empty disk loses and reorders nothing | All of the above, under those faults |
+| Back office | The feed has each verdict once and in order; a history has each version | Against the verdicts that clients received, and the model |
+| Backup | A backup is one snapshot with its verdicts | It is taken under load and restored into 2 shards. The whole tree must equal the model at its timestamp |
+| Scaling, clocks | All of these hold through splits and a wrong clock | Three splits are requested in each run |
+
+### Method
+
+[The recorder and the checker](../experiments/promise-review/README.md) are in Python, and share no code with the product or the simulator.
+The model replays the feed's effects, so the steps of a `mergeWithChildren` are checked only against the reads.
+
+Four nodes hold three replicas, with TLS, a retention of 10 s and 64 MiB of storage memory. Five or ten devices and eight JSON clients insert orders
+with bounded additions, edit, move, rename, delete and merge. Others reprice up to 2,500 products at once, and read the past. The devices change their
+subscriptions and reset their caches, and a subscribed territory is renamed and renamed back. The smallest cache that a node accepts is 64 MiB, which
+this tree does not fill. So the runs on one machine used a build whose only change was to accept 3 MiB.
+
+| Commit | Machines, seconds | Faults | Verdicts | Below the last horizon | Replicas | Snapshots | Violations |
+|---|---|---|---|---|---|---|---|
+| c6637d47 | One, 300 | 10 kills, 9 pauses, an empty disk, 2 splits, a restore | 23,600 | 19,293 | 8,070 | 10,829 | 0 |
+| c6637d47 | Five, 330 | Kills and pauses, a partition, clock jumps, power loss of all nodes and then an empty disk, 2 splits | 14,351 | 10,007 | 6,018 | 5,532 | 0 |
+| e87cd96b | Five, 300 | 12 kills, 7 pauses, a one-way partition, power loss of all nodes, 2 splits, a restore | 29,266 | 18,645 | 12,294 | 9,586 | 0 |
+| **7dbfd1b8** | One, 420 | 22 kills, 6 pauses, an empty disk, 2 splits, a restore | 25,728 | 17,774 | 9,114 | 11,075 | 0 |
+| **7dbfd1b8** | Five, 420 | 22 kills, 8 pauses, an empty disk, a partition and a one-way one, clocks at +3 h and -1 h, power loss of all nodes and later of one, 2 splits, a restore | 33,954 | 31,386 | 15,978 | 9,318 | 0 |
+
+Errors of the harness:
+
+- The first two rows first had 6 and 1 reports, all for a repeated merge. [Validation](../docs/validation.md) lets it commit without a change. The checker now accepts
+  exactly that case, and the same records were checked again. No second model has checked that change.
+- In the second row, the power loss emptied the configuration files, which the harness had copied without an fsync. The nodes were down for
+  4 minutes, and the backup failed.
+- In two earlier runs, JSON clients stopped early on the reply for an absent node. Their 35,235 verdicts had no violation.
+
+### The check can fail
+
+`forge.py` plants 17 errors in a record, and each is reported. Three bugs planted in the server also show that the load crosses the
+thresholds of the new storage, with the smallest regular cache:
+
+| Planted bug | Wrong snapshots | Wrong replicas |
+|---|---|---|
+| A pack omits field versions of 900 bytes or more | 2,150 | 520 |
+| A load skips one record after the checkpoint | 65 | 68 |
+| The index of a partition that outgrows 512 KiB omits a fifth of its field versions | 81 | 0 |
+
+### Findings
+
+The four faults came from reading the rules' code. Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| After the office renamed a price list, offline orders that had copied from it were violations | The source's value was read at the pin, but its ancestors at the commit. Both now count at the pin | `RuleScriptTest.copyCommitsAfterItsPriceListWasRenamed` |
+| After a draft list was renamed to the source's path, its earlier prices were valid copies | The same | `copyOfADraftIsAViolationAfterItsPriceListWasPublished` |
+| Moving an ancestor put a node at a path with `"sealed": true` | That move is a violation, on the server and in both SDKs | `moveOfAnAncestorPutsNoNodeAtASealedPath`, `conformance/rules.json` |
+| With `version` 2147483647 in `/.rules`, `rules set` reported success and installed nothing | A stored version far above the installed one is ignored | `RulesTest.editedVersionDoesNotKeepNewRulesFromBeingInstalled` |
+
+Left alone, and now documented: the feed lists a repeated delete or merge among the effects. Until the first `rules set`, a token that may write `/` can
+write `/.rules`, which changes no rule.
+
+Reading found no fault in the partition logs and their caches, pruning against readers, the reused write buffers, the order of a backup's
+pages, the scans that follow a commit, idle groups, or the changes to the log's writes. Seven forged histories did not fool the
+two last changes to the simulator's checker; they are in `ForgedExcuseTest`.
+
+### Not checked
+
+- High load. The runs had about 40 to 100 verdicts a second and up to 42,000 nodes, so they reach no backlog, few batched attempts and few flushes.
+- Copysets and clusters of more than four nodes, drains, old or corrupt disks, and a majority of wrong clocks.
+- Devices after a restore, retries and dismissals, references, subscriptions with a depth, access control, diffs, live updates and the TypeScript SDK.
+- Rules under load, and the cost of the fix for copies. No second model has reviewed the fixes.
+- Whether a refused move, delete or merge had to be refused, and whether the named cause is the right one of several.
+- The code of the worker pool, the peer connections and the upload parser was run, but not read.
+- The nodes' logs from before a power loss, which can drop them. No client received `INTERNAL`.
+
+## The earlier check, after 9282ed7
 
 This is a model's review. The reviewing model wrote none of the code. It recorded what clients sent and
 received while node processes failed, and aimed at what changed after commit 9282ed7.
 
-## The promises
+### The promises
 
 | Source | Promise | Checked by |
 |---|---|---|
@@ -22,7 +110,7 @@ received while node processes failed, and aimed at what changed after commit 928
 | Changelog | This release opens the data and backups of 9282ed7 | The upgrade runs |
 | Backup | A backup is one snapshot with its verdicts, and devices resend the rest once | A restore into 3 nodes and 2 shards: the tree is compared node by node, before and after a resend of all that the backup holds. The reps then sync while all nodes are killed, and the orders are counted |
 
-## Method
+### Method
 
 The harness extends `FaultTestBase` and the load of `CombinedFaultTest`: four nodes, three replicas,
 64 MiB of storage memory, twelve reps, a clerk, three devices with random operations and a bulk writer.
@@ -48,7 +136,7 @@ In the two runs without a checked restore, the harness itself ran out of heap du
 records were complete, and were checked afterwards. Two of three earlier rehearsals failed through errors
 of the harness: a wrong JSON key, and a comparison of `valid_to` values that lie after the backup.
 
-## The check can fail
+### The check can fail
 
 | Planted error | Detected as |
 |---|---|
@@ -56,7 +144,7 @@ of the harness: a wrong JSON key, and a comparison of `valid_to` values that lie
 | `KeyFilter` omits 2% of the hashes that it loads | A committed transaction got a second verdict, after the first kill |
 | `FieldScanner` omits the first field of each patch | 23 wrong replicas |
 
-## Findings
+### Findings
 
 - **The backup page promised too much.** It said that orders commit after a restore in whatever order
   devices return. In each restore, 0.5% to 2.6% of all orders became `invalid` with `NOT_AUTHORIZED`. All
@@ -71,7 +159,7 @@ of the harness: a wrong JSON key, and a comparison of `valid_to` values that lie
   was still being split off. A node that starts under load can drop a connection with the warning "Failed
   to register an accepted channel"; the client retries.
 
-## Not checked
+### Not checked
 
 - Real power loss, torn or corrupt files, full disks and clock jumps. The zero-filled log files met only
   `kill -9`, which keeps the page cache.
