@@ -431,6 +431,28 @@ storage and the network were rewritten from the third run on, and no failure was
 | Check of displayed views | It reported the loss of a value that the author had written, or of an uncarried node that had not changed | 3 | `SaveDuringSyncScriptTest.editCommitsOverAnOwnAdditionThatACloneCommittedAndAWriteThatChangedNothing`, `HiddenByOwnWorkScriptTest` |
 | Test code | A backup had more than one page. The check of a large delete exceeded 60 s | 2 | |
 
+## The latest million
+
+It ran at `7dbfd1b`, from seed 90,000,001. The counts are of the seeds that passed.
+
+| Scenario | Seeds | Failed | Commits | Refusals | Deletes and merges failed on displayed data | Conflicts with a displayed result |
+|---|---|---|---|---|---|---|
+| Conflicts | 656,000 | 2 | 25,729,959 | 5,775,265 | 35,450 | 36,458 |
+| Full | 304,000 | 1 | 22,145,542 | 4,670,785 | 28,560 | 35,688 |
+| Resends | 32,000 | 0 | 1,633,589 | 1,093 | 0 | 0 |
+| Restores | 8,000 | 0 | 745,490 | 87,523 | 65 | 39 |
+| All short histories | 4.78 million possible ones | 0 | 16,410,625 | 1,291,694 | 700 | 476 |
+
+So a million seeds in a row have not passed yet. Each of the last three millions failed 2 to 6 times, on new kinds.
+
 ## Open
 
-No seed is known to fail.
+These fail at `7dbfd1b`. In each, the server's verdict follows the contract and the checker is wrong.
+
+| Seeds | Disagreement |
+|---|---|
+| Conflict 90278476 and 90317387 | `DisplayedTree` applies an `add` to an ensured node that is not live, and keeps the sum through the `ensure` that follows. The server forwarded that `add`, and the SDK skipped it, so the overwritten field was absent. Both seeds pass if the checker skips it too. That change was neither reviewed nor run on other seeds |
+| Full 90137943 | Under a shared lock, step 1 missed an unacknowledged addition, and named the next write, which was a merge on the forwarding path. By reading, `CauseSearch.listSharedLockCauses` tries other facts only after all additions. It should repeat the whole search without each missed addition |
+
+The check of imprecise causes skips a refusal that names a delete or merge. By reading, an order that was false at its base on
+uncarried data can therefore name an unrelated own `mergeWithChildren` in step 4, and no count shows it.
