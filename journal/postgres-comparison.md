@@ -94,7 +94,7 @@ ran alternately on an idle machine, whose host was short of CPU during the first
 The ratio of the medians was 0.78, and the p99 goal was missed. Between these runs, `9282ed7` gave 524, 931 and
 1,009 syncs/s; the median of `e79d1c2` was 1.33 times that.
 
-The stricter method, shortened to steady phases of 40 s, gave 0.91 at `48a34c6`
-([every run](../docs/performance.md#steady-workload)). That is no evidence of a gain: the method differs, the host
+The stricter method, shortened to steady phases of 40 s, gave 0.91 at `48a34c6`:
+668, 878 and 1,063 syncs/s against 636, 970 and 1,108. That is no evidence of a gain: the method differs, the host
 was short of CPU in every round, both systems' medians were lower, and no earlier commit ran beside it. Steps of 3 s
 selected a different connection count for PostgreSQL in each round, which may favor us.
