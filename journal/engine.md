@@ -29,6 +29,9 @@ machines. The nodes served 25 to 30 s of syncs on another tree first.
 
 The other rows used 96 connections. The ratios of the medians are 1.33, 1.11 and, against the release, 1.50. `8f5833f` was not run again.
 
+Against PostgreSQL, `7dbfd1b8` gave 2.66 in the steady workload ([every run](../docs/performance.md#steady-workload)). PostgreSQL was not bound by
+its CPU there, and the ratio of the CPU for each sync was 1.71, close to the storm's 1.76. We take that for the real figure.
+
 ## Each stage beside the spike
 
 One profile of `8d5d791`, at 4.37 ms. The spike's figures are by thread, so the rows match only roughly.
@@ -56,5 +59,6 @@ Only flushes and compaction reached the spike's cost. The servers used 10 of the
 ## What is left
 
 - Facts and guards still work on objects, and effects are copied on their way to the log. Garbage collection alone is a quarter of the spike's whole cost.
+- A saturated run with pruning loses 40% in 30 minutes, mostly to seeks for partitions that are not in memory. That is the next bottleneck.
 - Large partitions, and all that an earlier release wrote, keep the keyed layout. So the old storage path is not deleted.
 - A transaction holds its locks while it is evaluated. Only evaluating a large one before it takes its locks would keep a repricing from stalling the storm.

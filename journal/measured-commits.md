@@ -4,27 +4,19 @@
 
 | Measurement | Commit |
 |---|---|
-| Steady workload against PostgreSQL | `48a34c6` |
-| Storm against PostgreSQL, with that commit's script | `e79d1c2` |
-| A full repricing; scaling out; doubling during a storm | `517689f` |
+| Steady workload against PostgreSQL | `7dbfd1b8` |
+| Storm against PostgreSQL | `659992bc` |
+| A million simulation seeds; the independent check | `7dbfd1b8` |
+| A full repricing; doubling during a storm | `517689f` |
 | Download size | `517689f` and `e484101`, one run each |
-| The morning sync | `138dc85`; at the rate of a storm of 60 s, `f9c99b9` |
 | Backlogs, outages and sick nodes | Several; see [Congestion collapse](congestion-collapse.md) and the entry of each fault |
 | Orders under heavy back-office activity | `4413cca` |
 | [The download's round](download-round.md) | Its first step against `d4b56c7`, as `ef38f6b` before a rebase; the scan's profile at `4408ae2` and the disturbances at `64489a6`, likewise |
 | Large inputs | `20d560d` |
-| Full size | Loaded at `c7b583d`. For the storms, the nodes were restarted at `e79d1c2` with `5b343be` |
-
-## Release 0.2.0
-
-These replace the rows of the same subject above.
-
-| Measurement | Commit |
-|---|---|
 | Large data | Loaded at `c2c2b982`, which is `e84e1fe9` before a rebase, and its devices too. For the storms, the nodes were restarted at `3dfdff1f` |
 | Scaling out; the morning sync | `9d1a947e` |
 | A zone lost, on 12 servers | Nodes at `9d1a947e`, devices at `7dbfd1b8` |
-| Cold data | `9d1a947e`; the earlier build `9ad7fdb4`; reassigned accounts `b7abfe3f` |
+| Cold data | `9d1a947e`; reassigned accounts `b7abfe3f` |
 | Busy key account; repricing during a storm | `7f7c1545` |
 | Outage; backup and restore on six servers | `fef66642` |
 | Soak | `b7abfe3f`; with the old stored format `fef66642` |
