@@ -20,7 +20,7 @@ import {
 } from "./sync/failover.js";
 import { TreeNode } from "./view/tree-node.js";
 import type { NodeAddress } from "./view/tree-reader.js";
-import { decodeTransaction } from "./wire/transaction-codec.js";
+import { decodeForeignTransaction } from "./wire/transaction-codec.js";
 import {
   decodeFields,
   decodeNodeId,
@@ -203,7 +203,7 @@ function decodeNode(message: Node, carriesAllChildren: boolean): SnapshotNode {
 function decodeRecord(record: wire.TransactionRecord): TransactionRecord {
   const { transaction, verdict, author, resolution, latestAttempt } = record;
   return {
-    transaction: decodeTransaction(transaction ?? create(wire.TransactionSchema)),
+    transaction: decodeForeignTransaction(transaction ?? create(wire.TransactionSchema)),
     verdict: decodeVerdict(verdict ?? create(wire.VerdictSchema)),
     author,
     latestAttempt: latestAttempt && decodeRecord(latestAttempt),

@@ -17,6 +17,8 @@ export interface Transaction {
   readonly metadata: Metadata;
   /** Only in a retry: the first attempt of this work. */
   readonly firstAttempt?: TransactionId | undefined;
+  /** A later release made it, so `operations` is empty, and this SDK cannot retry it. */
+  readonly hasUnknownFields?: true;
 }
 
 /** A committed operation. `op`, `node` and `author` are missing if the reader may not read it. */

@@ -1,6 +1,6 @@
 /** Makes a failed transaction again, as the Java SDK's `Replayer`. */
 import { dequal } from "dequal";
-import { checkFormat, GuardError } from "../model/errors.js";
+import { checkFormat, GuardError, NomadtreeError } from "../model/errors.js";
 import { drawAddedId, isEnsured, type NodeId } from "../model/ids.js";
 import { hashValue } from "../model/observed-hash.js";
 import { checkOperationFormat } from "../model/operation-format.js";
@@ -87,6 +87,12 @@ class Attempt {
   run(): RetryConflict[] {
     const { draft } = this;
     const { transaction: original, replacements, append } = this.plan;
+    if (original.hasUnknownFields) {
+      throw new NomadtreeError(
+        "UNSUPPORTED_VERSION",
+        `transaction ${original.id} has an operation with an unknown field; update the SDK`,
+      );
+    }
     const builder = new TransactionBuilder(draft, (operation) =>
       this.#appendOperation(this.#mapNodes(operation)),
     );

@@ -48,6 +48,18 @@ export function encodeTransaction(transaction: Transaction, position: QueuePosit
   return bytes;
 }
 
+/** Decodes a transaction that another release can have made. */
+export function decodeForeignTransaction(message: wire.Transaction): Transaction {
+  const hasUnknownFields = message.operations.some(
+    (operation) =>
+      toBinary(wire.OperationSchema, operation, { writeUnknownFields: false }).length !==
+      toBinary(wire.OperationSchema, operation).length,
+  );
+  return hasUnknownFields
+    ? { ...decodeTransaction({ ...message, operations: [] }), hasUnknownFields }
+    : decodeTransaction(message);
+}
+
 export function decodeTransaction(message: wire.Transaction): Transaction {
   const { label, businessKey, deviceTimeMillis } = message.metadata ?? create(wire.MetadataSchema);
   return {

@@ -94,6 +94,11 @@ final class CanonicalInput {
     require(position == limit);
   }
 
+  /** Throws unless {@code length} bytes lie between {@code start} and the position. */
+  void requireLength(int start, int length) {
+    require(position - start == length);
+  }
+
   /** Skips the content after an accepted tag, and returns its start. It ends at the position. */
   int skipContent() {
     int length = readLength();

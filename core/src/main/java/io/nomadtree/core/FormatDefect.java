@@ -5,7 +5,7 @@ import io.nomadtree.protocol.ErrorCode;
 /**
  * Why a transaction is invalid whatever the tree holds.
  *
- * @param code {@code MALFORMED} or {@code LIMIT_EXCEEDED}
+ * @param code {@code MALFORMED}, {@code LIMIT_EXCEEDED} or {@code UNSUPPORTED_VERSION}
  */
 public record FormatDefect(ErrorCode code, String message) {
   static FormatDefect ofMalformed(String message) {
@@ -15,6 +15,13 @@ public record FormatDefect(ErrorCode code, String message) {
   static FormatDefect ofExceededLimit(String description, int actual, int limit) {
     return new FormatDefect(
         ErrorCode.LIMIT_EXCEEDED, description + " is " + actual + "; the limit is " + limit);
+  }
+
+  /** Such a field can change the meaning of the others, so it is never skipped. */
+  static FormatDefect ofUnknownField(String messageName) {
+    return new FormatDefect(
+        ErrorCode.UNSUPPORTED_VERSION,
+        "the " + messageName + " has a protobuf field that this release does not know");
   }
 
   NomadtreeException toException() {

@@ -2,7 +2,12 @@ package io.nomadtree.core;
 
 /** The input limits of docs/limits.md. The SDK and the server both enforce them. */
 public final class Limits {
-  public static final int PROTOCOL_VERSION = 1;
+  /** Raise it whenever a node of the previous release would misread a sync of this one. */
+  public static final int PROTOCOL_VERSION = 2;
+
+  /** Devices stay offline across an upgrade, so a node accepts the syncs of earlier SDKs. */
+  public static final int OLDEST_PROTOCOL_VERSION = 1;
+
   public static final int MAX_NAME_BYTES = 255;
   public static final int MAX_TEXT_BYTES = 1 << 20;
   public static final int MAX_DECIMAL_LENGTH = 100;

@@ -1,6 +1,8 @@
 package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.Expect;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * defect, and the pass goes on. For one thread at a time.
  */
 final class OperationReader {
+  static final Parser<Operation> KNOWN_FIELDS_PARSER =
+      DiscardUnknownFieldsParser.wrap(Operation.parser());
+
   /** The sum of any number of valid decimals is shorter, and a set can have observed such a sum. */
   private static final int MAX_OBSERVED_DECIMAL_LENGTH = 3 * Limits.MAX_DECIMAL_LENGTH;
 
@@ -114,7 +119,8 @@ final class OperationReader {
   private DecodedOperation readOther(int start) {
     input.readBooleanField(Operation.IS_REPLAYED_FIELD_NUMBER);
     input.requireEnd();
-    Operation operation = input.parseMessage(Operation.parser(), start);
+    Operation operation = input.parseMessage(KNOWN_FIELDS_PARSER, start);
+    input.requireLength(start, operation.getSerializedSize());
     report(StructuralFormats.checkOperation(operation));
     return new DecodedOperation.Other(operation);
   }

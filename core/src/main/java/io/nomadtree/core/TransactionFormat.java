@@ -1,8 +1,6 @@
 package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.DiscardUnknownFieldsParser;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.SetField;
@@ -119,7 +117,8 @@ public final class TransactionFormat {
     try {
       checkEncodedOperation(operation, isInsertedEarlier);
     } catch (CanonicalInput.NotCanonicalException e) {
-      checkEncodedOperation(discardUnknownFields(operation), isInsertedEarlier);
+      // Protobuf writes the known fields in the canonical encoding.
+      throw FormatDefect.ofUnknownField("operation").toException();
     }
   }
 
@@ -134,15 +133,6 @@ public final class TransactionFormat {
             isInsertedEarlier);
     reader.readOperation(0);
     throwIfPresent(reader.getDefect());
-  }
-
-  private static Operation discardUnknownFields(Operation operation) {
-    try {
-      return DiscardUnknownFieldsParser.wrap(Operation.parser())
-          .parseFrom(operation.toByteString());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a serialized Operation cannot be parsed", e);
-    }
   }
 
   private static boolean isInsertedBefore(

@@ -36,14 +36,30 @@ public final class TransactionReader {
     try {
       return readCanonical(serialized, serialized);
     } catch (CanonicalInput.NotCanonicalException e) {
-      return readCanonical(normalize(serialized), serialized);
+      return readNormalized(serialized);
     }
   }
 
-  /** Protobuf allows other encodings than the one that its libraries write. */
-  private static ByteString normalize(ByteString serialized) {
+  /** Protobuf allows other encodings than the one that its libraries write, and unknown fields. */
+  private DecodedTransaction readNormalized(ByteString serialized) {
+    Transaction complete = parseTransaction(Transaction.parser(), serialized);
+    Transaction known = parseTransaction(NORMALIZING_PARSER, serialized);
+    DecodedTransaction decoded = readCanonical(known.toByteString(), serialized);
+    SortedMap<Integer, FormatDefect> defects = new TreeMap<>(decoded.defects());
+    if (complete.getUnknownFields().getSerializedSize() > 0) {
+      defects.put(DecodedTransaction.ENVELOPE_INDEX, FormatDefect.ofUnknownField("transaction"));
+    }
+    for (int index = 0; index < decoded.operations().size(); index++) {
+      if (!complete.getOperations(index).equals(known.getOperations(index))) {
+        defects.put(index, FormatDefect.ofUnknownField("operation"));
+      }
+    }
+    return new DecodedTransaction(decoded.envelope(), serialized, decoded.operations(), defects);
+  }
+
+  private static Transaction parseTransaction(Parser<Transaction> parser, ByteString serialized) {
     try {
-      return NORMALIZING_PARSER.parseFrom(serialized).toByteString();
+      return parser.parseFrom(serialized);
     } catch (InvalidProtocolBufferException e) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED, "the body has an invalid Transaction: " + e.getMessage(), e);

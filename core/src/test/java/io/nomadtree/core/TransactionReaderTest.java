@@ -11,6 +11,7 @@ import com.google.protobuf.UnknownFieldSet;
 import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.Ensure;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
@@ -103,7 +104,7 @@ class TransactionReaderTest {
   }
 
   @Test
-  void readsAValidTransaction() {
+  void readsAValidTransaction() throws InvalidProtocolBufferException {
     DecodedTransaction decoded = read(createTransaction().toByteString());
 
     assertThat(decoded.defects()).isEmpty();
@@ -111,7 +112,7 @@ class TransactionReaderTest {
   }
 
   @Test
-  void agreesWithProtobufOnMutatedBytes() {
+  void agreesWithProtobufOnMutatedBytes() throws InvalidProtocolBufferException {
     Random random = new Random(1);
     byte[] original = createTransaction().toByteArray();
     Parser<Transaction> parser = DiscardUnknownFieldsParser.wrap(Transaction.parser());
@@ -141,7 +142,7 @@ class TransactionReaderTest {
   }
 
   @Test
-  void usesTheLastOfTwoKindsAndKeepsTheAuthorsBytes() {
+  void usesTheLastOfTwoKindsAndKeepsTheAuthorsBytes() throws InvalidProtocolBufferException {
     Operation first = createTransaction().getOperations(0);
     Operation second = createTransaction().getOperations(2);
     ByteString both = first.toByteString().concat(second.toByteString());
@@ -162,6 +163,24 @@ class TransactionReaderTest {
 
     assertThat(read(transaction.build().toByteString()).defects().keySet())
         .containsExactly(DecodedTransaction.ENVELOPE_INDEX, 2, 5);
+  }
+
+  @Test
+  void reportsUnknownFieldsOutsideTheMetadata() {
+    UnknownFieldSet unknown = UnknownFieldSet.newBuilder().mergeVarintField(99, 1).build();
+    Transaction.Builder transaction = createTransaction().toBuilder();
+    transaction.getMetadataBuilder().setUnknownFields(unknown);
+    assertThat(read(transaction.build().toByteString()).defects()).isEmpty();
+
+    transaction.getOperationsBuilder(9).getDeleteBuilder().setUnknownFields(unknown);
+    assertThat(read(transaction.build().toByteString()).defects()).containsOnlyKeys(9);
+
+    transaction.setUnknownFields(unknown);
+    transaction.getOperationsBuilder(3).getSetBuilder().getValueBuilder().setUnknownFields(unknown);
+    assertThat(read(transaction.build().toByteString()).defects())
+        .containsOnlyKeys(DecodedTransaction.ENVELOPE_INDEX, 3, 9)
+        .allSatisfy(
+            (index, defect) -> assertThat(defect.code()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION));
   }
 
   @ParameterizedTest
@@ -187,7 +206,9 @@ class TransactionReaderTest {
     assertThat(read(transaction.build().toByteString()).defects()).containsOnlyKeys(3);
   }
 
-  private static void assertSameContent(DecodedTransaction actual, Transaction expected) {
+  private static void assertSameContent(DecodedTransaction actual, Transaction expected)
+      throws InvalidProtocolBufferException {
+    Transaction complete = Transaction.parseFrom(actual.serialized());
     Transaction.Builder envelope = actual.envelope().toBuilder();
     if (envelope.hasMetadata()) {
       envelope.getMetadataBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
@@ -199,12 +220,16 @@ class TransactionReaderTest {
       Operation message = expected.getOperations(i);
       assertThat(operation.kind().getNumber()).isEqualTo(message.getKindCase().getNumber());
       assertThat(operation.isReplayed()).isEqualTo(message.getIsReplayed());
-      if (actual.defects().containsKey(i)) {
+      FormatDefect defect = actual.defects().get(i);
+      boolean hasUnknownField = !complete.getOperations(i).equals(message);
+      assertThat(defect != null && defect.code() == ErrorCode.UNSUPPORTED_VERSION)
+          .isEqualTo(hasUnknownField);
+      if (defect != null) {
         int index = i;
         assertThatThrownBy(
                 () ->
                     TransactionFormat.checkOperation(
-                        expected.getId(), expected.getOperationsList(), index))
+                        expected.getId(), complete.getOperationsList(), index))
             .isInstanceOf(NomadtreeException.class);
       } else if (operation instanceof DecodedOperation.Creation creation) {
         assertThat(creation.node())

@@ -4,6 +4,7 @@ import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.rpc.KeyRange;
@@ -40,8 +41,13 @@ record BackupClient(ClientOptions options) implements AutoCloseable {
   /** Runs the action on the shard that owns the first key of {@code range}. */
   Reply callFirstShard(KeyRange range, BackupRequest.Builder action) {
     BackupRequest request =
-        action.setFirstKey(range.firstKey()).setLastKey(range.lastKey()).build();
+        action
+            .setFormatVersion(BackupFormat.VERSION)
+            .setFirstKey(range.firstKey())
+            .setLastKey(range.lastKey())
+            .build();
     BackupResponse response = createServer().send("/v1/backup", request, BackupResponse.parser());
+    BackupFormat.checkVersions(BackupFormat.VERSION, response.getFormatVersion());
     return new Reply(new KeyRange(range.firstKey(), response.getLastKey()), response);
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.JsonFiles;
 import java.io.IOException;
@@ -32,8 +33,7 @@ record Manifest(
     int epoch,
     List<Origin> origins,
     List<PageFile> files) {
-  /** Version 2 adds packed blocks, and version 3 the headers of server-side merges and retries. */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = BackupFormat.VERSION;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";

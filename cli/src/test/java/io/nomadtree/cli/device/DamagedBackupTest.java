@@ -61,9 +61,9 @@ class DamagedBackupTest {
 
   @Test
   void refusesNewerFormat() throws IOException {
-    Files.writeString(manifest, "{\"formatVersion\": 4, \"volumes\": []}");
+    Files.writeString(manifest, "{\"formatVersion\": 5, \"volumes\": []}");
 
-    verifyBackup().assertFailure(1, "has format version 4; this release reads versions 1 to 3");
+    verifyBackup().assertFailure(1, "has format version 5; this release reads versions 1 to 4");
   }
 
   private CommandResult verifyBackup() {

@@ -38,6 +38,7 @@ public final class BackupService {
   /** Sends an administrator's request to its shard. Thread-safe. */
   public static CompletableFuture<BackupResponse> routeRequest(
       ReadServices services, BackupRequest request) {
+    BackupFormat.checkVersions(request.getFormatVersion(), BackupFormat.VERSION);
     if (Long.compareUnsigned(request.getFirstKey(), request.getLastKey()) > 0) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED,
@@ -78,6 +79,7 @@ public final class BackupService {
         .thenApply(
             response ->
                 response
+                    .setFormatVersion(BackupFormat.VERSION)
                     .setLastKey(range.lastKey())
                     .setEpochState(state.getEpochs().getState())
                     .setHorizon(state.getCounters().getHorizon())

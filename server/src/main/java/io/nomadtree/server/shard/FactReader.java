@@ -3,7 +3,9 @@ package io.nomadtree.server.shard;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ChangedNode;
 import io.nomadtree.server.proto.ChildrenFact;
 import io.nomadtree.server.proto.DetailFact;
@@ -15,6 +17,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.ChangeFilter;
@@ -288,6 +291,12 @@ final class FactReader {
     Resolution resolution = transactions.loadResolution(id);
     if (stored != null) {
       fact.setVerdict(stored.getVerdict()).setAuthor(stored.getAuthor());
+      fact.setHasMergeWithChildren(
+          stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
+              && Messages.parse(Transaction.parser(), stored.getTransaction())
+                  .getOperationsList()
+                  .stream()
+                  .anyMatch(operation -> operation.getMerge().getWithChildren()));
     }
     if (resolution != null) {
       fact.setResolution(resolution);

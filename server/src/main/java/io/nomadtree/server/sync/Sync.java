@@ -88,12 +88,15 @@ final class Sync {
   static CompletableFuture<Void> run(
       Resources resources, Principal principal, SyncInput input, NodeService.FrameSink sink) {
     SyncRequest request = input.request();
-    if (request.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
+    int version = request.getProtocolVersion();
+    if (version < Limits.OLDEST_PROTOCOL_VERSION || version > Limits.PROTOCOL_VERSION) {
       throw new NomadtreeException(
           ErrorCode.UNSUPPORTED_VERSION,
           "protocol_version is "
-              + request.getProtocolVersion()
+              + version
               + "; this server supports "
+              + Limits.OLDEST_PROTOCOL_VERSION
+              + " to "
               + Limits.PROTOCOL_VERSION);
     }
     if (request.getHomeKey() == 0) {

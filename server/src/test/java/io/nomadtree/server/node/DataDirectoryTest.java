@@ -56,10 +56,10 @@ class DataDirectoryTest {
 
   @Test
   void rejectsLaterFormat() throws IOException {
-    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":5,\"zone\":\"a\"}");
+    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":6,\"zone\":\"a\"}");
 
     assertThatThrownBy(() -> openAndClose(layout, 1))
-        .hasMessageContainingAll("format version 5", "versions 1 to 4");
+        .hasMessageContainingAll("format version 6", "versions 1 to 5");
   }
 
   @Test

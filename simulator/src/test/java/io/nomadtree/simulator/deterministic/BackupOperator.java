@@ -13,6 +13,7 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.BackupSection;
@@ -156,6 +157,7 @@ final class BackupOperator {
 
   private List<BackupResponse> runStep(BackupRequest.Builder action, long firstKey, long lastKey) {
     List<BackupResponse> responses = new ArrayList<>();
+    action.setFormatVersion(BackupFormat.VERSION);
     do {
       BackupRequest request =
           action

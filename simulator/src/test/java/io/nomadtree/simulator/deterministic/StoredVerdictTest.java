@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -11,7 +12,9 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -75,6 +78,71 @@ class StoredVerdictTest {
             NomadtreeException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.MALFORMED));
     assertThat(find(transaction.getId())).isEmpty();
+  }
+
+  @Test
+  void failsAnOperationWithAnUnknownFieldAndKeepsItWhole() {
+    Transaction.Builder builder = createInsert(1, "a").toBuilder();
+    builder
+        .getOperationsBuilder(0)
+        .getInsertBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().mergeVarintField(14, 1).build());
+    Transaction transaction = builder.build();
+
+    assertThat(upload(transaction.toByteString()))
+        .extracting(verdict -> verdict.getError().getCode())
+        .containsExactly(ErrorCode.UNSUPPORTED_VERSION);
+    assertThat(find(transaction.getId()))
+        .extracting(TransactionRecord::getTransaction)
+        .containsExactly(transaction);
+  }
+
+  /** The retry is encoded as the TypeScript SDK 0.1.0 does, which drops with_children. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsAnEarlierSdksRetryOnlyIfItHasDroppedWithChildren(boolean withChildren) {
+    Transaction duplicate = createInsert(1, "duplicate");
+    Transaction survivor = createInsert(2, "survivor");
+    long base =
+        upload(
+                duplicate.toByteString(),
+                survivor.toBuilder().setPredecessorNonce(1).build().toByteString())
+            .getLast()
+            .getTimestamp();
+    Merge merge =
+        Merge.newBuilder()
+            .setNode(getInsertedId(duplicate))
+            .setInto(getInsertedId(survivor))
+            .build();
+    Transaction failed =
+        createInsert(3, "survivor").toBuilder()
+            .setBase(base)
+            .addOperations(
+                Operation.newBuilder().setMerge(merge.toBuilder().setWithChildren(withChildren)))
+            .build();
+    assertThat(upload(failed.toByteString()).getFirst().getStatus())
+        .isEqualTo(VerdictStatus.INVALID);
+    Transaction retry =
+        Transaction.newBuilder()
+            .setId(TransactionIds.create(HOME_KEY, 4))
+            .setBase(base)
+            .addOperations(
+                Operation.newBuilder()
+                    .setResolve(Resolve.newBuilder().setTransaction(failed.getId())))
+            .addOperations(Operation.newBuilder().setMerge(merge))
+            .build();
+
+    Verdict verdict = upload(retry.toByteString()).getFirst();
+
+    assertThat(verdict.getStatus())
+        .isEqualTo(withChildren ? VerdictStatus.INVALID : VerdictStatus.COMMITTED);
+    assertThat(verdict.getError().getCode() == ErrorCode.UNSUPPORTED_VERSION)
+        .isEqualTo(withChildren);
+  }
+
+  private static ByteString getInsertedId(Transaction transaction) {
+    return NodeId.ofInserted(transaction.getId(), 0, transaction.getOperations(0).getInsert())
+        .toBytes();
   }
 
   private static Transaction createInsert(long nonce, String name) {

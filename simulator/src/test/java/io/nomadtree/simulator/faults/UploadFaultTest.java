@@ -111,11 +111,15 @@ final class UploadFaultTest extends FaultTestBase {
     rep.transact(SalesTree.createOrder(1));
     SyncRequest request =
         rep.createUploadRequest(rep.getSdk().getPendingTransactions()).toBuilder()
-            .setProtocolVersion(Limits.PROTOCOL_VERSION - 1)
+            .setProtocolVersion(Limits.OLDEST_PROTOCOL_VERSION - 1)
             .build();
+    SyncRequest newerRequest =
+        request.toBuilder().setProtocolVersion(Limits.PROTOCOL_VERSION + 1).build();
 
     assertFailsWith(
         ErrorCode.UNSUPPORTED_VERSION, () -> rep.sendRequest(cluster.getUrl(1), request));
+    assertFailsWith(
+        ErrorCode.UNSUPPORTED_VERSION, () -> rep.sendRequest(cluster.getUrl(1), newerRequest));
 
     assertAllCommitted(rep.sync(), 1);
   }
