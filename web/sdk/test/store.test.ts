@@ -143,7 +143,7 @@ test("compacts the log of downloads", async () => {
   expect(listNodes(await openDevice({}, storage), top)).toEqual(listNodes(office, top));
 });
 
-test("deletes decided transactions after 30 days of server time, except refusals and the last", async () => {
+test("deletes decided transactions only up to the backup horizon, except refusals and the last", async () => {
   const { office, openRep, acme } = await createTree();
   const storage = new MemoryStorage();
   const link = new FaultyLink();
@@ -157,6 +157,10 @@ test("deletes decided transactions after 30 days of server time, except refusals
   expect(listKeys(storage, "entry/")).toHaveLength(9);
   const watermark = BigInt(`0x${rep.getWatermark()}`) + ((31n * 86_400_000n) << 22n);
   link.nextFaults.push(replyWithFrames({ kind: { case: "end", value: { watermark, epoch: 1 } } }));
+  await syncDevice(rep);
+  expect(listKeys(storage, "entry/")).toHaveLength(9);
+  const end = { watermark, epoch: 1, backupHorizon: watermark };
+  link.nextFaults.push(replyWithFrames({ kind: { case: "end", value: end } }));
 
   await syncDevice(rep);
 

@@ -8,7 +8,7 @@ import { NomadtreeError } from "../model/errors.js";
 import { parseKey, type NodeId, type TransactionId } from "../model/ids.js";
 import { findCreatedNode, listNodes } from "../model/operation.js";
 import { getFirstAttempt, isBaseLost, type Transaction } from "../model/transaction.js";
-import { RETENTION, type Outbox } from "../state/outbox.js";
+import type { Outbox } from "../state/outbox.js";
 import type { TransactionBatch } from "../state/transaction-batch.js";
 import type { Overlay } from "../view/overlay.js";
 import { Replayer } from "./replayer.js";
@@ -26,7 +26,7 @@ interface LostWork {
 }
 
 /** Returns the work that may still be retried. */
-export function listLostWork(outbox: Outbox, watermark: bigint): LostWork[] {
+export function listLostWork(outbox: Outbox): LostWork[] {
   const workById = new Map<TransactionId, LostWork>();
   for (const { transaction, verdict } of outbox.getFailedAttempts()) {
     const earlier = workById.get(getFirstAttempt(transaction));
@@ -41,9 +41,7 @@ export function listLostWork(outbox: Outbox, watermark: bigint): LostWork[] {
       });
     }
   }
-  return [...workById.values()].filter(
-    (work) => work.attemptCount < MAX_ATTEMPT_COUNT && watermark - work.lossTimestamp <= RETENTION,
-  );
+  return [...workById.values()].filter((work) => work.attemptCount < MAX_ATTEMPT_COUNT);
 }
 
 /**

@@ -1,9 +1,8 @@
-import { parseKey, toTimestampDifference, type TransactionId } from "../model/ids.js";
+import { parseKey, type TransactionId } from "../model/ids.js";
 import { getFirstAttempt, getResolvedIds, type Refusal } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
 
-export const RETENTION = toTimestampDifference(30 * 24 * 3600 * 1000);
 const MAX_UPLOAD_COUNT = 2000;
 const MAX_EXPIRY_BATCH_SIZE = 1024;
 
@@ -152,18 +151,15 @@ export class Outbox {
     this.uncovered = this.uncovered.filter((entry) => entry.sequence > coveredSequence);
   }
 
-  /**
-   * Deletes the covered entries that are resolved, and in a backup or past retention. Their age is
-   * measured in server time, so a wrong device clock deletes nothing.
-   */
+  /** Deletes the covered entries up to `backupHorizon` that are resolved. */
   async deleteExpired(backupHorizon: bigint): Promise<void> {
-    const { coveredSequence, resendSequence, unresolvedSequences, watermark } = this.store.state;
+    const { coveredSequence, resendSequence, unresolvedSequences } = this.store.state;
     const isExpired = ({ sequence, verdictMessage }: OutboxEntry) => {
       const timestamp = verdictMessage?.timestamp ?? 0n;
       return (
         sequence < coveredSequence &&
         sequence < this.#firstPredecessorSequence &&
-        (timestamp <= backupHorizon || timestamp < watermark - RETENTION)
+        timestamp <= backupHorizon
       );
     };
     const keptSequences = new Set(unresolvedSequences);

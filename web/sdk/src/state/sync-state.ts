@@ -146,7 +146,7 @@ export class SyncState {
    */
   async queueAutomaticRetries(recentVerdicts: readonly Verdict[]): Promise<boolean> {
     const { local } = this;
-    const listWork = () => listLostWork(local.outbox, local.store.state.watermark);
+    const listWork = () => listLostWork(local.outbox);
     if (listWork().length === 0) {
       return false;
     }

@@ -31,6 +31,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ServerClient implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A request that is still in transit at this rate does not count as a silent node. */
+  private static final int MIN_UPLOAD_BYTES_PER_MILLISECOND = 16;
+
   private final ClientOptions options;
   private final AtomicInteger urlIndex;
   private final Duration timeout;
@@ -115,10 +118,13 @@ public final class ServerClient implements AutoCloseable {
 
   /** Posts an idempotent {@code request} to {@code path}, such as {@code /v1/read}. */
   public <T extends Message> T send(String path, Message request, Parser<T> replyParser) {
+    long uploadMillis = request.getSerializedSize() / MIN_UPLOAD_BYTES_PER_MILLISECOND;
     Failover failover = createFailover(timeout);
     for (Call call = failover.createCall(); call != null; call = failover.createCall()) {
       try {
-        return options.connection().send(call, path, request, replyParser);
+        return options
+            .connection()
+            .send(call.withUploadMillis(uploadMillis), path, request, replyParser);
       } catch (IOException | NomadtreeException e) {
         sleep(failover.recordFailure(e));
       }

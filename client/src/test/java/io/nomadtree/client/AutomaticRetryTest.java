@@ -91,13 +91,13 @@ class AutomaticRetryTest extends DeviceTestBase {
   }
 
   @Test
-  void stopsAfterThirtyDays() {
+  void continuesAfterTimestampsJump() {
     loseBase(tx -> tx.set(ACME, "phone", "2"), createAcme("0"));
-    timestamp += Timestamps.fromDurationMillis(Duration.ofDays(30).toMillis());
+    timestamp += Timestamps.fromDurationMillis(Duration.ofDays(31).toMillis());
 
     syncAndDecide(true, createAcme("1"));
 
-    assertThat(retries).isEmpty();
+    assertThat(retries).hasSize(1);
   }
 
   @Test

@@ -281,7 +281,7 @@ class SyncProtocolTest extends DeviceTestBase {
   }
 
   @Test
-  void forgetsSettledTransactionsAfterThirtyDaysOfServerTime() {
+  void forgetsSettledTransactionsOnlyUpToTheBackupHorizon() {
     List<TransactionId> ids = List.of(addToTotal(1), addToTotal(1), addToTotal(1));
     long day = Timestamps.fromDurationMillis(Duration.ofDays(1).toMillis());
     syncWith(
@@ -289,10 +289,12 @@ class SyncProtocolTest extends DeviceTestBase {
             createRefusal(ids.get(0), 110),
             createCommit(ids.get(1), 111),
             createCommit(ids.get(2), 112)),
-        createEnd(29 * day));
+        createEnd(31 * day));
     assertThat(device.findVerdict(ids.get(1))).isNotNull();
 
-    syncWith(createEnd(31 * day));
+    SyncFrame.Builder end = createEnd(31 * day).toBuilder();
+    end.getEndBuilder().setBackupHorizon(112);
+    syncWith(end.build());
     restartDevice();
 
     assertThat(device.findVerdict(ids.get(1))).isNull();

@@ -2,9 +2,10 @@ package io.nomadtree.cli.backup;
 
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.device.EndpointConnection;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.BackupRequest;
-import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,15 +48,41 @@ public final class BackupCommand implements Callable<Integer> {
       createOutputDirectory();
       Manifest manifest = new BackupWriter(client, outputDirectory, tasks).writeBackup();
       if (!isCopyOnly) {
-        client.callAllShards(
-            KeyRange.ALL,
-            BackupRequest.newBuilder().setComplete(Timestamps.parse(manifest.timestamp())));
+        recordBackup(client, manifest);
       }
       spec.commandLine()
           .getOut()
           .println("Backed up " + manifest.formatSummary() + ", to " + outputDirectory);
     }
     return ExitCode.OK;
+  }
+
+  /**
+   * An operator deletes a failed backup, so the command fails only if the cluster has certainly not
+   * counted it.
+   */
+  private void recordBackup(BackupClient client, Manifest manifest) throws IOException {
+    try {
+      client.callFirstShard(
+          BackupClient.FIRST_KEY,
+          BackupRequest.newBuilder()
+              .setEpoch(manifest.epoch())
+              .setComplete(Timestamps.parse(manifest.timestamp())));
+    } catch (NomadtreeException e) {
+      if (e.getCode() == ErrorCode.HISTORY_PRUNED || e.getCode() == ErrorCode.MALFORMED) {
+        throw new IOException(
+            "devices do not retain what "
+                + outputDirectory
+                + " lacks, so delete it: "
+                + e.getMessage(),
+            e);
+      }
+      spec.commandLine()
+          .getErr()
+          .println(
+              "The backup is complete, but devices may retain its work until a later one: "
+                  + e.getMessage());
+    }
   }
 
   private void createOutputDirectory() throws IOException {

@@ -57,19 +57,28 @@ final class BackupLoader {
       throw new IOException("the cluster was already restored from this backup, and is unchanged");
     }
     shards.forEach(shard -> rangesByFirstKey.put(shard.range().firstKey(), shard.range()));
+    int epoch = new Epochs(state).getCurrent();
     for (PageFile file : manifest.files()) {
-      tasks.addTask(() -> file.readPages(directory, this::sendPage));
+      tasks.addTask(() -> file.readPages(directory, page -> sendPage(page, epoch)));
     }
     tasks.awaitTasks();
-    client.callAllShards(
-        KeyRange.ALL,
-        BackupRequest.newBuilder().setFinishRestore(Timestamps.parse(manifest.horizon())));
-    return new Epochs(state).getCurrent();
+    BackupRequest.Builder finish =
+        BackupRequest.newBuilder()
+            .setEpoch(epoch)
+            .setFinishRestore(Timestamps.parse(manifest.horizon()));
+    Epochs finished =
+        new Epochs(
+            client.callFirstShard(BackupClient.FIRST_KEY, finish).response().getEpochState());
+    client.callAllShards(KeyRange.ALL, finish.setFirstTimestamp(finished.getFirstTimestamp()));
+    return epoch;
   }
 
+  /** The restored backup does not count as the last one, because it can be a copy. */
   private EpochState proposeEpochState() {
     EpochState.Builder state =
-        EpochState.newBuilder().setLastBackup(Timestamps.parse(manifest.timestamp()));
+        EpochState.newBuilder()
+            .setReceiptSecret(
+                ByteString.fromHex(Objects.requireNonNullElse(manifest.receiptSecret(), "")));
     manifest.origins().forEach(origin -> state.addOrigins(origin.toMessage()));
     int epoch = 2 + client.options().random().nextInt(Integer.MAX_VALUE - 1);
     return state
@@ -78,7 +87,7 @@ final class BackupLoader {
   }
 
   /** A page for one shard goes as it is, because compression is most of this command's work. */
-  private void sendPage(ByteString compressedPage) {
+  private void sendPage(ByteString compressedPage, int epoch) {
     Map<KeyRange, List<BackupRecord>> recordsByRange =
         Messages.parse(BackupPage.parser(), Zstd.decompress(compressedPage.toByteArray()))
             .getRecordsList()
@@ -91,7 +100,8 @@ final class BackupLoader {
                   ? compressedPage
                   : Chunks.compress(
                       BackupPage.newBuilder().addAllRecords(records).build().toByteArray());
-          client.callAllShards(range, BackupRequest.newBuilder().setRestorePage(part));
+          client.callAllShards(
+              range, BackupRequest.newBuilder().setEpoch(epoch).setRestorePage(part));
         });
   }
 

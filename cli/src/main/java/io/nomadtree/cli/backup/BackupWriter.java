@@ -1,6 +1,8 @@
 package io.nomadtree.cli.backup;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupSection;
 import io.nomadtree.server.proto.EpochState;
@@ -9,6 +11,8 @@ import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +34,7 @@ final class BackupWriter {
   private final Map<String, PageFile> filesByName = new ConcurrentSkipListMap<>();
   private final AtomicInteger fileCount = new AtomicInteger();
   private final AtomicLong horizon = new AtomicLong();
+  private int epoch;
 
   BackupWriter(BackupClient client, Path directory, TaskGroup tasks) {
     this.client = client;
@@ -39,6 +44,18 @@ final class BackupWriter {
 
   /** Returns once the backup is durable. */
   Manifest writeBackup() throws IOException, InterruptedException {
+    byte[] proposedSecret = new byte[BackupService.SECRET_BYTES];
+    new SecureRandom().nextBytes(proposedSecret);
+    EpochState epochState =
+        client
+            .callAllShards(
+                KeyRange.ALL,
+                BackupRequest.newBuilder().setBeginBackup(ByteString.copyFrom(proposedSecret)))
+            .getFirst()
+            .response()
+            .getEpochState();
+    epoch = new Epochs(epochState).getCurrent();
+
     // A pin that is read later can have passed the base of a commit that the backup lacks.
     addCopyTask(
         KeyRange.ALL, ReadBackupPage.newBuilder().setSection(BackupSection.DEVICES).build());
@@ -56,15 +73,15 @@ final class BackupWriter {
     addCopyTask(BackupClient.FIRST_KEY, page.setSection(BackupSection.SETTINGS).build());
     tasks.awaitTasks();
 
-    EpochState epochState = seals.getFirst().response().getEpochState();
     Manifest manifest =
         new Manifest(
             Manifest.FORMAT_VERSION,
             Timestamps.format(timestamp),
             client.readDate(timestamp).toString(),
             Timestamps.format(horizon.get()),
-            new Epochs(epochState).getCurrent(),
+            epoch,
             epochState.getOriginsList().stream().map(Manifest.Origin::of).toList(),
+            HexFormat.of().formatHex(epochState.getReceiptSecret().toByteArray()),
             List.copyOf(filesByName.values()));
     manifest.write(directory);
     return manifest;
@@ -87,7 +104,8 @@ final class BackupWriter {
       long byteCount;
       do {
         BackupClient.Reply reply =
-            client.callFirstShard(range, BackupRequest.newBuilder().setReadPage(page));
+            client.callFirstShard(
+                range, BackupRequest.newBuilder().setEpoch(epoch).setReadPage(page));
         if (!reply.range().equals(range)) {
           // Another shard has the upper keys. They are complete up to this page's position.
           addCopyTask(range.getPartFrom(reply.range().lastKey() + 1), page);

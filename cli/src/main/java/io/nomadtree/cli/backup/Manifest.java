@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param time its date in ISO 8601. It is null up to version 2, which had no time corrections
  * @param horizon history at or below it can be missing
  * @param origins the restores that led to {@code epoch}, oldest first
+ * @param receiptSecret in hexadecimal. It is null up to version 3
  */
 record Manifest(
     int formatVersion,
@@ -32,6 +33,7 @@ record Manifest(
     String horizon,
     int epoch,
     List<Origin> origins,
+    @Nullable String receiptSecret,
     List<PageFile> files) {
   static final int FORMAT_VERSION = BackupFormat.VERSION;
 

@@ -79,7 +79,7 @@ final class StartCommand implements Callable<Integer> {
     PrintWriter output = spec.commandLine().getOut();
     printNodes(output, cluster, cluster.getNodeIds());
     output.printf(
-        layout.getOrigin().awaitsRestore()
+        cluster.getStatus().awaitsRestore()
             ? "Load the backup with: nomadtree restore BACKUP --cluster %s%n"
             : "All shards serve. Connect with --cluster %s%n",
         directory);

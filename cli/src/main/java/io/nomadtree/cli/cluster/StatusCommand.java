@@ -48,8 +48,11 @@ final class StatusCommand implements Callable<Integer> {
       printNodes(output, status);
       printShards(output, status);
     }
-    if (!status.checkHasAnswer().isServing()) {
+    if (!status.checkHasAnswer().hasAllLeaders()) {
       throw new IOException("a shard has no leader");
+    }
+    if (status.awaitsRestore()) {
+      throw new IOException("the cluster serves once 'nomadtree restore' has finished");
     }
     return ExitCode.OK;
   }

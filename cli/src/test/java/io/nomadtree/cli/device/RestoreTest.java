@@ -177,6 +177,8 @@ class RestoreTest extends RestoreTestBase {
     api.post("/v1/consumers/create", Json.createObject().put("name", "erp"));
     String early = api.get("/v1/feed", Map.of()).at("/events/0/cursor").asText();
     String kept = getId(rep.commit(formatAdd(1)));
+    api.post(
+        "/v1/consumers/create", Json.createObject().put("name", "current").put("from", "latest"));
     Path backup = createBackup("backup");
     rep.commit(formatAdd(10));
     String late = api.get("/v1/feed", Map.of()).get("cursor").asText();
@@ -186,6 +188,13 @@ class RestoreTest extends RestoreTestBase {
     JsonClient restored = new JsonClient(cluster.getEndpoint());
     assertThatThrownBy(() -> restored.get("/v1/feed", Map.of("cursor", late)))
         .hasMessageContaining("from before a restore");
+    JsonNode byName = restored.get("/v1/feed", Map.of("consumer", "erp"));
+    assertThat(byName.path("lostAfter").asText())
+        .isGreaterThanOrEqualTo(byName.at("/events/1/timestamp").asText())
+        .isNotEmpty();
+    JsonNode repeated = Json.createObject().put("name", "current").put("cursor", early);
+    restored.post("/v1/consumers/acknowledge", repeated);
+    assertThat(restored.get("/v1/feed", Map.of("consumer", "current")).get("events")).isEmpty();
     JsonNode page = restored.get("/v1/feed", Map.of("cursor", early));
     assertThat(page.get("events").valueStream().map(RestoreTest::getId)).containsExactly(kept);
     for (String cursor : List.of(page.get("cursor").asText(), early)) {
@@ -193,6 +202,7 @@ class RestoreTest extends RestoreTestBase {
       assertThat(restored.post("/v1/consumers/acknowledge", request).get("cursor"))
           .isEqualTo(page.get("cursor"));
     }
+    assertThat(restored.get("/v1/feed", Map.of("consumer", "erp")).has("lostAfter")).isFalse();
   }
 
   @Test
@@ -209,6 +219,64 @@ class RestoreTest extends RestoreTestBase {
 
     assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
         .isEqualTo(verdict);
+  }
+
+  @Test
+  void restoredCopyDoesNotCountAsABackup() throws IOException {
+    Path older = createBackup("older");
+    rep.commit(formatAdd(1));
+    Path copy = directory.resolve("copy");
+    CommandResult.runCommand("backup", copy, "--copy-only", "--cluster", clusterDirectory)
+        .assertSuccess();
+    restoreCluster(copy, LAYOUT);
+    createBackup("newer");
+    rep.commit(formatAdd(10));
+
+    restoreCluster(older, LAYOUT);
+    rep.sync();
+
+    assertThat(rep.getField("/acme", "total")).isEqualTo("11");
+  }
+
+  @Test
+  void lostTimestampIsNoBaseAndFirstIdempotencyKeyKeepsItsId() throws Exception {
+    Path backup = createBackup("backup");
+    JsonNode move =
+        JsonDevice.parse(
+            "{'idempotencyKey':'k','operations':[{'op':'move','node':'/old/bolt','parent':'/'}]}"
+                .replace('\'', '"'));
+    JsonNode verdict = new JsonClient(cluster.getEndpoint()).post("/v1/transact", move);
+    String lost = verdict.get("commitTimestamp").asText();
+    JsonNode delete =
+        JsonDevice.parse(
+            "{'idempotencyKey':'d','base':'%s','operations':[{'op':'delete','node':'/old'}]}"
+                .formatted(lost)
+                .replace('\'', '"'));
+
+    restoreCluster(backup, LAYOUT);
+
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    assertThatThrownBy(() -> api.post("/v1/transact", delete))
+        .hasMessageContaining("a restore has lost");
+    assertThatThrownBy(() -> api.get("/v1/tree", Map.of("node", "/old", "at", lost)))
+        .hasMessageContaining("a restore has lost");
+    assertThatThrownBy(() -> api.get("/v1/diff", Map.of("path", "/", "from", lost)))
+        .hasMessageContaining("a restore has lost");
+    assertThat(getId(api.post("/v1/transact", move))).isEqualTo(getId(verdict));
+  }
+
+  @Test
+  void nodeThatJoinsBeforeTheRestoreAwaitsIt() throws Exception {
+    Path backup = createBackup("backup");
+    replaceCluster(createLayout(1, 1));
+    CommandResult.runCommand("cluster", "add-node", "--data-dir", clusterDirectory).assertSuccess();
+    CommandResult.runCommand("cluster", "drain", "--node", 1, "--cluster", clusterDirectory)
+        .assertSuccess();
+
+    CommandResult.runCommand("cluster", "status", "--cluster", clusterDirectory)
+        .assertFailure(1, "serves once");
+    runRestore(backup).assertSuccess();
+    CommandResult.runCommand("cluster", "status", "--cluster", clusterDirectory).assertSuccess();
   }
 
   @Test

@@ -58,10 +58,7 @@ final class AutomaticRetries {
       attemptsByWork.keySet().removeAll(outbox.getPendingResolutions());
     }
     List<List<OutboxEntry>> candidates = new ArrayList<>(attemptsByWork.values());
-    candidates.removeIf(
-        attempts ->
-            attempts.size() >= MAX_ATTEMPT_COUNT
-                || watermark - getTimestamp(attempts.get(0)) > Outbox.RETENTION);
+    candidates.removeIf(attempts -> attempts.size() >= MAX_ATTEMPT_COUNT);
     return candidates;
   }
 

@@ -4,7 +4,6 @@ import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolution;
@@ -20,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -30,7 +28,7 @@ import java.util.stream.Collectors;
  * thread-safe.
  */
 final class Outbox {
-  static final long RETENTION = Timestamps.fromDurationMillis(TimeUnit.DAYS.toMillis(30));
+
   private static final int MAX_UPLOAD_COUNT = 2000;
 
   private final DeviceStore store;
@@ -230,14 +228,14 @@ final class Outbox {
   }
 
   /**
-   * Drops the covered entries from memory, and deletes those that are resolved, and in a backup or
-   * past retention. Their age is measured in server time, so a wrong device clock deletes nothing.
+   * Drops the covered entries from memory, and deletes the resolved ones up to {@code
+   * backupHorizon}.
    */
   void releaseCovered(long backupHorizon) {
     DeviceState state = store.readState();
-    long lastExpiredTimestamp = Math.max(backupHorizon, state.getWatermark() - RETENTION - 1);
+
     uncovered.headMap(state.getCoveredSequence(), true).clear();
-    if (lastExpiredTimestamp < oldestTimestamp) {
+    if (backupHorizon < oldestTimestamp) {
       return;
     }
     List<Long> expiredSequences = new ArrayList<>();
@@ -252,7 +250,7 @@ final class Outbox {
       if (sequence == 1) {
         oldestTimestamp = timestamp;
       }
-      if (timestamp > lastExpiredTimestamp) {
+      if (timestamp > backupHorizon) {
         break;
       }
       sequence = next.get(0).sequence();

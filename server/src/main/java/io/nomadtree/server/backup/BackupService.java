@@ -1,17 +1,26 @@
 package io.nomadtree.server.backup;
 
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Hashes;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
-import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.BackupUpdate;
+import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ReadBackupPage;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.retention.HorizonPlanner;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
@@ -22,10 +31,14 @@ import java.util.concurrent.CompletableFuture;
  * continues across leader changes and splits. Call it on the shard's scheduler.
  */
 public final class BackupService {
+  /** The size of {@code begin_backup}. */
+  public static final int SECRET_BYTES = 32;
+
   private final Leadership leadership;
   private final ShardState state;
   private final ReadGate gate;
   private final Restorer restorer;
+  private CompletableFuture<Void> lastRecord = CompletableFuture.completedFuture(null);
 
   /** {@code isRestoreTarget} is whether the cluster was created for a restore. */
   public BackupService(Leadership leadership, ReadGate gate, boolean isRestoreTarget) {
@@ -45,6 +58,15 @@ public final class BackupService {
           "first_key=%016x exceeds last_key=%016x"
               .formatted(request.getFirstKey(), request.getLastKey()));
     }
+    if (request.hasUpdate()) {
+      throw new NomadtreeException(ErrorCode.MALFORMED, "only a node may send the action update");
+    }
+    ShardRouter router = services.router();
+    if (request.hasBeginBackup()) {
+      return loadReceiptSecret(router, request.getBeginBackup())
+          .thenCompose(
+              secret -> callOwner(router, request.toBuilder().setBeginBackup(secret).build()));
+    }
     long timestamp = request.hasSeal() ? request.getSeal() : request.getComplete();
     return services
         .clock()
@@ -52,11 +74,46 @@ public final class BackupService {
         .thenCompose(
             past -> {
               ClusterClock.checkPast(timestamp, past);
-              return services
-                  .router()
-                  .callOwner(request.getFirstKey(), ShardRequest.newBuilder().setBackup(request));
+              return callOwner(router, request);
             })
+        .thenCompose(
+            response ->
+                request.hasComplete()
+                    ? HorizonPlanner.publishBackups(router, response.getEpochState(), 0)
+                        .thenApply(_ -> response)
+                    : CompletableFuture.completedFuture(response));
+  }
+
+  private static CompletableFuture<BackupResponse> callOwner(
+      ShardRouter router, BackupRequest request) {
+    return router
+        .callOwner(request.getFirstKey(), ShardRequest.newBuilder().setBackup(request))
         .thenApply(ShardResponse::getBackup);
+  }
+
+  /** It derives from the idempotency secret, which therefore exists before the backup copies it. */
+  private static CompletableFuture<ByteString> loadReceiptSecret(
+      ShardRouter router, ByteString proposed) {
+    if (proposed.size() != SECRET_BYTES) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "begin_backup has " + proposed.size() + " bytes instead of " + SECRET_BYTES);
+    }
+    return router
+        .callOwner(
+            NodeId.ROOT.placementKey(),
+            ShardRequest.newBuilder()
+                .setInspection(InspectionRequest.newBuilder().setIdempotencySecret(proposed)))
+        .thenApply(response -> response.getInspection().getIdempotencySecret().toByteArray())
+        .thenApply(secret -> ByteString.copyFrom(Hashes.createSha256().digest(secret)));
+  }
+
+  /** Completes once the shard has logged {@code update}, or a later one. */
+  private CompletableFuture<Void> applyUpdate(BackupUpdate update) {
+    Epochs epochs = state.getEpochs();
+    return epochs.applyUpdate(update).equals(epochs.getState())
+        ? CompletableFuture.completedFuture(null)
+        : leadership.append(ShardEntry.newBuilder().setBackupUpdate(update));
   }
 
   /** Returns whether the shard must refuse all other requests. Thread-safe. */
@@ -88,13 +145,30 @@ public final class BackupService {
 
   private CompletableFuture<BackupResponse.Builder> runAction(
       BackupRequest request, KeyRange range) {
+    int epoch = state.getEpochs().getCurrent();
+    if (request.getEpoch() != 0 && request.getEpoch() != epoch) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "the command began in epoch "
+              + request.getEpoch()
+              + ", but the cluster now has epoch "
+              + epoch
+              + "; run it again");
+    }
     return switch (request.getActionCase()) {
+      case BEGIN_BACKUP ->
+          acknowledge(
+              applyUpdate(
+                  BackupUpdate.newBuilder().setReceiptSecret(request.getBeginBackup()).build()));
+      case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
       case READ_PAGE -> readPage(request.getReadPage(), range);
       case SEAL -> acknowledge(seal(request.getSeal()));
-      case COMPLETE -> acknowledge(recordBackup(request.getComplete()));
+      case COMPLETE -> acknowledge(recordBackup(request.getComplete(), range));
       case BEGIN_RESTORE -> acknowledge(restorer.beginRestore(request.getBeginRestore()));
       case RESTORE_PAGE -> acknowledge(restorer.restorePage(request.getRestorePage(), range));
-      case FINISH_RESTORE -> acknowledge(restorer.finishRestore(request.getFinishRestore()));
+      case FINISH_RESTORE ->
+          acknowledge(
+              restorer.finishRestore(request.getFinishRestore(), request.getFirstTimestamp()));
       case ACTION_NOT_SET ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "the backup request has no action");
     };
@@ -113,31 +187,55 @@ public final class BackupService {
       holdHistory(request.getTimestamp());
     }
     return CompletableFuture.supplyAsync(
-        () -> {
-          BackupResponse.Builder response = PageReader.readPage(state.getStore(), range, request);
-          if (request.hasTimestamp()) {
-            state.checkRetained(request.getTimestamp());
-          }
-          return response;
-        },
-        leadership.getEnvironment().getBulkPool());
+            () -> {
+              BackupResponse.Builder response =
+                  PageReader.readPage(state.getStore(), range, request);
+              if (request.hasTimestamp()) {
+                state.checkRetained(request.getTimestamp());
+              }
+              return response;
+            },
+            leadership.getEnvironment().getBulkPool())
+        .thenApplyAsync(
+            response -> {
+              // This runs only within the term. A split can have deleted keys during the read.
+              if (!leadership.getRange().contains(range.lastKey())) {
+                throw Futures.createUnavailable("the shard was split while a page was read");
+              }
+              return response;
+            },
+            leadership.getExecutor());
   }
 
   /**
    * The backup horizon becomes the previous backup's timestamp, so that devices can complete either
-   * of the last two backups.
+   * of the last two backups. One shard decides, so that a backup counts on all shards or on none.
    */
-  private CompletableFuture<Void> recordBackup(long timestamp) {
+  private CompletableFuture<Void> recordBackup(long timestamp, KeyRange range) {
     checkRestored();
-    EpochState current = state.getEpochs().getState();
-    return timestamp <= current.getLastBackup()
-        ? CompletableFuture.completedFuture(null)
-        : leadership.append(
-            ShardEntry.newBuilder()
-                .setEpochState(
-                    current.toBuilder()
-                        .setLastBackup(timestamp)
-                        .setBackupHorizon(current.getLastBackup())));
+    if (!range.contains(NodeId.ROOT.placementKey())) {
+      throw new NomadtreeException(ErrorCode.MALFORMED, "complete needs first_key=0");
+    }
+    if (!lastRecord.isDone()) {
+      return lastRecord.thenComposeAsync(
+          _ -> recordBackup(timestamp, range), leadership.getExecutor());
+    }
+    long lastBackup = state.getEpochs().getState().getLastBackup();
+    if (timestamp < lastBackup) {
+      throw new NomadtreeException(
+          ErrorCode.HISTORY_PRUNED,
+          "a newer backup, of timestamp %s, finished before the one of timestamp %s"
+              .formatted(Timestamps.format(lastBackup), Timestamps.format(timestamp)));
+    }
+    if (timestamp > lastBackup) {
+      lastRecord =
+          applyUpdate(
+              BackupUpdate.newBuilder()
+                  .setLastBackup(timestamp)
+                  .setBackupHorizon(lastBackup)
+                  .build());
+    }
+    return lastRecord;
   }
 
   private void holdHistory(long timestamp) {

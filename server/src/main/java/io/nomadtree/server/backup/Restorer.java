@@ -6,10 +6,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timeline;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.TimeCorrections;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.BackupChunk;
 import io.nomadtree.server.proto.BackupPage;
@@ -19,12 +21,14 @@ import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.TreeBackup;
 import java.util.Map;
@@ -51,11 +55,16 @@ final class Restorer {
     this.leadership = leadership;
     this.isRestoreTarget = isRestoreTarget;
     state = leadership.getState();
+    EpochState epochState = state.getEpochs().getState();
+    if (awaitsRestore() && !epochState.getIsRestoring()) {
+      // Only the founding nodes have isRestoreTarget, and a node that joins later can come to lead.
+      var _ = appendChange(epochState.toBuilder().setIsRestoring(true), ShardCounters.newBuilder());
+    }
   }
 
   boolean awaitsRestore() {
     Epochs epochs = state.getEpochs();
-    return epochs.isRestored() ? epochs.getState().getIsRestoring() : isRestoreTarget;
+    return epochs.getState().getIsRestoring() || (isRestoreTarget && !epochs.isRestored());
   }
 
   CompletableFuture<Void> beginRestore(EpochState proposed) {
@@ -68,14 +77,15 @@ final class Restorer {
     EpochOrigin origin = proposed.getOriginsList().getLast();
     if (state.getEpochs().isRestored()) {
       EpochOrigin existing = state.getEpochs().getState().getOriginsList().getLast();
-      if (!existing.toBuilder().setEpoch(origin.getEpoch()).build().equals(origin)) {
+      if (existing.getParentEpoch() != origin.getParentEpoch()
+          || existing.getTimestamp() != origin.getTimestamp()) {
         throw createError(
             "the cluster already holds another backup, of timestamp "
                 + Timestamps.format(existing.getTimestamp()));
       }
       return lastChange;
     }
-    if (!isRestoreTarget || hasData()) {
+    if (!awaitsRestore() || hasData()) {
       throw createError("a restore needs a new cluster that was created with --for-restore");
     }
     return appendChange(
@@ -92,16 +102,33 @@ final class Restorer {
         .thenComposeAsync(this::appendPage, leadership.getExecutor());
   }
 
-  CompletableFuture<Void> finishRestore(long horizon) {
+  /** The new epoch continues at {@code firstTimestamp}, or at the current time if that is 0. */
+  CompletableFuture<Void> finishRestore(long horizon, long firstTimestamp) {
     if (!lastChange.isDone()) {
-      return retryAfterChange(() -> finishRestore(horizon));
+      return retryAfterChange(() -> finishRestore(horizon, firstTimestamp));
     }
     checkBegun();
-    return awaitsRestore()
-        ? appendChange(
-            state.getEpochs().getState().toBuilder().setIsRestoring(false),
-            ShardCounters.newBuilder().setHorizon(horizon))
-        : lastChange;
+    if (!awaitsRestore()) {
+      return lastChange;
+    }
+    long timestamp = firstTimestamp != 0 ? firstTimestamp : issueFirstTimestamp();
+    EpochState.Builder finished = state.getEpochs().getState().toBuilder().setIsRestoring(false);
+    finished.getOriginsBuilder(finished.getOriginsCount() - 1).setFirstTimestamp(timestamp);
+    return appendChange(
+        finished, ShardCounters.newBuilder().setHorizon(horizon).setClock(timestamp));
+  }
+
+  /** Under the backup's timeline, the current time is above all timestamps of the lost history. */
+  private long issueFirstTimestamp() {
+    if (!leadership.getTime().isKnown()) {
+      throw Futures.createUnavailable("the leader has not read a majority of the nodes' clocks");
+    }
+    TimeCorrections corrections =
+        Messages.load(TimeCorrections.parser(), state.getStore(), ShardKeys.getTimelineKey());
+    if (corrections != null) {
+      leadership.getTime().updateTimeline(new Timeline(corrections));
+    }
+    return leadership.issueTimestamp();
   }
 
   private CompletableFuture<Void> appendPage(ByteString entry) {

@@ -66,6 +66,7 @@ public record ClusterStatus(
       @Nullable Integer leaderNodeId,
       long storedBytes,
       int uploadsPerSecond,
+      boolean awaitsRestore,
       List<Replica> replicas) {}
 
   /**
@@ -182,16 +183,24 @@ public record ClusterStatus(
     return ClusterLayout.Member.of(member).formatUrl(nodes.getFirst().url.startsWith("https:"));
   }
 
-  /** Returns whether every shard has a leader that serves. */
-  @JsonProperty("serving")
-  public boolean isServing() {
+  public boolean hasAllLeaders() {
     return hasAnswer() && shards.stream().allMatch(shard -> shard.leaderNodeId != null);
   }
 
-  /** Returns whether, in addition, every node answers and every replica votes. */
+  public boolean awaitsRestore() {
+    return shards.stream().anyMatch(Shard::awaitsRestore);
+  }
+
+  /** Returns whether every shard has a leader that serves. */
+  @JsonProperty("serving")
+  public boolean isServing() {
+    return hasAllLeaders() && !awaitsRestore();
+  }
+
+  /** Returns whether every shard has a leader, every node answers and every replica votes. */
   @JsonProperty("healthy")
   public boolean isHealthy() {
-    return isServing() && listProblems().isEmpty();
+    return hasAllLeaders() && listProblems().isEmpty();
   }
 
   /** Returns whether a node that answered is still warming up. */
@@ -270,6 +279,7 @@ public record ClusterStatus(
         leader.map(Report::nodeId).orElse(null),
         figures.getStoredBytes(),
         figures.getUploadsPerSecond(),
+        figures.getAwaitsRestore(),
         replicas);
   }
 

@@ -74,7 +74,7 @@ public final class LocalCluster implements AutoCloseable {
       cluster.awaitAnswers(startedNodes);
       // A new cluster tolerates the loss of a node only when all of its replicas vote.
       cluster.awaitStatus(
-          isNew ? ClusterStatus::isHealthy : ClusterStatus::isServing, startedNodes);
+          isNew ? ClusterStatus::isHealthy : ClusterStatus::hasAllLeaders, startedNodes);
       return cluster;
     } catch (IOException e) {
       if (!options.launch().detached()) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.download;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.HeadersRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
@@ -123,6 +124,19 @@ public final class ClusterClock {
     highestObserved.accumulateAndGet(timestamp, Math::max);
   }
 
+  /** Records the watermark of a verified cursor, unless it is of another epoch. */
+  void observeCursor(CursorState cursor) {
+    if (cursor.getWatermark() > getKnownPast()) {
+      var _ =
+          getEpochs()
+              .thenAccept(
+                  epochs ->
+                      observe(
+                          Math.min(
+                              cursor.getWatermark(), epochs.getSharedThrough(cursor.getEpoch()))));
+    }
+  }
+
   /** Returns a timestamp that is not in the future. */
   public long getKnownPast() {
     return Math.max(highestObserved.get(), time.getCurrentTimestamp());
@@ -198,12 +212,14 @@ public final class ClusterClock {
         });
   }
 
-  /** Completes with {@code timestamp}, or fails if that is in the future. */
+  /** Completes with {@code timestamp}, or fails if that is in the future or a restore lost it. */
   public CompletableFuture<Long> requirePast(long timestamp) {
     return confirmPast(timestamp)
-        .thenApply(
-            knownPast -> {
+        .thenCombine(
+            getEpochs(),
+            (knownPast, epochs) -> {
               checkPast(timestamp, knownPast);
+              epochs.checkNotLost(timestamp);
               return timestamp;
             });
   }

@@ -100,12 +100,12 @@ public final class Download {
     ResumeState resumed = request.resumed;
     initialTasks = resumed == null && request.anchors != null ? planDelta() : List.of();
     tasks = new ArrayDeque<>(initialTasks.size());
-    services
-        .clock()
-        .observe(
-            Math.max(
-                cursor == null ? 0 : cursor.getWatermark(),
-                resumed == null ? 0 : resumed.getTarget().getWatermark()));
+    if (cursor != null) {
+      services.clock().observeCursor(cursor);
+    }
+    if (resumed != null) {
+      services.clock().observeCursor(resumed.getTarget());
+    }
   }
 
   /** Returns null if {@code request} has no cursor. Throws if this cluster did not issue it. */

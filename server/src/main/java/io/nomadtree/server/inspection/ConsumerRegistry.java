@@ -7,6 +7,7 @@ import io.nomadtree.server.proto.ConsumerUpdate;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredConsumer;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
@@ -52,9 +53,7 @@ final class ConsumerRegistry {
         }
       }
       case ADVANCE -> {
-        if (stored != null
-            && (stored.getEpoch() != requested.getEpoch()
-                || stored.getPosition() < requested.getPosition())) {
+        if (stored != null && isAdvance(stored, requested)) {
           ShardState.addPut(
               writes, key, requested.toBuilder().setSubject(stored.getSubject()).build());
         }
@@ -65,6 +64,19 @@ final class ConsumerRegistry {
     return writes.getPutKeysCount() + writes.getDeletedKeysCount() == 0
         ? leadership.confirm()
         : leadership.append(ShardEntry.newBuilder().setWrites(writes));
+  }
+
+  /**
+   * A position of an earlier epoch counts up to the backup, and any cursor of the current one
+   * confirms the restore.
+   */
+  private boolean isAdvance(StoredConsumer stored, StoredConsumer requested) {
+    Epochs epochs = leadership.getState().getEpochs();
+    long position = Math.min(stored.getPosition(), epochs.getSharedThrough(stored.getEpoch()));
+    return requested.getPosition() > position
+        || (requested.getPosition() == position
+            && requested.getEpoch() != stored.getEpoch()
+            && requested.getEpoch() == epochs.getCurrent());
   }
 
   private void checkCapacity() {

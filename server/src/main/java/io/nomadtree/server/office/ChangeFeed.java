@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.json.Arguments;
@@ -11,6 +12,7 @@ import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.shard.Epochs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +36,10 @@ final class ChangeFeed {
   private final @Nullable String label;
   private final int maxCount;
   private final ArrayNode events = Json.createObject().arrayNode();
+
+  /** A consumer can have read past its stored position, and so have events that a restore lost. */
+  private final long lostAfter;
+
   private long position;
   private boolean hasMore;
 
@@ -46,7 +52,12 @@ final class ChangeFeed {
             /* expandsMerges= */ true);
     label = request.hasValue("label") ? request.getText("label") : null;
     maxCount = request.getLimit(DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT);
-    position = findStart(cluster, request).timestamp();
+    FeedCursor start = findStart(cluster, request);
+    position = start.timestamp();
+    lostAfter =
+        request.hasValue("consumer")
+            ? cluster.getEpochs().getSharedThrough(start.epoch())
+            : Epochs.UNLIMITED;
   }
 
   static ObjectNode readPage(ClusterAccess cluster, Arguments request) {
@@ -58,7 +69,11 @@ final class ChangeFeed {
       cluster.sleep(feed.hasMore ? 0 : POLL_INTERVAL_MILLIS);
       feed.readEvents();
     }
-    return Json.createObject()
+    ObjectNode reply = Json.createObject();
+    if (feed.lostAfter != Epochs.UNLIMITED) {
+      reply.put("lostAfter", Timestamps.format(feed.lostAfter));
+    }
+    return reply
         .put("cursor", feed.formatCursor(feed.position))
         .put("hasMore", feed.hasMore)
         .set("events", feed.events);
@@ -69,7 +84,7 @@ final class ChangeFeed {
       throw Arguments.createMalformed("\"cursor\", \"consumer\" and \"from\" exclude each other");
     }
     if (request.hasValue("consumer")) {
-      return Consumers.getCursor(cluster, request.getText("consumer")).checkEpoch(cluster);
+      return Consumers.getCursor(cluster, request.getText("consumer")).limitToBackup(cluster);
     }
     return request.hasValue("cursor")
         ? FeedCursor.parse(request.getText("cursor"), cluster)

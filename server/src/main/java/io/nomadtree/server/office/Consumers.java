@@ -51,10 +51,7 @@ final class Consumers {
 
   static ObjectNode acknowledge(ClusterAccess cluster, Arguments request) {
     StoredConsumer.Builder consumer = selectConsumer(request.getText("name"));
-    // A valid cursor of an earlier epoch is also one of this epoch, and must not move the position
-    // back.
-    long timestamp = FeedCursor.parse(request.getText("cursor"), cluster).timestamp();
-    setCursor(consumer, new FeedCursor(cluster.getEpoch(), timestamp));
+    setCursor(consumer, FeedCursor.parse(request.getText("cursor"), cluster));
     updateOwn(cluster, ConsumerUpdate.Action.GET, consumer);
     return formatConsumer(cluster, updateOwn(cluster, ConsumerUpdate.Action.ADVANCE, consumer));
   }
@@ -111,10 +108,11 @@ final class Consumers {
   }
 
   private static ObjectNode formatConsumer(ClusterAccess cluster, StoredConsumer consumer) {
+    FeedCursor cursor = getCursor(consumer).limitToBackup(cluster);
     return Json.createObject()
         .put("name", consumer.getName())
         .put("subject", consumer.getSubject())
-        .put("cursor", getCursor(consumer).format())
-        .put("time", cluster.formatTime(consumer.getPosition()));
+        .put("cursor", cursor.format())
+        .put("time", cluster.formatTime(cursor.timestamp()));
   }
 }

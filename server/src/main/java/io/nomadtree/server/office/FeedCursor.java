@@ -38,7 +38,7 @@ record FeedCursor(int epoch, long timestamp) {
   }
 
   /** A cursor from before a restore stays valid if the backup has every event up to it. */
-  FeedCursor checkEpoch(ClusterAccess cluster) {
+  private FeedCursor checkEpoch(ClusterAccess cluster) {
     long sharedThrough = cluster.getEpochs().getSharedThrough(epoch);
     if (timestamp > sharedThrough) {
       throw new NomadtreeException(
@@ -47,6 +47,11 @@ record FeedCursor(int epoch, long timestamp) {
               .formatted(format(), Timestamps.format(sharedThrough)));
     }
     return this;
+  }
+
+  /** Returns the last position of the current history that is not past this one. */
+  FeedCursor limitToBackup(ClusterAccess cluster) {
+    return new FeedCursor(epoch, Math.min(timestamp, cluster.getEpochs().getSharedThrough(epoch)));
   }
 
   String format() {

@@ -1,5 +1,9 @@
 package io.nomadtree.server.retention;
 
+import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.BackupUpdate;
+import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.proto.PinsRequest;
 import io.nomadtree.server.proto.RetentionSamples;
 import io.nomadtree.server.proto.ShardEntry;
@@ -13,11 +17,13 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.Messages;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * Advances the cluster's retention horizon. It runs on the leader of the first shard, off the sync
@@ -36,6 +42,7 @@ public final class HorizonPlanner {
   private final ShardRouter router;
   private final long periodMillis;
   private final long pinLifetimeMillis;
+  private final long resendPeriodMillis;
   private final NavigableMap<Long, Long> timestampsByElapsedMillis = new TreeMap<>();
   private final long originMillis;
 
@@ -44,6 +51,7 @@ public final class HorizonPlanner {
     this.router = router;
     periodMillis = policy.period().toMillis();
     pinLifetimeMillis = policy.pinLifetime().toMillis();
+    resendPeriodMillis = policy.resendPeriod().toMillis();
     RetentionSamples stored =
         Messages.load(
             RetentionSamples.parser(),
@@ -65,7 +73,7 @@ public final class HorizonPlanner {
 
   private void collectPins() {
     long timestamp = leadership.issueTimestamp();
-    long oldestRetained = getTimestampAtAge(periodMillis);
+    long oldestRetained = Math.min(getTimestampAtAge(periodMillis), getResendHorizon());
     PinsRequest.Builder request =
         PinsRequest.newBuilder()
             .setFloor(timestamp)
@@ -83,12 +91,44 @@ public final class HorizonPlanner {
         _ -> start());
   }
 
+  /**
+   * Tells all shards what the root's shard knows about backups. The future completes normally also
+   * if a shard is down, because the planner repeats the call.
+   *
+   * @param expiredTimestamp a lower bound for the backup horizon
+   */
+  public static CompletableFuture<?> publishBackups(
+      ShardRouter router, EpochState rootState, long expiredTimestamp) {
+    BackupUpdate.Builder update =
+        BackupUpdate.newBuilder()
+            .setLastBackup(rootState.getLastBackup())
+            .setBackupHorizon(Math.max(rootState.getBackupHorizon(), expiredTimestamp));
+    return router
+        .callAll(ShardRequest.newBuilder().setBackup(BackupRequest.newBuilder().setUpdate(update)))
+        .exceptionally(_ -> List.of());
+  }
+
   private void publish(long horizon) {
+    EpochState epochState = leadership.getState().getEpochs().getState();
+    long expiredTimestamp = getTimestampAtAge(resendPeriodMillis);
+    if (epochState.getLastBackup() != 0 || expiredTimestamp != 0) {
+      var _ = publishBackups(router, epochState, expiredTimestamp);
+    }
     Futures.onComplete(
         router.callAll(ShardRequest.newBuilder().setSetHorizon(horizon)),
         leadership.getExecutor(),
         _ -> start(),
         _ -> start());
+  }
+
+  /** Returns the timestamp of the oldest backup whose restore still awaits resends. */
+  private long getResendHorizon() {
+    long expiredTimestamp = getTimestampAtAge(resendPeriodMillis);
+    return leadership.getState().getEpochs().getState().getOriginsList().stream()
+        .filter(origin -> origin.getFirstTimestamp() > expiredTimestamp)
+        .mapToLong(EpochOrigin::getTimestamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns a timestamp that every shard had passed {@code ageMillis} ago, or 0. */
@@ -101,7 +141,9 @@ public final class HorizonPlanner {
   private CompletableFuture<Void> addSample(long timestamp) {
     long nowMillis = getElapsedMillis();
     timestampsByElapsedMillis.put(nowMillis, timestamp);
-    Long newestExpired = timestampsByElapsedMillis.floorKey(nowMillis - pinLifetimeMillis);
+    Long newestExpired =
+        timestampsByElapsedMillis.floorKey(
+            nowMillis - Math.max(pinLifetimeMillis, resendPeriodMillis));
     if (newestExpired != null) {
       timestampsByElapsedMillis.headMap(newestExpired).clear();
     }
@@ -112,11 +154,7 @@ public final class HorizonPlanner {
         .keySet()
         .removeIf(
             elapsed -> {
-              long intervalMillis =
-                  Math.max(
-                      1,
-                      (nowMillis - elapsed > 2 * periodMillis ? pinLifetimeMillis : periodMillis)
-                          / SAMPLES_PER_PERIOD);
+              long intervalMillis = getSampleIntervalMillis(nowMillis - elapsed);
               return !usedIntervals.add(elapsed - (elapsed % intervalMillis));
             });
     ShardWrites.Builder writes = ShardWrites.newBuilder();
@@ -128,6 +166,15 @@ public final class HorizonPlanner {
             .addAllTimestamps(timestampsByElapsedMillis.values())
             .build());
     return leadership.append(ShardEntry.newBuilder().setWrites(writes));
+  }
+
+  private long getSampleIntervalMillis(long ageMillis) {
+    long spanMillis =
+        LongStream.of(periodMillis, pinLifetimeMillis, resendPeriodMillis)
+            .filter(span -> ageMillis <= 2 * span)
+            .min()
+            .orElse(0);
+    return Math.max(1, spanMillis / SAMPLES_PER_PERIOD);
   }
 
   private long getElapsedMillis() {

@@ -7,8 +7,10 @@ import java.time.Duration;
  *
  * @param period history is kept at least this long
  * @param pinLifetime a device's pin ends if it has not advanced for this long
+ * @param resendPeriod a device deletes a commit of this age although no backup holds it. For as
+ *     long after a restore, the history since the backup is kept, because it orders the resends
  */
-public record RetentionPolicy(Duration period, Duration pinLifetime) {
+public record RetentionPolicy(Duration period, Duration pinLifetime, Duration resendPeriod) {
   public static final RetentionPolicy DEFAULT =
       new RetentionPolicy(Duration.ofDays(30), Duration.ofDays(90));
 
@@ -20,6 +22,10 @@ public record RetentionPolicy(Duration period, Duration pinLifetime) {
               + " must be positive and at most the pin lifetime "
               + pinLifetime);
     }
+  }
+
+  public RetentionPolicy(Duration period, Duration pinLifetime) {
+    this(period, pinLifetime, Duration.ofDays(30));
   }
 
   /** Returns how far a new watermark can be behind the present, which is a day by default. */

@@ -1,11 +1,13 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.server.proto.BackupUpdate;
 import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.EpochState;
 import java.util.HashMap;
@@ -47,6 +49,38 @@ public final class Epochs {
 
   public int getCurrent() {
     return isRestored() ? state.getOriginsList().getLast().getEpoch() : FIRST_EPOCH;
+  }
+
+  /** Returns the state after {@code update}. */
+  public EpochState applyUpdate(BackupUpdate update) {
+    return state.toBuilder()
+        .setLastBackup(Math.max(state.getLastBackup(), update.getLastBackup()))
+        .setBackupHorizon(Math.max(state.getBackupHorizon(), update.getBackupHorizon()))
+        .setReceiptSecret(
+            update.getReceiptSecret().isEmpty()
+                ? state.getReceiptSecret()
+                : update.getReceiptSecret())
+        .build();
+  }
+
+  /** Returns the timestamp at which the current epoch continues the history of its parent, or 0. */
+  public long getFirstTimestamp() {
+    return isRestored() ? state.getOriginsList().getLast().getFirstTimestamp() : 0;
+  }
+
+  /** Throws {@code HISTORY_PRUNED} if a restore has lost the snapshot at {@code timestamp}. */
+  public void checkNotLost(long timestamp) {
+    for (EpochOrigin origin : state.getOriginsList()) {
+      if (timestamp > origin.getTimestamp() && timestamp < origin.getFirstTimestamp()) {
+        throw new NomadtreeException(
+            ErrorCode.HISTORY_PRUNED,
+            "timestamp %s is in the history between %s and %s, which a restore has lost"
+                .formatted(
+                    Timestamps.format(timestamp),
+                    Timestamps.format(origin.getTimestamp()),
+                    Timestamps.format(origin.getFirstTimestamp())));
+      }
+    }
   }
 
   /** Returns whether a restore has begun in this cluster. */

@@ -162,6 +162,9 @@ public final class ShardState {
     if (entry.hasEpochState()) {
       applyEpochState(entry.getEpochState(), batch);
     }
+    if (entry.hasBackupUpdate()) {
+      applyEpochState(epochs.applyUpdate(entry.getBackupUpdate()), batch);
+    }
     preparedAttemptCount = preparedRounds.size();
   }
 

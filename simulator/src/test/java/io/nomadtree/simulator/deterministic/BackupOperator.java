@@ -14,6 +14,7 @@ import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.BackupSection;
@@ -60,6 +61,9 @@ final class BackupOperator {
 
   /** The backup is not reported as complete, so devices retain what an earlier one lacks. */
   Backup createBackup(Runnable beforeTimestamp, Runnable afterSection) {
+    byte[] secret = new byte[BackupService.SECRET_BYTES];
+    random.nextBytes(secret);
+    runStep(BackupRequest.newBuilder().setBeginBackup(ByteString.copyFrom(secret)));
     List<ByteString> pages = new ArrayList<>();
     readSection(ReadBackupPage.newBuilder().setSection(BackupSection.DEVICES), pages);
     beforeTimestamp.run();
@@ -122,8 +126,11 @@ final class BackupOperator {
         BackupRequest.newBuilder()
             .setBeginRestore(backup.epochs.getState().toBuilder().addOrigins(origin)));
     backup.pages.forEach(page -> runStep(BackupRequest.newBuilder().setRestorePage(page)));
-    runStep(BackupRequest.newBuilder().setFinishRestore(backup.horizon));
-    return origin.build();
+    BackupRequest.Builder finish = BackupRequest.newBuilder().setFinishRestore(backup.horizon);
+    EpochOrigin finished =
+        runStep(finish, 0, 0).getFirst().getEpochState().getOriginsList().getLast();
+    runStep(finish.setFirstTimestamp(finished.getFirstTimestamp()));
+    return finished;
   }
 
   /** Leaves out the end of each node, which can lie after a backup. */

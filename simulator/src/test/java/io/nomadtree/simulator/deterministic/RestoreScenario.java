@@ -7,7 +7,6 @@ import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timeline;
-import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
@@ -41,8 +40,7 @@ import java.util.stream.Stream;
  */
 final class RestoreScenario {
   private static final int DEVICE_COUNT = 4;
-  private static final long DEVICE_RETENTION =
-      Timestamps.fromDurationMillis(Duration.ofDays(30).toMillis());
+
   private static final ReadRequest WHOLE_TREE =
       ReadRequest.newBuilder().setPath("/").setMaxNodeCount(100_000).build();
 
@@ -227,16 +225,7 @@ final class RestoreScenario {
     List<Verdict> known = listEntries().stream().map(OutboxEntry::verdict).toList();
     assertThat(known).doesNotHaveDuplicates();
     assertThat(verdicts).doesNotHaveDuplicates().containsAll(known);
-    // The differences between the clusters' clocks can add up to more than a device's retention.
-    long expiredTimestamp =
-        fleet.getEvents().stream()
-                .mapToLong(event -> event.getReplica().getWatermark())
-                .max()
-                .orElseThrow()
-            - DEVICE_RETENTION;
-    assertThat(verdicts)
-        .filteredOn(verdict -> verdict.getTimestamp() >= expiredTimestamp)
-        .isSubsetOf(known);
+    assertThat(verdicts).isSubsetOf(known);
     assertThat(verdicts)
         .filteredOn(verdict -> failedIds.contains(verdict.getTransaction()))
         .allMatch(verdict -> verdict.getError().getCode() == ErrorCode.FAILED_BEFORE_RESTORE);
