@@ -94,6 +94,10 @@ public sealed interface DecodedOperation {
       return kind == OperationKind.SET || kind == OperationKind.REPOINT;
     }
 
+    public boolean testsOnlyEquality() {
+      return isOverwrite() || (kind == OperationKind.EXPECT && expected != null);
+    }
+
     /** See {@link FieldRules#checkGuard(Operation, Value)}. */
     public @Nullable GuardFailure checkGuard(Value current) {
       return FieldRules.checkGuard(kind, operand, expected, min, max, current);

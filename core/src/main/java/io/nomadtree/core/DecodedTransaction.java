@@ -1,7 +1,14 @@
 package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -20,6 +27,68 @@ public record DecodedTransaction(
     List<DecodedOperation> operations,
     SortedMap<Integer, FormatDefect> defects) {
   public static final int ENVELOPE_INDEX = -1;
+
+  /** Returns a copy that has no values but live references, and shares no bytes with this one. */
+  public DecodedTransaction withoutValues() {
+    List<DecodedOperation> copies = new ArrayList<>(operations.size());
+    for (DecodedOperation operation : operations) {
+      copies.add(removeValues(operation, defects.containsKey(copies.size())));
+    }
+    return new DecodedTransaction(
+        copyMessage(envelope, Transaction.parser()), ByteString.EMPTY, copies, defects);
+  }
+
+  private static DecodedOperation removeValues(DecodedOperation operation, boolean isMalformed) {
+    if (operation instanceof DecodedOperation.Insertion insertion) {
+      InsertedFields references = InsertedFields.NONE;
+      if (!isMalformed && insertion.fields().hasLiveReference()) {
+        List<Field> fields = insertion.fields().decode();
+        fields.removeIf(field -> !Values.isLiveReference(field.getValue()));
+        references = InsertedFields.encode(fields);
+      }
+      return new DecodedOperation.Insertion(
+          insertion.node(),
+          insertion.parent(),
+          insertion.name(),
+          references,
+          insertion.isReplayed());
+    }
+    if (operation instanceof DecodedOperation.FieldAccess access) {
+      return removeValues(access);
+    }
+    return operation instanceof DecodedOperation.Other other
+        ? new DecodedOperation.Other(copyMessage(other.operation(), Operation.parser()))
+        : operation;
+  }
+
+  private static DecodedOperation.FieldAccess removeValues(DecodedOperation.FieldAccess access) {
+    List<DecodedOperation.FieldAccess> otherwise = new ArrayList<>(access.otherwise());
+    otherwise.replaceAll(DecodedTransaction::removeValues);
+    Value operand =
+        Values.isLiveReference(access.operand())
+            ? copyMessage(access.operand(), Value.parser())
+            : Values.ABSENT;
+    return new DecodedOperation.FieldAccess(
+        access.kind(),
+        access.node(),
+        access.field(),
+        operand,
+        null,
+        ByteString.EMPTY,
+        null,
+        null,
+        otherwise,
+        access.predictsFallback(),
+        access.isReplayed());
+  }
+
+  private static <T extends MessageLite> T copyMessage(T message, Parser<T> parser) {
+    try {
+      return parser.parseFrom(message.toByteArray());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a serialized message cannot be parsed", e);
+    }
+  }
 
   /** Returns whether it has a delete or merge. */
   public boolean hasEnding() {

@@ -115,10 +115,17 @@ public final class ExportCommand implements Callable<Integer> {
     Report report = new Report(spec.commandLine().getErr());
     writer.append(ExportFormat.formatHeader(path, firstPage.getTimestamp())).append('\n');
     long nodeCount = 0;
+    boolean continuesNode = false;
     ReadResponse page = firstPage;
     while (true) {
       for (Node node : page.getNodesList()) {
-        writer.append(ExportFormat.formatNode(node, nodeCount++ == 0)).append('\n');
+        for (String line :
+            continuesNode
+                ? ExportFormat.formatMoreFields(node)
+                : ExportFormat.formatNode(node, nodeCount++ == 0)) {
+          writer.append(line).append('\n');
+        }
+        continuesNode = node.getHasMoreFields();
       }
       if (page.getNextPageToken().isEmpty()) {
         writer.append(ExportFormat.formatTrailer(nodeCount)).append('\n');

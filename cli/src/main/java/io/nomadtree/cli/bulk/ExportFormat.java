@@ -6,12 +6,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.ValueJson;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** The lines of an export: a header, the nodes in pre-order, and a trailer. */
@@ -22,6 +25,12 @@ final class ExportFormat {
 
   /** The placement of a node that {@code ensure} created. */
   static final String ENSURED = "ensured";
+
+  /** The only property of a line that has further fields of the node before it. */
+  static final String MORE_FIELDS_PROPERTY = "moreFields";
+
+  /** Even with six characters for each byte, a line stays within the limit of a row. */
+  private static final int MAX_LINE_FIELD_BYTES = 8 << 20;
 
   private ExportFormat() {}
 
@@ -37,8 +46,8 @@ final class ExportFormat {
     return Json.format(createObject().put(COUNT_PROPERTY, nodeCount));
   }
 
-  /** The root of the exported subtree has only an ID and fields. */
-  static String formatNode(Node node, boolean isSubtreeRoot) {
+  /** Returns the lines of a node. The root of the exported subtree has only an ID and fields. */
+  static List<String> formatNode(Node node, boolean isSubtreeRoot) {
     NodeId id = NodeId.of(node.getId());
     ObjectNode line = createObject().put("id", id.toString());
     if (!isSubtreeRoot) {
@@ -47,10 +56,28 @@ final class ExportFormat {
           .put("name", node.getName())
           .put("placement", formatPlacement(id, parent));
     }
-    ObjectNode fields = line.putObject("fields");
-    node.getFieldsList()
-        .forEach(field -> fields.set(field.getName(), formatValue(field.getValue())));
-    return Json.format(line);
+    return formatFields(line, "fields", node);
+  }
+
+  /** Returns the lines of a later part of a node. */
+  static List<String> formatMoreFields(Node part) {
+    return formatFields(createObject(), MORE_FIELDS_PROPERTY, part);
+  }
+
+  private static List<String> formatFields(ObjectNode firstLine, String property, Node node) {
+    List<ObjectNode> lines = new ArrayList<>(List.of(firstLine));
+    ObjectNode fields = firstLine.putObject(property);
+    long byteCount = 0;
+    for (Field field : node.getFieldsList()) {
+      if (byteCount >= MAX_LINE_FIELD_BYTES) {
+        lines.add(createObject());
+        fields = lines.getLast().putObject(MORE_FIELDS_PROPERTY);
+        byteCount = 0;
+      }
+      fields.set(field.getName(), formatValue(field.getValue()));
+      byteCount += field.getSerializedSize();
+    }
+    return lines.stream().map(Json::format).toList();
   }
 
   private static String formatPlacement(NodeId id, NodeId parent) {

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionFormat;
@@ -37,6 +38,7 @@ final class ExportReader {
   private boolean hasHeader;
   private boolean hasRoot;
   private long declaredNodeCount = -1;
+  private @Nullable NodeKey lastKey;
 
   ExportReader(Planner planner, Report report, ServerClient server) {
     this.planner = planner;
@@ -75,6 +77,7 @@ final class ExportReader {
       line = JsonLines.parseObject(text);
     } catch (BadRowException e) {
       checkHeader(location, NullNode.getInstance());
+      lastKey = null;
       report.rejectRow(location, Failures.describe(e));
       return;
     }
@@ -82,7 +85,10 @@ final class ExportReader {
       checkHeader(location, line);
     } else if (line.has(ExportFormat.COUNT_PROPERTY)) {
       declaredNodeCount = line.path(ExportFormat.COUNT_PROPERTY).asLong(-1);
+    } else if (line.size() == 1 && line.has(ExportFormat.MORE_FIELDS_PROPERTY)) {
+      addMoreFields(location, line.get(ExportFormat.MORE_FIELDS_PROPERTY));
     } else {
+      lastKey = null;
       report.processRow(location, () -> addNode(line));
     }
   }
@@ -106,6 +112,7 @@ final class ExportReader {
     if (planner.findNode(key) != null) {
       throw new BadRowException(key + " is already defined by an earlier row");
     }
+    lastKey = key;
     NodeContent content = parseContent(line.path("fields"));
     if (!hasRoot && !line.has("parent")) {
       hasRoot = true;
@@ -122,6 +129,21 @@ final class ExportReader {
         placement.equals(ExportFormat.ENSURED)
             ? planner.ensureNode(parent, name, content)
             : planner.insertNode(parent, name, parsePlacement(placement), content));
+  }
+
+  /** Such a line cannot be skipped as a bad row, because its node would lack fields. */
+  private void addMoreFields(String location, JsonNode fields) {
+    PlannedNode node = lastKey == null ? null : planner.findNode(lastKey);
+    if (node == null) {
+      throw new IllegalArgumentException(
+          "%s: \"%s\" follows no valid node"
+              .formatted(location, ExportFormat.MORE_FIELDS_PROPERTY));
+    }
+    try {
+      planner.setContent(node, parseContent(fields));
+    } catch (BadRowException | NomadtreeException e) {
+      throw new IllegalArgumentException(location + ": " + e.getMessage(), e);
+    }
   }
 
   private static Placement parsePlacement(String text) {

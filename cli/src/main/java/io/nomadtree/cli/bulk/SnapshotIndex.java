@@ -2,6 +2,7 @@ package io.nomadtree.cli.bulk;
 
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeParts;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Node;
@@ -101,10 +102,10 @@ final class SnapshotIndex {
 
   boolean hasChildren(NodeId node) {
     ReadRequest.Builder request = createRequest(node).setMaxNodeCount(2);
-    int nodeCount = 0;
+    long nodeCount = 0;
     do {
       ReadResponse page = readPage(request);
-      nodeCount += page.getNodesCount();
+      nodeCount += page.getNodesList().stream().filter(part -> !part.getHasMoreFields()).count();
       request.setPageToken(page.getNextPageToken());
     } while (nodeCount < 2 && !request.getPageToken().isEmpty());
     return nodeCount > 1;
@@ -122,10 +123,14 @@ final class SnapshotIndex {
       return;
     }
     ReadRequest.Builder request = createRequest(parent);
+    NodeParts parts = new NodeParts();
     do {
       ReadResponse page = readPage(request);
-      for (Node node : page.getNodesList()) {
-        if (node.getParent().equals(parent.toBytes()) && !node.getName().isEmpty()) {
+      for (Node part : page.getNodesList()) {
+        Node node = parts.addPart(part);
+        if (node != null
+            && node.getParent().equals(parent.toBytes())
+            && !node.getName().isEmpty()) {
           String name = Normalizer.normalize(node.getName(), Normalizer.Form.NFC);
           store.update(
               "INSERT INTO children VALUES (?, ?, ?, ?, FALSE, ?)",

@@ -37,7 +37,9 @@ final class ReadRequests {
         reader -> {
           TreeNode node = findLocalNode(reader, target);
           return Json.createObject()
-              .set("node", node == null ? null : formatLocalTree(reader, node, depth, hasDetails));
+              .set(
+                  "node",
+                  node == null ? null : formatLocalTree(reader, node, 0, depth, hasDetails));
         });
   }
 
@@ -75,7 +77,8 @@ final class ReadRequests {
   }
 
   private static ObjectNode formatLocalTree(
-      TreeReader reader, TreeNode node, int depth, boolean hasDetails) {
+      TreeReader reader, TreeNode node, int level, int depth, boolean hasDetails) {
+    NodeJson.checkNestingLevel(level);
     ObjectNode json = NodeJson.formatHeader(node.id(), node.name(), node.validFrom(), 0);
     json.set("fields", NodeJson.formatFields(node.fields(), hasDetails));
     if (hasDetails) {
@@ -83,9 +86,9 @@ final class ReadRequests {
           .put("carriesAllChildren", node.carriesAllChildren());
     }
     ArrayNode children = json.putArray("children");
-    if (depth > 0) {
+    if (level < depth) {
       for (TreeNode child : reader.getChildren(node.id())) {
-        children.add(formatLocalTree(reader, child, depth - 1, hasDetails));
+        children.add(formatLocalTree(reader, child, level + 1, depth, hasDetails));
       }
     }
     return json;

@@ -8,10 +8,14 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.Values;
+import io.nomadtree.server.auth.Principal;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LiveUpdateTest extends OfficeTestBase {
@@ -43,6 +47,31 @@ class LiveUpdateTest extends OfficeTestBase {
         last = expected;
       }
     }
+  }
+
+  @Test
+  void grantThatGrowsPastNameLimitInNfcHaltsNoNode() throws Exception {
+    // U+09DF has 3 bytes, and 6 in NFC.
+    String name = "\u0995".repeat(84) + "\u09df";
+    Principal rep =
+        new Principal(testName, false, List.of(topPath + "/" + name), List.of(), List.of());
+    ApiCaller caller =
+        new ApiCaller(
+            admin.url(), cluster.getTokenIssuer().issueToken(rep, Duration.ofHours(1)), topPath);
+    String body = caller.expand("{'subscriptions':[{'path':'~'}]}");
+
+    try (Stream<String> lines =
+        ApiCaller.HTTP
+            .send(
+                caller
+                    .createRequest("/v1/watch")
+                    .POST(HttpRequest.BodyPublishers.ofString(body))
+                    .build(),
+                HttpResponse.BodyHandlers.ofLines())
+            .body()) {
+      assertThat(lines.findFirst()).isPresent();
+    }
+    admin.commit(formatSet("~", "a", 1));
   }
 
   @Test

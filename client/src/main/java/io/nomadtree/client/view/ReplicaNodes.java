@@ -5,10 +5,14 @@ import io.nomadtree.client.store.Replica;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.Node;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the nodes of one watermark with their scopes, through a small LRU cache. */
@@ -73,7 +77,26 @@ final class ReplicaNodes {
     return result;
   }
 
+  /**
+   * Caches {@code id} and its ancestors from the top down, so that the call stack stays shallow.
+   */
+  private void loadAncestors(NodeId id) {
+    Deque<Node> missing = new ArrayDeque<>(0);
+    Set<NodeId> visited = new HashSet<>();
+    for (NodeId current = id;
+        !current.isRoot() && !cache.containsKey(current) && visited.add(current); ) {
+      Node node = replica.findNode(current);
+      if (node == null) {
+        break;
+      }
+      missing.push(node);
+      current = NodeId.of(node.getParent());
+    }
+    missing.forEach(node -> cacheNode(convertNode(node)));
+  }
+
   private Scope getScope(ViewNode.Position position) {
+    loadAncestors(position.parent());
     ViewNode parent = findNode(position.parent());
     Scope scope = parent == null ? null : parent.scope.getChild(position.name());
     return scope != null ? scope : Scope.STUB;

@@ -18,6 +18,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
+import io.nomadtree.server.shard.CommitLimit;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
@@ -88,6 +89,8 @@ final class Attempt {
 
   /** The parts of the round in progress. */
   private Map<Integer, ShardRound> shardRounds = Map.of();
+
+  private long factBytes;
 
   Attempt(
       AttemptKey key,
@@ -201,6 +204,7 @@ final class Attempt {
           if (error != null) {
             NomadtreeException cause = Futures.toError(error);
             throw cause instanceof StaleShardMapException
+                    || cause.getCode() == ErrorCode.LIMIT_EXCEEDED
                 ? cause
                 : new Blocked(shardId, null, String.valueOf(cause.getMessage()));
           }
@@ -288,6 +292,8 @@ final class Attempt {
   }
 
   private void addAnswer(Answer answer) {
+    factBytes += answer.response.getFacts().getSerializedSize();
+    CommitLimit.FACTS.checkSize(factBytes);
     Objects.requireNonNull(shardRounds.get(answer.shardId)).addAnswers(answer.response.getFacts());
     if (answer.shardId != key.getShardId()) {
       tokensByShard.put(answer.shardId, answer.response.getToken());

@@ -220,7 +220,8 @@ public final class Coordinator {
             commit(upload, proposal, result);
           } else {
             abort(key, attempt);
-            retry(shrinkOversized(upload), null, 0, result);
+            String problem = "the transaction and its effects exceed " + MAX_ENTRY_BYTES + " bytes";
+            retry(shrinkOversized(upload, problem), null, 0, result);
           }
         },
         error -> {
@@ -231,20 +232,20 @@ public final class Coordinator {
           if ((isClash || error instanceof StaleShardMapException)
               && retryCount < MAX_LOCK_RETRY_COUNT) {
             retry(upload, attempt.getLocks(), retryCount + 1, result);
+          } else if (error.getCode() == ErrorCode.LIMIT_EXCEEDED
+              && QueuedTransaction.countOperations(upload.chunk()) > 0) {
+            retry(shrinkOversized(upload, String.valueOf(error.getMessage())), null, 0, result);
           } else {
             retryPrefix(upload, error, result);
           }
         });
   }
 
-  private static Upload shrinkOversized(Upload upload) {
+  private static Upload shrinkOversized(Upload upload, String problem) {
     if (upload.chunk().size() > 1) {
       return upload.truncate(upload.chunk().size() / 2);
     }
-    Failure failure =
-        Failure.createInvalid(
-            ErrorCode.LIMIT_EXCEEDED,
-            "the transaction and its effects exceed " + MAX_ENTRY_BYTES + " bytes");
+    Failure failure = Failure.createInvalid(ErrorCode.LIMIT_EXCEEDED, problem);
     return new Upload(
         upload.context(),
         upload.storedVerdicts(),

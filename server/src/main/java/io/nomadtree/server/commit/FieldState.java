@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.tree.FieldVersion;
@@ -18,12 +19,22 @@ final class FieldState extends LockState implements Query {
 
   long queryBase;
 
+  /** As in {@link FieldQuery}. It only grows. */
+  int fullValueCount;
+
   /** The versions that the current evaluation wrote, oldest first. */
   @Nullable List<FieldVersion> written;
 
   FieldState(NodeState owner, String name) {
     super(LockTarget.FIELD, owner.node, name);
     this.owner = owner;
+  }
+
+  /** A guard that orders the field's values, and the search for its cause, cannot use digests. */
+  void recordAccess(DecodedOperation.FieldAccess access) {
+    if (!access.testsOnlyEquality()) {
+      fullValueCount = Integer.MAX_VALUE;
+    }
   }
 
   /** Keeps {@code fact} unless an earlier answer tells as much. */

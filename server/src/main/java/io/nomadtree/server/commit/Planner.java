@@ -108,6 +108,7 @@ final class Planner {
   private void planField(DecodedOperation.FieldAccess access, long base) {
     if (planNode(access.node(), Lock.forPartition(access))) {
       FieldState field = facts.getField(facts.getNode(access.node()), access.field());
+      field.recordAccess(access);
       needs.addLock(field, Lock.forField(access));
       needs.addField(field, 1, access.isOverwrite() ? base : NodeHistory.LATEST);
     }

@@ -50,7 +50,9 @@ final class ShardRound {
       }
       case FieldState field -> {
         Cell cell = new Cell(field.node, field.name);
-        writeField(new FieldQuery(cell, NodeHistory.LATEST, field.queryLimit, field.queryBase));
+        writeField(
+            new FieldQuery(
+                cell, NodeHistory.LATEST, field.queryLimit, field.queryBase, field.fullValueCount));
         field.queryLimit = 0;
       }
       case Facts.BlockState block -> {

@@ -6,6 +6,7 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.TransactionId;
@@ -18,11 +19,13 @@ import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
+import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
+import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.TreeEffects;
 import io.nomadtree.server.validation.TreeFacts;
@@ -44,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkingTree implements TreeFacts, TreeEffects {
   private static final int PAGE_GROWTH_FACTOR = 16;
+
+  /** Of one node in one transaction. The guards of each further one read all that precede it. */
+  private static final int MAX_HEADER_WRITE_COUNT = 200;
 
   private final Facts facts;
   private final Needs needs;
@@ -355,6 +361,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   @Override
   public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
     FieldState field = getField(cell);
+    field.recordAccess(access);
     needs.addLock(field.owner.partition, Lock.forPartition(access));
     if (!isNew(field.owner)) {
       needs.addLock(field, Lock.forField(access));
@@ -373,6 +380,13 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public Value getValue(Cell cell) {
+    FieldState field = getField(cell);
+    field.fullValueCount = Math.max(1, field.fullValueCount);
+    return getValueOrDigest(cell);
+  }
+
+  @Override
+  public Value getValueOrDigest(Cell cell) {
     FieldVersion version = findVersion(cell, 0);
     return version == null || getHeader(cell.node()).creator().isAfter(version.writer())
         ? Values.ABSENT
@@ -384,9 +398,18 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     FieldState field = getField(cell);
     List<FieldVersion> written = field.written;
     int writeCount = written == null ? 0 : written.size();
-    return written != null && age < writeCount
-        ? written.get(writeCount - 1 - age)
-        : findStoredVersion(field, NodeHistory.LATEST, age - writeCount);
+    if (written != null && age < writeCount) {
+      return written.get(writeCount - 1 - age);
+    }
+    int storedAge = age - writeCount;
+    FieldVersion version = findStoredVersion(field, NodeHistory.LATEST, storedAge);
+    if (version != null
+        && storedAge < field.fullValueCount
+        && TextDigests.isDigest(version.value())) {
+      field.stored = null;
+      throw requestVersion(field, storedAge);
+    }
+    return version;
   }
 
   @Override
@@ -417,8 +440,12 @@ final class WorkingTree implements TreeFacts, TreeEffects {
           ? createInitialVersion(field, page.initialValue())
           : null;
     }
+    throw requestVersion(field, age);
+  }
+
+  private MissingFact requestVersion(FieldState field, int age) {
     needs.addField(field, age == 0 ? 1 : PAGE_GROWTH_FACTOR * age, NodeHistory.LATEST);
-    throw new MissingFact();
+    return new MissingFact();
   }
 
   private FieldFact getPastField(Query.PastField past) {
@@ -485,7 +512,22 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     }
   }
 
+  private static void checkHeaderWriteCount(NodeId node, NodeHistory history, Header header) {
+    List<Header> versions = header.isForwarding() ? history.forwardings() : history.headers();
+    int index = versions.size() - MAX_HEADER_WRITE_COUNT;
+    if (index >= 0 && versions.get(index).writer().timestamp() == header.writer().timestamp()) {
+      throw Failure.createInvalid(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the transaction creates, moves, renames or ends node "
+              + node
+              + " more than "
+              + MAX_HEADER_WRITE_COUNT
+              + " times");
+    }
+  }
+
   private void appendHeader(NodeId node, NodeHistory history, Header header) {
+    checkHeaderWriteCount(node, history, header);
     NodeState working = getNode(node);
     NodeHistory previousHistory = working.history;
     InsertedFields previousFields = working.initialFields;

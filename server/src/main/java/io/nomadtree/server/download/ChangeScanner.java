@@ -262,7 +262,10 @@ final class ChangeScanner {
     lastFieldWrites.forEach(
         (cell, write) -> {
           if (kept.carriesFields(cell.node())) {
-            NetChanges.writeUpdate(output.getChanges(), cell, reader.readWrittenValue(write, to));
+            // A later value can be far larger than this page's records, and has a record of its
+            // own.
+            NetChanges.writeUpdate(
+                output.getChanges(), cell, reader.readWrittenValue(write, write.getTimestamp()));
           }
         });
   }

@@ -56,7 +56,7 @@ final class DeltaScanner {
               && !filter.mayHaveLinks(placementKey)
               && task.scope().carriesFields()
               && task.scope().equals(task.previous());
-      case WALK, LOG, STRUCTURE, INSERTS, FIELDS, LINKS -> false;
+      case WALK, LOG, STRUCTURE, INSERTS, FIELDS, LINKS, NODE_FIELDS -> false;
     };
   }
 

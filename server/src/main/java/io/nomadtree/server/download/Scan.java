@@ -3,6 +3,7 @@ package io.nomadtree.server.download;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.WireWriter;
+import io.nomadtree.protocol.Node;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
@@ -29,6 +30,9 @@ final class Scan {
   /** Smaller results are compressed by the caller, together with those of other shards. */
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
 
+  /** A page counts as compressed by at most this factor, which bounds what one scan reads. */
+  private static final int MAX_COMPRESSION_RATIO = 128;
+
   private static final int EXPECTED_CHANGE_BYTES = 12 << 10;
 
   private final ScanRequest request;
@@ -47,6 +51,7 @@ final class Scan {
   private final boolean mayHaveLaterCommits;
 
   private long byteCount;
+  private boolean hasDiscardedStep;
 
   /** The partition whose permit this scan holds, or will hold once {@link #permit} completes. */
   private @Nullable Long permitPartition;
@@ -206,6 +211,7 @@ final class Scan {
 
   private boolean isFull() {
     return byteCount >= request.getPageBytes()
+        || hasDiscardedStep
         || response.getHasLaterCommit()
         || (isSnapshotRead() && response.getNodesCount() >= request.getMaxNodeCount());
   }
@@ -215,11 +221,15 @@ final class Scan {
         new StepOutput(
             request.getPageBytes(), request.getMaxNodeCount() - response.getNodesCount(), null);
     SubtreeWalker.forSnapshot(
-            reader,
-            request.getTo(),
-            output,
-            key -> isOnThisShard.test(key) && admission.allows(key))
+            reader, request, output, key -> isOnThisShard.test(key) && admission.allows(key))
         .run(task);
+    if (request.getIsReadAhead()
+        && (output.getByteCount() > SnapshotRead.MAX_READ_AHEAD_RESULT_BYTES
+            || output.nodes.stream().anyMatch(Node::getHasMoreFields))) {
+      tasks.addFirst(task);
+      hasDiscardedStep = true;
+      return;
+    }
     response.addAllNodes(output.nodes);
     addResult(output.getByteCount(), output.nextTasks, List.of());
   }
@@ -251,7 +261,7 @@ final class Scan {
   }
 
   private void addPage(Page page, boolean isNew) {
-    byteCount += page.chunk().size();
+    byteCount += Math.max(page.chunk().size(), page.getContentBytes() / MAX_COMPRESSION_RATIO);
     if (isNew
         || !request.getAcceptsPageDigests()
         || page.chunk().size() < request.getPageBytes() / MIN_NAMED_BYTES_DIVISOR) {

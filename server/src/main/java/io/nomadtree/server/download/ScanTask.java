@@ -47,7 +47,9 @@ record ScanTask(
     /** Reports the name in {@code position} if its holder among the node's children changed. */
     EDGE_CHECK,
     /** A {@code HEADER_CHECK}, and if that reports nothing a {@code DELTA}. */
-    CHECKED_DELTA
+    CHECKED_DELTA,
+    /** Sends the fields of a large node whose names follow the one in {@code position}. */
+    NODE_FIELDS
   }
 
   // A task is a sequence of these fields, and ends with its node. The kind and the scopes are

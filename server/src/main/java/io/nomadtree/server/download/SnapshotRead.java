@@ -1,5 +1,6 @@
 package io.nomadtree.server.download;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
@@ -45,6 +46,12 @@ public final class SnapshotRead {
 
   private static final int MAX_ROUNDS_PER_PAGE = 256;
 
+  /** A call that reads ahead returns the task of a larger result instead. */
+  static final int MAX_READ_AHEAD_RESULT_BYTES = 256 << 10;
+
+  /** A page token has to fit in a URL, so above this size it holds only the first task. */
+  private static final int MAX_TOKEN_TASK_BYTES = 2 << 10;
+
   /** No further round starts after this time, because a client gives up on a silent node. */
   private static final long MAX_PAGE_MILLIS = 1000;
 
@@ -62,6 +69,10 @@ public final class SnapshotRead {
   private final long deadlineMillis;
   private long byteCount;
   private int roundCount;
+  private boolean omitsFields;
+
+  /** The encoded task of the whole read. It is empty in a token of release 0.2. */
+  private ByteString topTask = ByteString.EMPTY;
 
   private SnapshotRead(ReadServices services, Principal principal, ReadRequest request) {
     this.services = services;
@@ -72,7 +83,14 @@ public final class SnapshotRead {
 
   public static CompletableFuture<ReadResponse> run(
       ReadServices services, Principal principal, ReadRequest request) {
+    return run(services, principal, request, /* omitsFields= */ false);
+  }
+
+  /** A page token does not record {@code omitsFields}. */
+  public static CompletableFuture<ReadResponse> run(
+      ReadServices services, Principal principal, ReadRequest request, boolean omitsFields) {
     SnapshotRead read = new SnapshotRead(services, principal, request);
+    read.omitsFields = omitsFields;
     return services
         .clock()
         .getEpochs()
@@ -118,7 +136,12 @@ public final class SnapshotRead {
     authorize(TreePaths.parse(state.getTarget().getScope(0).getPath()));
     response.setTimestamp(state.getTarget().getWatermark());
     tasks.addAll(ScanTask.decode(state.getTasks()));
-    return CompletableFuture.completedFuture(null);
+    topTask = state.getTopTask();
+    return state.getHasOnlyFirstTask()
+        ? new FollowingTasks(services, response.getTimestamp(), ScanTask.decode(topTask).getFirst())
+            .listTasks(tasks.getFirst())
+            .thenAccept(tasks::addAll)
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> start() {
@@ -134,7 +157,10 @@ public final class SnapshotRead {
               return findTarget();
             })
         .thenAccept(
-            target -> target.ifPresent(node -> tasks.add(ScanTask.createFullWalk(node, scope))));
+            target -> {
+              target.ifPresent(node -> tasks.add(ScanTask.createFullWalk(node, scope)));
+              topTask = ScanTask.encode(tasks);
+            });
   }
 
   private CompletableFuture<Long> findTimestamp() {
@@ -231,23 +257,25 @@ public final class SnapshotRead {
   /** Calls for the first task, and for the subtrees that directly follow it. */
   private void startRound(int freeNodeCount) {
     Iterator<ScanTask> pending = tasks.iterator();
-    startCall(pending.next(), (int) (MAX_PAGE_BYTES - byteCount), freeNodeCount);
+    startCall(pending.next(), /* isReadAhead= */ false, freeNodeCount);
     while (pending.hasNext()
         && callsByTask.size() < Math.min(MAX_CONCURRENT_CALLS, freeNodeCount)) {
       ScanTask task = pending.next();
       if (task.position() != null || callsByTask.containsKey(task)) {
         return;
       }
-      startCall(task, READ_AHEAD_BYTES, freeNodeCount);
+      startCall(task, /* isReadAhead= */ true, freeNodeCount);
     }
   }
 
-  private void startCall(ScanTask task, int maxBytes, int maxNodeCount) {
+  private void startCall(ScanTask task, boolean isReadAhead, int maxNodeCount) {
     ScanRequest.Builder scan =
         ScanRequest.newBuilder()
             .setTo(response.getTimestamp())
             .setTasks(ScanTask.encode(List.of(task)))
-            .setPageBytes(maxBytes)
+            .setPageBytes(isReadAhead ? READ_AHEAD_BYTES : (int) (MAX_PAGE_BYTES - byteCount))
+            .setIsReadAhead(isReadAhead)
+            .setOmitsFields(omitsFields)
             .setMaxNodeCount(maxNodeCount)
             .setSubject(principal.subject());
     callsByTask.put(
@@ -274,9 +302,16 @@ public final class SnapshotRead {
               .setEpoch(response.getEpoch())
               .setWatermark(response.getTimestamp())
               .addScope(Subscription.newBuilder().setPath(TreePaths.format(authorizedPath)));
-      ResumeState state =
-          ResumeState.newBuilder().setTarget(target).setTasks(ScanTask.encode(tasks)).build();
-      response.setNextPageToken(services.signer().sign(TokenSigner.Purpose.PAGE_TOKEN, state));
+      ResumeState.Builder state =
+          ResumeState.newBuilder()
+              .setTarget(target)
+              .setTasks(ScanTask.encode(tasks))
+              .setTopTask(topTask);
+      if (state.getTasks().size() > MAX_TOKEN_TASK_BYTES && !topTask.isEmpty()) {
+        state.setTasks(ScanTask.encode(List.of(tasks.getFirst()))).setHasOnlyFirstTask(true);
+      }
+      response.setNextPageToken(
+          services.signer().sign(TokenSigner.Purpose.PAGE_TOKEN, state.build()));
     }
     return response.build();
   }

@@ -106,7 +106,7 @@ final class StepRunner {
       }
       case LOG, STRUCTURE, FIELDS -> new StepCache.Key(task, 0, equivalentWatermark, pageBytes);
       case INSERTS -> createKeyForAnyWatermark(task);
-      case DELTA, LINKS, HEADER_CHECK, EDGE_CHECK, CHECKED_DELTA -> null;
+      case DELTA, LINKS, HEADER_CHECK, EDGE_CHECK, CHECKED_DELTA, NODE_FIELDS -> null;
     };
   }
 
@@ -255,7 +255,8 @@ final class StepRunner {
     DeltaScanner delta =
         new DeltaScanner(reader, state.getTree().getChangeFilter(), from, request.getTo(), output);
     switch (task.kind()) {
-      case WALK -> SubtreeWalker.forDownload(reader, from, request.getTo(), output).run(task);
+      case WALK, NODE_FIELDS ->
+          SubtreeWalker.forDownload(reader, from, request.getTo(), output).run(task);
       case DELTA -> delta.plan(task, cache);
       case LOG -> createChangeScanner(task, output).readLog();
       case STRUCTURE -> createChangeScanner(task, output).readStructure();

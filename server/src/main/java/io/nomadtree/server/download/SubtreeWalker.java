@@ -6,9 +6,11 @@ import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
+import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.EdgeReader;
 import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeReader;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * length of the history.
  */
 final class SubtreeWalker {
+  private static final int DOWNLOAD_PART_BYTES = 4 << 20;
+  private static final int SNAPSHOT_PART_BYTES = 16 << 20;
+
   private static final class Frame {
     final ScanTask task;
     final Iterator<Edge> children;
@@ -46,6 +51,8 @@ final class SubtreeWalker {
   private final boolean isSnapshotRead;
   private final LongPredicate canEnter;
   private final Deque<Frame> stack = new ArrayDeque<>();
+  private int partBytes = DOWNLOAD_PART_BYTES;
+  private boolean omitsFields;
 
   private SubtreeWalker(
       TreeReader reader,
@@ -69,12 +76,19 @@ final class SubtreeWalker {
 
   /** Keeps the order across partitions, and reports when each node ended. */
   static SubtreeWalker forSnapshot(
-      TreeReader reader, long timestamp, StepOutput output, LongPredicate canEnter) {
-    return new SubtreeWalker(reader, timestamp, timestamp, output, true, canEnter);
+      TreeReader reader, ScanRequest request, StepOutput output, LongPredicate canEnter) {
+    SubtreeWalker walker =
+        new SubtreeWalker(reader, request.getTo(), request.getTo(), output, true, canEnter);
+    walker.partBytes =
+        request.getIsReadAhead() ? SnapshotRead.MAX_READ_AHEAD_RESULT_BYTES : SNAPSHOT_PART_BYTES;
+    walker.omitsFields = request.getOmitsFields();
+    return walker;
   }
 
   void run(ScanTask task) {
-    if (task.position() != null) {
+    if (task.kind() == ScanTask.Kind.NODE_FIELDS) {
+      addContent(task, Objects.requireNonNull(task.position()).toStringUtf8());
+    } else if (task.position() != null) {
       pushChildren(task);
     } else if (reader.getLiveHeader(task.node(), to) != null) {
       visit(task);
@@ -109,41 +123,70 @@ final class SubtreeWalker {
   }
 
   private void visit(ScanTask task) {
-    NodeId node = task.node();
-    Header header = Objects.requireNonNull(reader.getHistory(node).getAt(to));
-    boolean carriesFields = task.scope().carriesFields();
-    if (task.previous() != null && task.previous().carriesFields() == carriesFields) {
-      addDifferences(node, header, carriesFields);
-    } else {
-      Node content =
-          carriesFields
-              ? reader.readNode(node, header, to)
-              : TreeReader.createStub(node, header).build();
-      Header end = isSnapshotRead ? reader.findEndOfInterval(node, header) : null;
-      output.addNode(
-          end == null ? content : content.toBuilder().setValidTo(end.writer().timestamp()).build());
-    }
+    addContent(task, "");
     pushChildren(task);
   }
 
-  private void addDifferences(NodeId node, Header header, boolean carriesFields) {
+  /** Adds the node with the part of its fields that follows {@code afterField}. */
+  private void addContent(ScanTask task, String afterField) {
+    NodeId node = task.node();
+    Header header = Objects.requireNonNull(reader.getHistory(node).getAt(to));
+    boolean carriesFields = task.scope().carriesFields() && !omitsFields;
+    String lastField =
+        task.previous() != null && task.previous().carriesFields() == carriesFields
+            ? addDifferences(node, header, carriesFields, afterField)
+            : addNode(node, header, carriesFields, afterField);
+    if (!lastField.isEmpty()) {
+      output.addTask(
+          task.continueAs(ScanTask.Kind.NODE_FIELDS, ByteString.copyFromUtf8(lastField)));
+    }
+  }
+
+  /** Returns the last field of the part, if another part follows. */
+  private String addNode(NodeId node, Header header, boolean carriesFields, String afterField) {
+    NodeReader.Part part =
+        carriesFields
+            ? reader.getNodes().readPart(node, header, to, afterField, partBytes)
+            : new NodeReader.Part(TreeReader.createStub(node, header).build(), "");
+    Node content = part.node();
+    if (isSnapshotRead) {
+      Header end = reader.findEndOfInterval(node, header);
+      content =
+          end == null ? content : content.toBuilder().setValidTo(end.writer().timestamp()).build();
+      output.addNode(
+          part.lastField().isEmpty()
+              ? content
+              : content.toBuilder().setHasMoreFields(true).build());
+    } else if (afterField.isEmpty()) {
+      output.addNode(content);
+    } else {
+      output.addUpdate(
+          NodeUpdate.newBuilder().setId(node.toBytes()).addAllFields(content.getFieldsList()));
+    }
+    return part.lastField();
+  }
+
+  /** As {@link #addNode}, for a node that the device has. */
+  private String addDifferences(
+      NodeId node, Header header, boolean carriesFields, String afterField) {
     NodeUpdate.Builder update = NodeUpdate.newBuilder();
     if (!Objects.requireNonNull(reader.getHistory(node).getAt(from)).name().equals(header.name())) {
       update.setName(header.name());
     }
+    String lastField = "";
     if (carriesFields) {
-      reader
-          .readWrittenFields(node, header, to)
+      NodeReader.WrittenFields written =
+          reader.getNodes().readWrittenFields(node, header, from, to, afterField, partBytes);
+      written
+          .values()
           .forEach(
-              (name, version) -> {
-                if (version.writer().timestamp() > from) {
-                  update.addFields(Field.newBuilder().setName(name).setValue(version.value()));
-                }
-              });
+              (name, value) -> update.addFields(Field.newBuilder().setName(name).setValue(value)));
+      lastField = written.lastField();
     }
     if (update.hasName() || update.getFieldsCount() > 0) {
       output.addUpdate(update.setId(node.toBytes()));
     }
+    return lastField;
   }
 
   private void pushChildren(ScanTask task) {

@@ -32,9 +32,21 @@ final class ChangePublisher {
   /** How long a segment stays available to the nodes that have not asked for it yet. */
   private static final long SEGMENT_LIFETIME_MILLIS = 2000;
 
+  // Past one of these limits the answer is a gap, which notifies every stream.
+  private static final int MAX_TARGET_COUNT = 1 << 17;
+  private static final int MAX_PATH_HEAP_BYTES = 32 << 20;
+
+  private static final int HEAP_BYTES_PER_NAME = 48;
+  private static final int READ_BYTES = 1 << 20;
+
+  /** The paths of a segment. Those of {@link #TOO_MANY} are not listed. */
+  private record PathList(List<ChangedPath> paths, long heapBytes) {
+    static final PathList TOO_MANY = new PathList(List.of(), MAX_PATH_HEAP_BYTES + 1L);
+  }
+
   /** The changes of the write batches in {@code (after, last]}. */
   private record Segment(
-      long after, long last, long createdMillis, CompletableFuture<List<ChangedPath>> paths) {}
+      long after, long last, long createdMillis, CompletableFuture<PathList> paths) {}
 
   /** A write to the fields of {@code node}, or to its edge called {@code childName}. */
   private record Target(NodeId node, @Nullable String childName) {}
@@ -64,7 +76,10 @@ final class ChangePublisher {
             segments.stream().filter(segment -> segment.last > after).map(Segment::paths).toList())
         .thenApply(
             lists -> {
-              lists.forEach(reply::addAllPaths);
+              if (lists.stream().mapToLong(PathList::heapBytes).sum() > MAX_PATH_HEAP_BYTES) {
+                return reply.setHasGap(true).build();
+              }
+              lists.forEach(list -> reply.addAllPaths(list.paths));
               return reply.build();
             });
   }
@@ -105,11 +120,14 @@ final class ChangePublisher {
       ranges.forEach(
           (placementKey, range) -> {
             ChangeLog.Position start = new ChangeLog.Position(range.first(), 0);
-            reader
-                .getChangeLog()
-                .read(placementKey, start, range.last(), Integer.MAX_VALUE, _ -> false)
-                .writes()
-                .forEach(write -> addTargets(write.parse(), targets));
+            while (start != null && targets.size() <= MAX_TARGET_COUNT) {
+              ChangeLog.Page page =
+                  reader
+                      .getChangeLog()
+                      .read(placementKey, start, range.last(), READ_BYTES, _ -> false);
+              page.writes().forEach(write -> addTargets(write.parse(), targets));
+              start = page.next();
+            }
           });
     }
     return targets;
@@ -126,21 +144,32 @@ final class ChangePublisher {
   }
 
   /** A target that moved between two writes needs no earlier path: the move wrote edges there. */
-  private CompletableFuture<List<ChangedPath>> resolveTargets(Map<Target, Long> targets) {
+  private CompletableFuture<PathList> resolveTargets(Map<Target, Long> targets) {
+    if (targets.size() > MAX_TARGET_COUNT) {
+      return CompletableFuture.completedFuture(PathList.TOO_MANY);
+    }
     List<NodeId> nodes = targets.keySet().stream().map(Target::node).toList();
     return NodePositions.load(router, nodes, targets.values().stream().reduce(0L, Math::max), pool)
-        .thenApply(
-            positions -> {
-              List<ChangedPath> paths = new ArrayList<>();
-              targets.forEach(
-                  (target, timestamp) -> {
-                    NodePath path = positions.findPath(target.node, timestamp);
-                    if (path != null) {
-                      paths.add(createChangedPath(path, target.childName, timestamp));
-                    }
-                  });
-              return paths;
-            });
+        .thenApply(positions -> listPaths(targets, positions));
+  }
+
+  private static PathList listPaths(Map<Target, Long> targets, NodePositions positions) {
+    List<ChangedPath> paths = new ArrayList<>();
+    long heapBytes = 0;
+    for (Map.Entry<Target, Long> target : targets.entrySet()) {
+      NodePath path = positions.findPath(target.getKey().node, target.getValue());
+      if (path == null) {
+        continue;
+      }
+      paths.add(createChangedPath(path, target.getKey().childName, target.getValue()));
+      heapBytes +=
+          paths.getLast().getSerializedSize()
+              + HEAP_BYTES_PER_NAME * (1L + paths.getLast().getNamesCount());
+      if (heapBytes > MAX_PATH_HEAP_BYTES) {
+        return PathList.TOO_MANY;
+      }
+    }
+    return new PathList(paths, heapBytes);
   }
 
   private static ChangedPath createChangedPath(

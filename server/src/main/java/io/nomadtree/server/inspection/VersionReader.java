@@ -25,10 +25,8 @@ import org.jspecify.annotations.Nullable;
  * thread at a time.
  */
 record VersionReader(ShardState state, TreeReader reader) {
-  private static final int MAX_PAGE_BYTES = 4 << 20;
-
-  /** One operation on a field, or on the node's existence and position if {@code field} is null. */
-  private record Write(Writer writer, @Nullable String field) {}
+  /** A write to the node's existence and position, which has a {@code writer}, or to a field. */
+  private record Write(long timestamp, @Nullable Writer writer, String field) {}
 
   /** Edges are never pruned, so this also works below the horizon. */
   ChildList findChildren(ChildQuery query) {
@@ -50,12 +48,24 @@ record VersionReader(ShardState state, TreeReader reader) {
   NodeChanges compareNodes(ComparisonQuery query) {
     state.checkRetained(query.getFrom() == 0 ? query.getTo() : query.getFrom());
     NodeChanges.Builder result = NodeChanges.newBuilder();
-    long byteCount = 0;
-    for (int i = 0; i < query.getNodesCount() && byteCount < MAX_PAGE_BYTES; i++) {
-      NodeChange change =
-          compareNode(NodeId.of(query.getNodes(i)), query.getFrom(), query.getTo()).build();
-      result.addChanges(change);
-      byteCount += change.getSerializedSize();
+    NodeComparer comparer = new NodeComparer(reader, query.getIncludesUnchangedFields());
+    if (!query.getOnlyField().isEmpty()) {
+      Cell cell = new Cell(NodeId.of(query.getNodes(0)), query.getOnlyField());
+      result
+          .addChangesBuilder()
+          .getAfterBuilder()
+          .addFieldsBuilder()
+          .setName(cell.name())
+          .setValue(reader.readValue(cell, query.getTo()));
+      return result.build();
+    }
+    for (int i = 0; i < query.getNodesCount() && !comparer.isPageFull(); i++) {
+      result.addChanges(
+          comparer.compareNode(
+              NodeId.of(query.getNodes(i)),
+              query.getFrom(),
+              query.getTo(),
+              i == 0 ? query.getAfterField() : ""));
     }
     return result.build();
   }
@@ -70,25 +80,32 @@ record VersionReader(ShardState state, TreeReader reader) {
     NodeChanges.Builder result =
         NodeChanges.newBuilder().setHorizon(state.getCounters().getHorizon());
     PriorityQueue<Write> writes = listLatestWrites(node, query.getTo());
-    long byteCount = 0;
+    NodeComparer comparer = new NodeComparer(reader, /* includesUnchangedFields= */ false);
     long lastTimestamp = query.getTo() + 1;
-    while (!writes.isEmpty() && writes.peek().writer.timestamp() > result.getHorizon()) {
+    while (!writes.isEmpty() && writes.peek().timestamp > result.getHorizon()) {
       Write write = writes.remove();
-      long timestamp = write.writer.timestamp();
+      long timestamp = write.timestamp;
+      Cell cell = new Cell(node, write.field);
       if (timestamp < lastTimestamp) {
-        if (result.getChangesCount() == query.getMaxCount() || byteCount >= MAX_PAGE_BYTES) {
+        if (result.getChangesCount() == query.getMaxCount() || comparer.isPageFull()) {
           return result.setHasMore(true).build();
         }
-        NodeChange change =
-            compareNode(node, timestamp - 1, timestamp).setWriter(write.writer.toStored()).build();
-        result.addChanges(change);
-        byteCount += change.getSerializedSize();
+        NodeChange.Builder change =
+            comparer.compareNode(
+                node,
+                timestamp - 1,
+                timestamp,
+                timestamp == query.getTo() ? query.getAfterField() : "");
+        result.addChanges(
+            change.setWriter(
+                write.writer != null
+                    ? write.writer.toStored()
+                    : reader.readFieldVersions(cell, timestamp, 1).getFirst().getWriter()));
         lastTimestamp = timestamp;
       }
-      if (write.field != null) {
-        for (StoredFieldVersion previous :
-            reader.readFieldVersions(new Cell(node, write.field), timestamp - 1, 1)) {
-          writes.add(new Write(Writer.of(previous.getWriter()), write.field));
+      if (write.writer == null) {
+        for (StoredFieldVersion previous : reader.readFieldVersions(cell, timestamp - 1, 1)) {
+          writes.add(new Write(previous.getWriter().getTimestamp(), null, write.field));
         }
       }
     }
@@ -98,31 +115,25 @@ record VersionReader(ShardState state, TreeReader reader) {
   /** Returns all structural writes, and each field's last one up to {@code to}, newest first. */
   private PriorityQueue<Write> listLatestWrites(NodeId node, long to) {
     PriorityQueue<Write> writes =
-        new PriorityQueue<>(Comparator.comparingLong(write -> -write.writer.timestamp()));
+        new PriorityQueue<>(Comparator.comparingLong(write -> -write.timestamp));
     List<Header> headers = reader.getHistory(node).headers();
     for (Header header : headers) {
-      writes.add(new Write(header.writer(), null));
+      writes.add(new Write(header.writer().timestamp(), header.writer(), ""));
       // The delete of an ancestor leaves no tombstone on this node.
       Header end = header.isCreation() ? reader.findEndOfInterval(node, header) : null;
       if (end != null) {
-        writes.add(new Write(end.writer(), null));
+        writes.add(new Write(end.writer().timestamp(), end.writer(), ""));
       }
     }
     if (!headers.isEmpty()) {
       reader
-          .readWrittenFields(node, headers.getFirst(), to)
-          .forEach((field, version) -> writes.add(new Write(version.writer(), field)));
+          .getNodes()
+          .forEachLastWrite(
+              node,
+              headers.getFirst(),
+              to,
+              (field, timestamp) -> writes.add(new Write(timestamp, null, field)));
     }
     return writes;
-  }
-
-  private NodeChange.Builder compareNode(NodeId node, long from, long to) {
-    NodeChange.Builder change = NodeChange.newBuilder();
-    Header before = reader.getLiveHeader(node, from);
-    if (before != null) {
-      change.setBefore(reader.readNode(node, before, from));
-    }
-    Header after = reader.getLiveHeader(node, to);
-    return after == null ? change : change.setAfter(reader.readNode(node, after, to));
   }
 }

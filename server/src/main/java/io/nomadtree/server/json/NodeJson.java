@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeParts;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TreePaths;
@@ -28,18 +29,35 @@ import org.jspecify.annotations.Nullable;
  * reference also shows its timestamp.
  */
 public final class NodeJson {
+  /** A level nests two values, and common JSON libraries stop at 1,000. */
+  private static final int MAX_NESTED_LEVEL_COUNT = 450;
+
+  private record Parent(ArrayNode children, int level) {}
+
   private NodeJson() {}
+
+  /** Throws {@code LIMIT_EXCEEDED} if a nested reply cannot hold a node so far below its top. */
+  public static void checkNestingLevel(int level) {
+    if (level > MAX_NESTED_LEVEL_COUNT) {
+      throw new NomadtreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the subtree has over %d levels; set \"depth\", or read it in pages"
+              .formatted(MAX_NESTED_LEVEL_COUNT));
+    }
+  }
 
   /** Nests {@code nodes}, which are in pre-order. Returns null if there are none. */
   public static @Nullable ObjectNode formatTree(List<Node> nodes, boolean hasDetails) {
-    Map<ByteString, ArrayNode> childrenById = new HashMap<>();
+    Map<ByteString, Parent> parentsById = new HashMap<>();
     ObjectNode top = null;
-    for (Node node : nodes) {
+    for (Node node : NodeParts.joinParts(nodes)) {
       ObjectNode json = formatNode(node, hasDetails);
-      childrenById.put(node.getId(), json.putArray("children"));
-      ArrayNode siblings = childrenById.get(node.getParent());
-      if (siblings != null) {
-        siblings.add(json);
+      Parent parent = parentsById.get(node.getParent());
+      int level = parent == null ? 0 : parent.level + 1;
+      checkNestingLevel(level);
+      parentsById.put(node.getId(), new Parent(json.putArray("children"), level));
+      if (parent != null) {
+        parent.children.add(json);
       } else {
         top = json;
       }
@@ -51,7 +69,9 @@ public final class NodeJson {
     ObjectNode reply = Json.createObject().put("timestamp", Timestamps.format(page.getTimestamp()));
     ArrayNode nodes = reply.putArray("nodes");
     for (Node node : page.getNodesList()) {
-      nodes.add(formatNode(node, hasDetails).put("parent", ValueJson.formatNode(node.getParent())));
+      ObjectNode json =
+          formatNode(node, hasDetails).put("parent", ValueJson.formatNode(node.getParent()));
+      nodes.add(node.getHasMoreFields() ? json.put("hasMoreFields", true) : json);
     }
     String token = Base64.getUrlEncoder().encodeToString(page.getNextPageToken().toByteArray());
     return reply.put("nextPageToken", formatOptional(token));

@@ -106,6 +106,8 @@ public final class WatchService {
             .flatMap(subscription -> grants.narrow(subscription).stream())
             .distinct()
             .toList();
+    // The index parses them again, on the scheduler, where an exception halts the node.
+    readable.forEach(subscription -> Scope.of(List.of(subscription)));
     Watcher watcher = new Watcher(principal.subject(), readable, sink);
     scheduler.execute(() -> addWatcher(watcher));
     return watcher.end;

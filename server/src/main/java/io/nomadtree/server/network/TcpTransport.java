@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("EnumOrdinal")
 public final class TcpTransport implements Transport, AutoCloseable {
-  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+  /** It leaves room for the envelopes of calls and relays. */
+  public static final int MAX_MESSAGE_BYTES = MAX_PAYLOAD_BYTES + (1 << 20);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TcpTransport.class);
 
@@ -125,7 +126,8 @@ public final class TcpTransport implements Transport, AutoCloseable {
     if (links == null || dispatcher.isClosed()) {
       return null;
     }
-    if (message.size() > MAX_MESSAGE_BYTES) {
+    // The size of a protobuf message overflows at 2 GiB.
+    if (message.size() < 0 || message.size() > MAX_MESSAGE_BYTES) {
       LOGGER.error(
           "Dropped a message of {} bytes on channel {}; the limit is {}",
           message.size(),

@@ -3,8 +3,10 @@ package io.nomadtree.server.office;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.FieldRules.FieldOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Observations;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Merge;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * that it cannot apply. Not thread-safe.
  */
 final class DraftTree implements Observations.View {
+  /** Above what a delete reads of its subtree, and what a merge that can commit copies. */
+  private static final int MAX_LISTED_FIELD_BYTES = 80 << 20;
+
   private record FieldWrite(OperationKind kind, String field, Value operand) {}
 
   private final SnapshotTree snapshot;
@@ -54,7 +59,12 @@ final class DraftTree implements Observations.View {
   /** The writes that {@link #fields} does not have yet. */
   private final Map<NodeId, List<FieldWrite>> deferredWrites = new HashMap<>();
 
+  /** The values that the operations have written. They can be absent. */
   private final Map<NodeId, Map<String, Value>> fields = new HashMap<>();
+
+  // What getFields has returned for the next operation. Its callers retain all of that.
+  private Set<NodeId> listedNodes = new HashSet<>();
+  private long listedFieldBytes;
 
   DraftTree(SnapshotTree snapshot) {
     this.snapshot = snapshot;
@@ -66,6 +76,8 @@ final class DraftTree implements Observations.View {
 
   /** Applies a well-formed {@code operation}, which yields {@code createdNode}. */
   void applyOperation(Operation operation, @Nullable NodeId createdNode) {
+    listedNodes = new HashSet<>();
+    listedFieldBytes = 0;
     switch (operation.getKindCase()) {
       case INSERT -> applyInsert(operation.getInsert(), Objects.requireNonNull(createdNode));
       case ENSURE ->
@@ -160,12 +172,26 @@ final class DraftTree implements Observations.View {
 
   @Override
   public Map<String, Value> getFields(NodeId node) {
-    return Map.copyOf(loadFields(node));
+    Map<String, Value> values =
+        createdNodes.contains(node) ? new HashMap<>() : snapshot.getFields(node);
+    values.putAll(applyDeferredWrites(node));
+    values.values().removeIf(Values::isAbsent);
+    if (listedNodes.add(node)) {
+      listedFieldBytes += values.values().stream().mapToLong(Value::getSerializedSize).sum();
+    }
+    if (listedFieldBytes > MAX_LISTED_FIELD_BYTES) {
+      throw new NomadtreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "one operation copies or discards over "
+              + MAX_LISTED_FIELD_BYTES
+              + " bytes of fields; merge or delete the children first");
+    }
+    return Map.copyOf(values);
   }
 
   @Override
   public @Nullable Value findValue(NodeId node, String field) {
-    return isLive(node) ? loadFields(node).getOrDefault(field, Values.ABSENT) : null;
+    return isLive(node) ? getValue(node, field, applyDeferredWrites(node)) : null;
   }
 
   @Override
@@ -213,14 +239,21 @@ final class DraftTree implements Observations.View {
     attachedChildren.computeIfAbsent(slot.parent(), _ -> new LinkedHashSet<>()).add(node);
   }
 
-  private Map<String, Value> loadFields(NodeId node) {
-    Map<String, Value> values =
-        fields.computeIfAbsent(
-            node, _ -> createdNodes.contains(node) ? new HashMap<>() : snapshot.getFields(node));
+  private Value getValue(NodeId node, String field, Map<String, Value> writtenValues) {
+    Value written = writtenValues.get(field);
+    if (written != null) {
+      return written;
+    }
+    return createdNodes.contains(node) ? Values.ABSENT : snapshot.getValue(node, field);
+  }
+
+  /** Returns the written values of {@code node}. */
+  private Map<String, Value> applyDeferredWrites(NodeId node) {
+    Map<String, Value> values = fields.computeIfAbsent(node, _ -> new HashMap<>());
     for (FieldWrite write : deferredWrites.getOrDefault(node, List.of())) {
-      Value previous = values.getOrDefault(write.field, Values.ABSENT);
-      Value value = FieldRules.apply(write.kind, previous, write.operand);
-      values.compute(write.field, (_, _) -> Values.isAbsent(value) ? null : value);
+      Value previous =
+          FieldRules.isRelative(write.kind) ? getValue(node, write.field, values) : Values.ABSENT;
+      values.put(write.field, FieldRules.apply(write.kind, previous, write.operand));
     }
     deferredWrites.remove(node);
     return values;

@@ -2,12 +2,13 @@ package io.nomadtree.server.office;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Principal;
-import io.nomadtree.server.json.NodeJson;
+import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
@@ -43,8 +44,10 @@ final class SnapshotTree {
   private final Map<Slot, Optional<NodeId>> holders = new HashMap<>();
   private final Map<NodeId, Slot> slots = new HashMap<>();
 
-  /** Empty for a node that is not live. */
-  private final Map<NodeId, Optional<Node>> nodes = new HashMap<>();
+  /** Whether each node whose fields have been read is live. */
+  private final Map<NodeId, Boolean> nodes = new HashMap<>();
+
+  private final FieldCache fields;
 
   private final Map<NodeId, List<NodeId>> children = new HashMap<>();
 
@@ -65,6 +68,7 @@ final class SnapshotTree {
     this.maxSubtreeNodeCount = maxSubtreeNodeCount;
     this.cluster = cluster;
     this.timestamp = timestamp;
+    fields = new FieldCache(cluster, timestamp);
   }
 
   long getTimestamp() {
@@ -118,9 +122,13 @@ final class SnapshotTree {
     return slots.get(node);
   }
 
-  /** Returns a new map, which is empty if {@code node} is not live. */
+  /** As {@link FieldCache#getFields}. The result is empty if {@code node} is not live. */
   Map<String, Value> getFields(NodeId node) {
-    return loadNode(node).map(NodeJson::getFields).map(HashMap::new).orElseGet(HashMap::new);
+    return loadNode(node) ? fields.getFields(node) : new HashMap<>();
+  }
+
+  Value getValue(NodeId node, String field) {
+    return loadNode(node) ? fields.getValue(node, field) : Values.ABSENT;
   }
 
   List<NodeId> listChildren(NodeId node) {
@@ -149,7 +157,8 @@ final class SnapshotTree {
     }
   }
 
-  private Optional<Node> loadNode(NodeId node) {
+  /** Returns whether {@code node} is live. */
+  private boolean loadNode(NodeId node) {
     if (!nodes.containsKey(node)) {
       // A shard's answer can cover only a prefix of the batch.
       expectedNodes.addFirst(node);
@@ -164,7 +173,7 @@ final class SnapshotTree {
       batch.stream().filter(unread -> !nodes.containsKey(unread)).forEach(expectedNodes::add);
       cluster.reserveReplyMemory(byteCount, 0);
     }
-    return nodes.getOrDefault(node, Optional.empty());
+    return nodes.getOrDefault(node, false);
   }
 
   private Map<NodeId, NodeChange> readNodes(List<NodeId> batch) {
@@ -181,14 +190,19 @@ final class SnapshotTree {
 
   private void addNodeOrAbsence(NodeId id, NodeChange change) {
     if (change.hasAfter()) {
-      addNode(id, change.getAfter());
+      addNode(id, change.getAfter(), change.getLastField().isEmpty());
     } else {
-      nodes.put(id, Optional.empty());
+      nodes.put(id, false);
     }
   }
 
-  private void addNode(NodeId id, Node node) {
-    nodes.put(id, Optional.of(node));
+  private void addNode(NodeId id, Node node, boolean hasAllFields) {
+    nodes.put(id, true);
+    fields.addNode(id, node, hasAllFields);
+    addSlot(id, node);
+  }
+
+  private void addSlot(NodeId id, Node node) {
     byteCount += node.getSerializedSize();
     if (!id.isRoot()) {
       NodeId parent = NodeId.of(node.getParent());
@@ -209,11 +223,25 @@ final class SnapshotTree {
     Map<NodeId, List<NodeId>> listings = new HashMap<>(Map.of(top, new ArrayList<>()));
     long maxByteCount = byteCount + MAX_SUBTREE_BYTES;
     boolean isCut;
+    NodeId previousId = null;
     do {
-      ReadResponse page = ClusterAccess.await(cluster.service().read(reader, read.build()));
+      ReadResponse page =
+          ClusterAccess.await(
+              SnapshotRead.run(
+                  cluster.reads(), reader, read.build(), /* omitsFields= */ !isRecursive));
       for (Node node : page.getNodesList()) {
         NodeId id = NodeId.of(node.getId());
-        addNode(id, node);
+        if (id.equals(previousId)) {
+          byteCount += node.getSerializedSize();
+          continue;
+        }
+        previousId = id;
+        if (isRecursive) {
+          addNode(id, node, !node.getHasMoreFields());
+        } else {
+          addSlot(id, node);
+          expectedNodes.add(id);
+        }
         if (!id.equals(top)) {
           listings.computeIfAbsent(NodeId.of(node.getParent()), _ -> new ArrayList<>()).add(id);
           if (isRecursive) {

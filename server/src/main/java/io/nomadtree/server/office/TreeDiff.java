@@ -40,6 +40,9 @@ final class TreeDiff {
   private final int maxCount;
   private final @Nullable NodeId after;
 
+  /** If it is not empty, the page begins with the later fields of {@link #after}. */
+  private final String afterField;
+
   /** The lowest IDs above {@link #after}: one more than a page. */
   private final NavigableSet<NodeId> candidates = new TreeSet<>();
 
@@ -49,7 +52,11 @@ final class TreeDiff {
     this.cluster = cluster;
     subtree = cluster.checkReadable(request.getText("path"));
     maxCount = request.getLimit(DEFAULT_CHANGE_COUNT, MAX_CHANGE_COUNT);
-    after = request.hasValue("after") ? NodeId.parse(request.getText("after")) : null;
+    after =
+        request.hasValue("after")
+            ? NodeId.parse(ChangeParts.removeSuffix(request.getText("after")))
+            : null;
+    afterField = ChangeParts.parseAfterField(request.getText("after", ""));
     if (after != null && request.isLatest("to")) {
       throw Arguments.createMalformed("\"after\" needs the \"to\" of the previous page");
     }
@@ -89,13 +96,22 @@ final class TreeDiff {
       Map<NodeId, NodeChange> states = compareNodes(nodes);
       // A shard answers for fewer nodes if they are large.
       for (NodeId node : nodes.stream().takeWhile(states::containsKey).toList()) {
-        NodeChange change = Objects.requireNonNull(states.get(node));
+        NodeChange change =
+            ChangeParts.loadVisibleFields(
+                cluster,
+                formatter,
+                Objects.requireNonNull(states.get(node)),
+                createQuery(List.of(node)));
         ObjectNode json = formatter.formatChange(node, change, from, to);
         if (json != null && isChanged(change, json)) {
           changes.add(json);
           pathCharCount += ChangeFormatter.countPathChars(json);
         }
         byteCount += change.getSerializedSize();
+        if (json != null && !change.getLastField().isEmpty()) {
+          cluster.reserveReplyMemory(byteCount, pathCharCount);
+          return reply.put("nextAfter", ChangeParts.formatPosition(node.toString(), change));
+        }
         index++;
         if (byteCount + pathCharCount >= MAX_PAGE_BYTES) {
           break;
@@ -114,7 +130,9 @@ final class TreeDiff {
           "over %d nodes changed; narrow \"path\", or the range from \"from\" to \"to\""
               .formatted(MAX_CANDIDATE_COUNT));
     }
-    if ((after == null || node.compareTo(after) > 0)
+    if ((after == null
+            || node.compareTo(after) > 0
+            || (node.equals(after) && !afterField.isEmpty()))
         && candidates.add(node)
         && candidates.size() > maxCount + 1) {
       candidates.pollLast();
@@ -125,12 +143,14 @@ final class TreeDiff {
     return cluster.callOwners(
         nodes,
         node -> node,
-        shardNodes -> {
-          ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setFrom(from).setTo(to);
-          shardNodes.forEach(node -> query.addNodes(node.toBytes()));
-          return InspectionRequest.newBuilder().setComparison(query);
-        },
+        shardNodes -> InspectionRequest.newBuilder().setComparison(createQuery(shardNodes)),
         response -> response.getNodeChanges().getChangesList());
+  }
+
+  private ComparisonQuery.Builder createQuery(List<NodeId> nodes) {
+    ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setFrom(from).setTo(to);
+    nodes.forEach(node -> query.addNodes(node.toBytes()));
+    return query.setAfterField(nodes.getFirst().equals(after) ? afterField : "");
   }
 
   /** The move or rename of an ancestor within the subtree is a change of that ancestor alone. */

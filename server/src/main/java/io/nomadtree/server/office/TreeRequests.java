@@ -16,6 +16,7 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.NodeJson;
 import io.nomadtree.server.json.ValueJson;
+import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.NodeChange;
@@ -72,7 +73,12 @@ final class TreeRequests {
   /** Lists versions newest first, back to the horizon or to the node's entry into the grants. */
   static ObjectNode readHistory(ClusterAccess cluster, Arguments request) {
     int maxCount = request.getLimit(DEFAULT_VERSION_COUNT, MAX_VERSION_COUNT);
-    long to = cluster.getTimestamp(request, "to");
+    String position = request.getText("to", "");
+    String afterField = ChangeParts.parseAfterField(position);
+    long to =
+        afterField.isEmpty()
+            ? cluster.getTimestamp(request, "to")
+            : cluster.checkPast(Timestamps.parse(ChangeParts.removeSuffix(position)));
     NodeId node = cluster.resolveLastHolder(request.getText("node"), to);
     String author = request.getText("author", "");
     String field = request.getText("field", "");
@@ -91,6 +97,7 @@ final class TreeRequests {
         HistoryQuery.newBuilder()
             .setNode(node.toBytes())
             .setTo(to)
+            .setAfterField(afterField)
             .setMaxCount(isFiltered ? Math.max(maxCount, MIN_SCANNED_VERSION_COUNT) : maxCount);
     NodeChanges history =
         cluster
@@ -108,18 +115,33 @@ final class TreeRequests {
             history.getChangesList().stream().map(change -> getId(change.getWriter())).toList());
     long earlier = 0;
     long pathCharCount = 0;
-    for (NodeChange change : history.getChangesList()) {
-      if (pathCharCount >= MAX_HISTORY_PATH_CHARS || versions.size() == maxCount) {
+    long byteCount = 0;
+    for (NodeChange listed : history.getChangesList()) {
+      if (pathCharCount >= MAX_HISTORY_PATH_CHARS
+          || byteCount >= MAX_TREE_BYTES
+          || versions.size() == maxCount) {
         return reply.put("nextTo", Timestamps.format(earlier));
       }
-      cluster.reserveReplyMemory(history.getSerializedSize(), pathCharCount);
-      earlier = change.getWriter().getTimestamp() - 1;
+      earlier = listed.getWriter().getTimestamp() - 1;
+      ComparisonQuery.Builder comparison =
+          ComparisonQuery.newBuilder()
+              .addNodes(node.toBytes())
+              .setFrom(earlier)
+              .setTo(earlier + 1)
+              .setAfterField(earlier + 1 == to ? afterField : "");
+      NodeChange change = ChangeParts.loadVisibleFields(cluster, formatter, listed, comparison);
+      byteCount += change.getSerializedSize();
+      cluster.reserveReplyMemory(Math.max(byteCount, history.getSerializedSize()), pathCharCount);
       ObjectNode version = formatter.formatChange(node, change, earlier, earlier + 1);
       if (version != null
-          && (author.isEmpty() || author.equals(change.getWriter().getAuthor()))
+          && (author.isEmpty() || author.equals(listed.getWriter().getAuthor()))
           && (field.isEmpty() || version.get("fields").has(field))) {
-        versions.add(formatWriter(cluster, change.getWriter(), firstAttempts).setAll(version));
+        versions.add(formatWriter(cluster, listed.getWriter(), firstAttempts).setAll(version));
         pathCharCount += ChangeFormatter.countPathChars(version);
+      }
+      if (version != null && !change.getLastField().isEmpty()) {
+        return reply.put(
+            "nextTo", ChangeParts.formatPosition(Timestamps.format(earlier + 1), change));
       }
       if (formatter.findVisiblePath(node, earlier) == null) {
         return reply;

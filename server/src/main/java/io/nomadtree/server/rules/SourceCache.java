@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceCache {
   private static final int MAX_ENTRY_COUNT = 500_000;
+  private static final int MAX_BYTES = 128 << 20;
   private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 32;
 
   /** One source field at one timestamp. */
@@ -58,6 +59,9 @@ public final class SourceCache {
 
   /** An upper bound, since it does not count removals. Guarded by this. */
   private int entryCount;
+
+  /** As {@link #entryCount}, for the serialized size of the entries. */
+  private long byteCount;
 
   public SourceCache(ShardRouter router) {
     this.router = router;
@@ -196,10 +200,12 @@ public final class SourceCache {
 
   private synchronized void install(
       SourcePartitionQuery query, SourcePartition answer, Map<Cell, SourceVersion> versions) {
-    if (entryCount > MAX_ENTRY_COUNT) {
+    if (entryCount > MAX_ENTRY_COUNT || byteCount > MAX_BYTES) {
       partitions.clear();
       entryCount = 0;
+      byteCount = 0;
     }
+    byteCount += answer.getSerializedSize();
     Partition partition = partitions.computeIfAbsent(query.getPlacementKey(), _ -> new Partition());
     if (answer.getFinalThrough() < partition.finalThrough) {
       return;

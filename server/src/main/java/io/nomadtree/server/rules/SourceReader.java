@@ -10,6 +10,7 @@ import io.nomadtree.server.proto.SourceQuery;
 import io.nomadtree.server.proto.SourceRead;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.shard.CommitLimit;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Answers a {@link SourceQuery} on the shard that has the sources. It takes no lock. */
@@ -36,11 +38,18 @@ public final class SourceReader {
   private static final int MAX_VERSION_COUNT = 8;
   private static final int MAX_CHANGE_BYTES = 1 << 20;
 
+  /** Of the histories in one partition that the query does not name. */
+  private static final int MAX_PREFETCHED_BYTES = 4 << 20;
+
   private final TreeReader reader;
   private final long horizon;
   private final long finalThrough;
 
-  private SourceReader(TreeReader reader, long horizon, long finalThrough) {
+  /** Of all partitions of the query. */
+  private final AtomicLong answerBytes;
+
+  private SourceReader(TreeReader reader, long horizon, long finalThrough, AtomicLong answerBytes) {
+    this.answerBytes = answerBytes;
     this.reader = reader;
     this.horizon = horizon;
     this.finalThrough = finalThrough;
@@ -62,13 +71,15 @@ public final class SourceReader {
         .thenApplyAsync(
             admission -> {
               SourceAnswer.Builder answer = SourceAnswer.newBuilder();
+              AtomicLong answerBytes = new AtomicLong();
               for (SourcePartitionQuery partition : query.getPartitionsList()) {
                 long pending = admission.getLowestPendingTimestamp(partition.getPlacementKey());
                 answer.addPartitions(
                     readPartition(
                         leadership.getState(),
                         partition,
-                        Math.clamp(pending - 1, minimum, preferred)));
+                        Math.clamp(pending - 1, minimum, preferred),
+                        answerBytes));
               }
               return answer.build();
             },
@@ -77,7 +88,7 @@ public final class SourceReader {
 
   /** Reads again if pruning can have removed a version meanwhile. */
   private static SourcePartition readPartition(
-      ShardState state, SourcePartitionQuery query, long finalThrough) {
+      ShardState state, SourcePartitionQuery query, long finalThrough, AtomicLong answerBytes) {
     while (true) {
       long horizon = state.getCounters().getHorizon();
       if (finalThrough < horizon) {
@@ -85,7 +96,8 @@ public final class SourceReader {
             "the retention horizon has passed the read of a copy's source");
       }
       try (TreeReader reader = state.getTree().openReader()) {
-        SourcePartition partition = new SourceReader(reader, horizon, finalThrough).read(query);
+        SourcePartition partition =
+            new SourceReader(reader, horizon, finalThrough, answerBytes).read(query);
         if (state.getCounters().getHorizon() == horizon) {
           return partition;
         }
@@ -123,8 +135,16 @@ public final class SourceReader {
                     timestampsByCell.putIfAbsent(new Cell(neighbor, read.getField()), List.of()));
       }
     }
-    timestampsByCell.forEach(
-        (cell, timestamps) -> partition.addHistories(readHistory(cell, timestamps)));
+    long prefetchedBytes = 0;
+    for (Map.Entry<Cell, List<Long>> entry : timestampsByCell.entrySet()) {
+      boolean isRequested = !entry.getValue().isEmpty();
+      if (isRequested || prefetchedBytes < MAX_PREFETCHED_BYTES) {
+        SourceHistory history = readHistory(entry.getKey(), entry.getValue());
+        partition.addHistories(history);
+        prefetchedBytes += isRequested ? 0 : history.getSerializedSize();
+        CommitLimit.FACTS.checkSize(answerBytes.addAndGet(history.getSerializedSize()));
+      }
+    }
     return partition.build();
   }
 

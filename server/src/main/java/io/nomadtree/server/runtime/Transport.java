@@ -8,6 +8,9 @@ import com.google.protobuf.MessageLite;
  * thread-safe and do not block.
  */
 public interface Transport {
+  /** A larger message can be dropped. */
+  int MAX_PAYLOAD_BYTES = 127 << 20;
+
   /** A class of traffic. Large messages on one channel do not delay those on another. */
   enum Channel {
     RAFT,

@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -28,6 +29,7 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -48,6 +50,7 @@ final class FactReader {
   private static final int MAX_SUBTREE_BYTES = 32 << 20;
 
   private static final int ANSWER_BYTES_PER_QUERY_BYTE = 5;
+  private static final int CHILD_BYTES = WireWriter.computeSize(NodeId.BYTE_COUNT);
 
   private final TreeReader reader;
   private final ChangeFilter changes;
@@ -63,6 +66,12 @@ final class FactReader {
 
   /** A direct-mapped cache of answered nodes. A parent that has left it is answered again. */
   private final @Nullable NodeId[] recentNodes = new NodeId[RECENT_NODE_COUNT];
+
+  /** The size of the long values that are answered in full. */
+  private long textBytes;
+
+  /** The size of the answers in {@link #facts}. */
+  private long messageBytes;
 
   private FactReader(
       TreeReader reader, ChangeFilter changes, FactQuery query, @Nullable KeyRange parentRange) {
@@ -89,6 +98,7 @@ final class FactReader {
   private FactSet.Builder readTreeFacts(FactQuery query) {
     for (PackedReader input = new PackedReader(query.getItems()); input.hasNext(); ) {
       readItem(input);
+      checkSize();
     }
     histories.forEach(this::collectOuterParents);
     query.getSubtreesList().forEach(this::readSubtree);
@@ -100,6 +110,22 @@ final class FactReader {
         .setHistories(PackedHistories.encode(histories))
         .setFields(fields.build())
         .setBatchNumber(reader.getBatchNumber());
+  }
+
+  private long estimateAnswerBytes() {
+    return answers.getSize()
+        + fields.getSize()
+        + messageBytes
+        + (long) histories.size() * PackedHistories.ESTIMATED_BYTES;
+  }
+
+  private void checkSize() {
+    CommitLimit.FACTS.checkSize(estimateAnswerBytes());
+  }
+
+  private void countMessageBytes(int byteCount) {
+    messageBytes += byteCount;
+    checkSize();
   }
 
   private void readItem(PackedReader input) {
@@ -155,23 +181,49 @@ final class FactReader {
   }
 
   private void readField(FieldQuery query, PackedWriter output) {
-    Cell cell = query.cell();
-    List<ByteString> versions =
-        reader.readSerializedVersions(cell, query.timestamp(), query.limit());
+    int limit = query.limit();
+    List<ByteString> versions = readVersions(query, limit, 0);
     if (query.base() != NodeHistory.LATEST
         && !versions.isEmpty()
         && FieldVersion.readTimestamp(versions.getFirst()) > query.base()) {
-      versions =
-          reader.readVersionsSince(cell, query.timestamp(), CONTESTED_VERSION_COUNT, query.base());
+      versions = readVersions(query, CONTESTED_VERSION_COUNT, query.base());
       boolean reachesBase = FieldVersion.readTimestamp(versions.getLast()) <= query.base();
-      query =
-          new FieldQuery(
-              cell, query.timestamp(), reachesBase ? versions.size() : CONTESTED_VERSION_COUNT);
+      limit = reachesBase ? versions.size() : CONTESTED_VERSION_COUNT;
     }
-    FieldFact.write(
-        output,
-        versions,
-        versions.size() < query.limit() ? reader.getSerializedInitialValue(cell) : null);
+    ByteString initialValue = null;
+    if (versions.size() < limit) {
+      ByteString stored = reader.getSerializedInitialValue(query.cell());
+      initialValue =
+          versions.size() < query.fullValueCount()
+              ? countText(stored)
+              : TextDigests.abbreviateValue(stored);
+    }
+    FieldFact.write(output, versions, initialValue);
+    checkSize();
+  }
+
+  private List<ByteString> readVersions(FieldQuery query, int limit, long base) {
+    List<ByteString> versions = new ArrayList<>(1);
+    reader.forEachVersion(
+        query.cell(),
+        query.timestamp(),
+        limit,
+        base,
+        version ->
+            versions.add(
+                versions.size() < query.fullValueCount()
+                    ? countText(version)
+                    : TextDigests.abbreviateVersion(version)));
+    return versions;
+  }
+
+  /** Returns {@code serialized}, a version or value that is answered in full. */
+  private ByteString countText(ByteString serialized) {
+    if (serialized.size() > TextDigests.MAX_PLAIN_BYTES) {
+      textBytes += serialized.size();
+      CommitLimit.TEXTS.checkSize(textBytes);
+    }
+    return serialized;
   }
 
   private void readSlot(NodeId parent, String name) {
@@ -194,10 +246,7 @@ final class FactReader {
       stack.push(visitSubtreeNode(root, query.getSince(), subtree));
     }
     while (!stack.isEmpty()) {
-      if (answers.getSize()
-              + fields.getSize()
-              + (long) histories.size() * PackedHistories.ESTIMATED_BYTES
-          > MAX_SUBTREE_BYTES) {
+      if (estimateAnswerBytes() - answers.getSize() > MAX_SUBTREE_BYTES) {
         subtree.clear().setIsTruncated(true);
         break;
       }
@@ -210,6 +259,7 @@ final class FactReader {
         stack.push(visitSubtreeNode(child, query.getSince(), subtree));
       } else {
         subtree.addLinkedChildren(child.toBytes());
+        countMessageBytes(CHILD_BYTES);
         reader.collectAncestry(stack.element().node, histories);
       }
     }
@@ -240,10 +290,13 @@ final class FactReader {
       names.addAll(reader.listInitialFieldNames(node));
     }
     reader
-        .readWrittenFields(node, header, NodeHistory.LATEST)
-        .forEach(
-            (name, version) -> {
-              if (version.writer().timestamp() > since) {
+        .getNodes()
+        .forEachLastWrite(
+            node,
+            header,
+            NodeHistory.LATEST,
+            (name, timestamp) -> {
+              if (timestamp > since) {
                 names.add(name);
               }
             });
@@ -251,7 +304,7 @@ final class FactReader {
     for (String name : names) {
       fields.writeNode(node);
       fields.writeText(name);
-      readField(new FieldQuery(new Cell(node, name), NodeHistory.LATEST, 1, base), fields);
+      readField(new FieldQuery(new Cell(node, name), NodeHistory.LATEST, 1, base, 0), fields);
     }
     return names;
   }
@@ -274,9 +327,11 @@ final class FactReader {
       Edge edge = edges.next();
       if (edge.isPresent()) {
         fact.addChildren(edge.child().toBytes());
+        countMessageBytes(CHILD_BYTES);
       }
       if (edge.wasPresent() != edge.isPresent() || edge.timestamp() > query.getSince()) {
         fact.addChangedChildren(edge.child().toBytes());
+        countMessageBytes(CHILD_BYTES);
         if (edge.child().placementKey() == parent.placementKey()) {
           reader.collectAncestry(edge.child(), histories);
         }

@@ -8,10 +8,11 @@ import io.nomadtree.server.tree.NodeHistory;
  *
  * @param base if the newest version is above it, the answer has a few more versions, which a guard
  *     will probably need
+ * @param fullValueCount the values after so many, newest first, can be {@link TextDigests}
  */
-public record FieldQuery(Cell cell, long timestamp, int limit, long base) {
+public record FieldQuery(Cell cell, long timestamp, int limit, long base, int fullValueCount) {
   public FieldQuery(Cell cell, long timestamp, int limit) {
-    this(cell, timestamp, limit, NodeHistory.LATEST);
+    this(cell, timestamp, limit, NodeHistory.LATEST, 0);
   }
 
   static FieldQuery read(PackedReader input) {
@@ -19,7 +20,8 @@ public record FieldQuery(Cell cell, long timestamp, int limit, long base) {
         new Cell(input.readNode(), input.readText()),
         readTimestamp(input),
         input.readInt(),
-        readTimestamp(input));
+        readTimestamp(input),
+        input.readInt());
   }
 
   public void writeTo(PackedWriter output) {
@@ -28,6 +30,7 @@ public record FieldQuery(Cell cell, long timestamp, int limit, long base) {
     writeTimestamp(output, timestamp);
     output.writeInt(limit);
     writeTimestamp(output, base);
+    output.writeInt(fullValueCount);
   }
 
   private static long readTimestamp(PackedReader input) {

@@ -59,6 +59,7 @@ public final class Participant {
   }
 
   public CompletableFuture<PrepareResponse> prepare(PrepareRequest request) {
+    CommitLimit.LOCKS.checkSize(request.getLocks().size());
     CompletableFuture<PrepareResponse> result = new CompletableFuture<>();
     if (request.getLocks().isEmpty()) {
       continuePrepare(request, result);

@@ -28,6 +28,7 @@ import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.split.ShardMeter;
 import io.nomadtree.server.split.Splitter;
+import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.TreeCaches;
 import java.util.concurrent.CompletableFuture;
@@ -133,7 +134,31 @@ final class ShardLeader {
     status.setOldestPin(devices.getOldestPin()).setAwaitsRestore(backups.awaitsRestore());
   }
 
+  /**
+   * An exception fails only the request if it has an error code, or if the request only reads. Any
+   * other can have left the locks or the log in an unknown state, and halts the node.
+   */
   private CompletableFuture<ShardResponse> handle(ShardRequest request) {
+    try {
+      return dispatch(request);
+    } catch (RuntimeException e) {
+      if (e instanceof NomadtreeException
+          || (isRead(request) && !(e instanceof StorageException))) {
+        return CompletableFuture.failedFuture(e);
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isRead(ShardRequest request) {
+    return switch (request.getInspection().getKindCase()) {
+      case FEED, HISTORY, COMPARISON, CHILDREN, CHANGES, SOURCES -> true;
+      default ->
+          request.hasScan() || request.hasReadPage() || request.hasHeaders() || request.hasPath();
+    };
+  }
+
+  private CompletableFuture<ShardResponse> dispatch(ShardRequest request) {
     if (request.hasUpload()) {
       meter.recordUpload(request.getUpload().getHomeKey());
     }

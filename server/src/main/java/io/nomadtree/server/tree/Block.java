@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.BigEndian;
+import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireReader;
 import io.nomadtree.core.WireWriter;
@@ -139,6 +140,26 @@ final class Block {
         new WireWriter(end - start + HEADER_HEAD_BYTES + header.size()).addContent(getEncoded());
     addHeader(output, TreeKeys.getBlockOffset(node), header);
     return output.buildByteString();
+  }
+
+  int getByteCount() {
+    return end - start;
+  }
+
+  /** Returns a copy in which the inserted nodes have no fields. */
+  Block withoutFields() {
+    NodePacker packer = new NodePacker();
+    for (var node = new PackedNodeReader(bytes, nodesStart, headersStart, firstId, 0);
+        node.nextNode(); ) {
+      packer.add(node.getId(), node.getParent(), node.getName(), InsertedFields.NONE);
+    }
+    ByteString writer = ByteString.copyFrom(bytes, getWriterStart(), nodesStart - getWriterStart());
+    byte[] encoded =
+        create(firstId, writer, packer.getOutput().buildByteString())
+            .getEncoded()
+            .concat(UnsafeByteOperations.unsafeWrap(bytes, headersStart, end - headersStart))
+            .toByteArray();
+    return new Block(firstId, encoded, 0, encoded.length);
   }
 
   NodeId getFirstId() {

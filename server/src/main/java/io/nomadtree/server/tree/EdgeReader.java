@@ -121,7 +121,7 @@ public final class EdgeReader {
       byte[] position,
       int limit,
       boolean includeAbsent) {
-    Block block = reader.getBlock(parent);
+    Block block = reader.getBlockForHeaders(parent);
     Header before = block.getHistory(parent).getAt(from);
     Header after = block.getHistory(parent).getAt(to);
     byte[] parentPrefix = TreeKeys.createEdgePrefix(parent).build();

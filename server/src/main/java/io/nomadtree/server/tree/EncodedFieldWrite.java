@@ -52,7 +52,7 @@ public final class EncodedFieldWrite {
     return cell;
   }
 
-  long getTimestamp() {
+  public long getTimestamp() {
     return transaction.getTimestamp();
   }
 

@@ -7,9 +7,7 @@ import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * that its commit wrote. For one thread at a time.
  */
 final class PartitionReader implements AutoCloseable {
-  private static final int MAX_DECODED_BLOCK_COUNT = 8192;
+  /** The headers of a larger block are cached separately, so that they outlast its fields. */
+  private static final int LARGE_BLOCK_BYTES = 64 << 10;
 
   /** The index of a block is not cached, so that of the partition is better for more records. */
   private static final int MAX_BLOCK_RECORD_COUNT = 16;
@@ -37,7 +36,9 @@ final class PartitionReader implements AutoCloseable {
   private final long batchNumber;
 
   /** The blocks that are costly to get again. */
-  private final Map<NodeId, Block> decodedBlocks = new HashMap<>();
+  private final DecodedBlocks decodedBlocks = new DecodedBlocks();
+
+  private final DecodedBlocks blocksWithoutFields = new DecodedBlocks();
 
   private @Nullable Block lastBlock;
   private @Nullable RangeCursor storeCursor;
@@ -285,22 +286,37 @@ final class PartitionReader implements AutoCloseable {
     return index.isWithin(key);
   }
 
+  /** As {@link #getBlock}, for a caller that reads no inserted fields. */
+  Block getBlockForHeaders(NodeId node) {
+    if (lastBlock != null
+        && lastBlock.getByteCount() <= LARGE_BLOCK_BYTES
+        && lastBlock.contains(node)) {
+      return lastBlock;
+    }
+    Block block = blocksWithoutFields.findBlock(TreeKeys.getFirstIdOfBlock(node));
+    if (block == null) {
+      block = getBlock(node);
+      if (block.getByteCount() > LARGE_BLOCK_BYTES) {
+        block = block.withoutFields();
+        blocksWithoutFields.addBlock(block);
+      }
+    }
+    return block;
+  }
+
   Block getBlock(NodeId node) {
     if (lastBlock != null && lastBlock.contains(node)) {
       return lastBlock;
     }
     NodeId firstId = TreeKeys.getFirstIdOfBlock(node);
-    Block block = decodedBlocks.isEmpty() ? null : decodedBlocks.get(firstId);
+    Block block = decodedBlocks.findBlock(firstId);
     if (block == null) {
       Rows rows = findRows(HotState.createBlockKey(firstId));
       Block cached = rows == null ? null : rows.findBlock(firstId);
       observe(rows);
       block = cached != null ? cached : loadBlock(firstId);
       if (cached == null || cached.hasHeaders()) {
-        if (decodedBlocks.size() == MAX_DECODED_BLOCK_COUNT) {
-          decodedBlocks.clear();
-        }
-        decodedBlocks.put(firstId, block);
+        decodedBlocks.addBlock(block);
       }
     }
     lastBlock = block;
@@ -328,18 +344,20 @@ final class PartitionReader implements AutoCloseable {
     return block;
   }
 
-  /** See {@link TreeReader#readVersionsSince}. */
-  List<ByteString> readVersions(Cell cell, long timestamp, int limit, long base) {
+  /** See {@link TreeReader#forEachVersion}. */
+  void forEachVersion(
+      Cell cell, long timestamp, int limit, long base, Consumer<ByteString> action) {
     Cell key = HotState.createBlockKey(cell.node());
     Rows rows = findRows(key);
     List<ByteString> versions =
         rows == null ? null : rows.findVersions(cell, timestamp, limit, base);
     observe(rows);
     if (versions != null) {
-      return versions;
+      versions.forEach(action);
+      return;
     }
     if (log != null && !log.mayHaveModified(cell.node())) {
-      return List.of();
+      return;
     }
     boolean lacksNewest = rows == null || rows.findVersions(cell, NodeHistory.LATEST, 1, 0) == null;
     if (lacksNewest) {
@@ -351,20 +369,20 @@ final class PartitionReader implements AutoCloseable {
       Rows.Versions newest = FieldLoader.loadField(index, cell);
       addIndexRows(key, loaded -> loaded.addVersions(newest));
       if (newest.versions().isEmpty() || (limit == 1 && timestamp == NodeHistory.LATEST)) {
-        return newest.versions().stream().limit(1).toList();
+        newest.versions().stream().limit(1).forEach(action);
+        return;
       }
     }
     byte[] prefix = TreeKeys.createVersionsPrefix(cell);
-    versions = new ArrayList<>(1);
+    int versionCount = 0;
     for (index.seek(TreeKeys.getVersionBound(prefix, timestamp));
         index.isWithin(prefix);
         index.next()) {
-      versions.add(UnsafeByteOperations.unsafeWrap(index.getValue()));
-      if (versions.size() == limit || TreeKeys.getTimestamp(index.getKey()) <= base) {
+      action.accept(UnsafeByteOperations.unsafeWrap(index.getValue()));
+      if (++versionCount == limit || TreeKeys.getTimestamp(index.getKey()) <= base) {
         break;
       }
     }
-    return versions;
   }
 
   /** Returns the child that has a name, if it is cached. */

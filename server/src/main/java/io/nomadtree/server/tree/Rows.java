@@ -67,7 +67,7 @@ class Rows extends RowCache.Entry {
         : new Block(firstId, rows.getBytes(), rows.getValueStart(row), rows.getValueLength(row));
   }
 
-  /** As {@link TreeReader#readVersionsSince}, or null if the rows do not tell. */
+  /** Returns the versions of {@link TreeReader#forEachVersion}, or null if the rows do not tell. */
   final @Nullable List<ByteString> findVersions(Cell cell, long timestamp, int limit, long base) {
     RowTable rows = table;
     // A block is published after its fields, so it is read first.

@@ -56,6 +56,7 @@ final class TreeGarbage {
       } else if (isIndexed.test(placementKey)) {
         EncodedWrite record = new EncodedWrite(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
         indexedRecords.add(record);
+        stepCount += record.getSerialized().size() / RECORD_BYTES_PER_STEP;
         record.forEachField(_ -> stepCount++);
         writes.addDeletedKeys(UnsafeByteOperations.unsafeWrap(key));
         cursor.next();

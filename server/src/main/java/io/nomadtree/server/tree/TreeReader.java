@@ -10,13 +10,12 @@ import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +50,17 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return new EdgeReader(partitions);
   }
 
+  public NodeReader getNodes() {
+    return new NodeReader(partitions);
+  }
+
   public ChangeLog getChangeLog() {
     return new ChangeLog(partitions);
   }
 
   @Override
   public NodeHistory getHistory(NodeId node) {
-    return partitions.getBlock(node).getHistory(node);
+    return partitions.getBlockForHeaders(node).getHistory(node);
   }
 
   /** Adds {@code node} and every node of its partition that is or was an ancestor of it. */
@@ -87,30 +90,6 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return partitions.hasBlock(node);
   }
 
-  /** Returns the node with its fields. {@code header} is its live header at {@code timestamp}. */
-  public Node readNode(NodeId id, Header header, long timestamp) {
-    Node inserted = partitions.getBlock(id).getInsertedNode(id);
-    Map<String, FieldVersion> versions = readWrittenFields(id, header, timestamp);
-    if (inserted != null && versions.isEmpty() && header.isCreation()) {
-      return inserted;
-    }
-    Node.Builder node = createStub(id, header);
-    if (inserted != null) {
-      for (Field field : inserted.getFieldsList()) {
-        if (!versions.containsKey(field.getName())) {
-          node.addFields(field);
-        }
-      }
-    }
-    versions.forEach(
-        (name, version) -> {
-          if (!Values.isAbsent(version.value())) {
-            node.addFields(Field.newBuilder().setName(name).setValue(version.value()));
-          }
-        });
-    return node.build();
-  }
-
   /** Returns the node without fields. */
   public static Node.Builder createStub(NodeId id, Header header) {
     return Node.newBuilder()
@@ -118,36 +97,6 @@ public final class TreeReader implements Ancestry, AutoCloseable {
         .setParent(id.isRoot() ? ByteString.EMPTY : header.parent().toBytes())
         .setName(header.name())
         .setValidFrom(header.creator().timestamp());
-  }
-
-  /** Returns the version at {@code timestamp} of each field written since the node's creation. */
-  public Map<String, FieldVersion> readWrittenFields(NodeId node, Header header, long timestamp) {
-    PartitionLog log = partitions.getLog(node.placementKey());
-    if (log != null && !log.mayHaveModified(node)) {
-      return Map.of();
-    }
-    RangeCursor cursor = partitions.getIndex(node.placementKey());
-    byte[] prefix = TreeKeys.createFieldPrefix(node).build();
-    cursor.seek(prefix);
-    if (!cursor.isWithin(prefix)) {
-      return Map.of();
-    }
-    Map<String, FieldVersion> versions = new LinkedHashMap<>();
-    while (cursor.isWithin(prefix)) {
-      byte[] fieldPrefix = TreeKeys.removeVersion(cursor.getKey());
-      cursor.advanceTo(TreeKeys.getVersionBound(fieldPrefix, timestamp));
-      if (cursor.isWithin(fieldPrefix) && TreeKeys.isAtOrAfter(cursor.getKey(), header.creator())) {
-        String name =
-            new String(
-                fieldPrefix,
-                prefix.length,
-                fieldPrefix.length - prefix.length - 1,
-                StandardCharsets.UTF_8);
-        versions.put(name, FieldVersion.of(cursor.parseValue(StoredFieldVersion.parser())));
-      }
-      cursor.advanceTo(TreeKeys.getEndOfVersions(fieldPrefix));
-    }
-    return versions;
   }
 
   /** Returns the names of the fields that the insert of {@code node} gave it. */
@@ -163,19 +112,23 @@ public final class TreeReader implements Ancestry, AutoCloseable {
    * belong to an earlier validity interval of an ensured node.
    */
   public List<StoredFieldVersion> readFieldVersions(Cell cell, long timestamp, int limit) {
-    return readSerializedVersions(cell, timestamp, limit).stream()
-        .map(version -> Messages.parse(StoredFieldVersion.parser(), version))
-        .toList();
+    List<StoredFieldVersion> versions = new ArrayList<>(1);
+    forEachVersion(
+        cell,
+        timestamp,
+        limit,
+        0,
+        version -> versions.add(Messages.parse(StoredFieldVersion.parser(), version)));
+    return versions;
   }
 
-  /** As {@link #readFieldVersions}, without parsing the versions. */
-  public List<ByteString> readSerializedVersions(Cell cell, long timestamp, int limit) {
-    return partitions.readVersions(cell, timestamp, limit, 0);
-  }
-
-  /** As {@link #readSerializedVersions}, but it ends with the first version up to {@code base}. */
-  public List<ByteString> readVersionsSince(Cell cell, long timestamp, int limit, long base) {
-    return partitions.readVersions(cell, timestamp, limit, base);
+  /**
+   * Passes the versions of {@link #readFieldVersions} to {@code action}, serialized and one at a
+   * time. It ends with the first version up to {@code base}.
+   */
+  public void forEachVersion(
+      Cell cell, long timestamp, int limit, long base, Consumer<ByteString> action) {
+    partitions.forEachVersion(cell, timestamp, limit, base, action);
   }
 
   /** Returns the value that the insert of the node gave the field. */
@@ -205,10 +158,12 @@ public final class TreeReader implements Ancestry, AutoCloseable {
    * Returns the serialized value that {@code write}, the last one up to {@code timestamp}, left.
    */
   public ByteString readWrittenValue(EncodedFieldWrite write, long timestamp) {
-    return write.isRelative()
-        ? new EncodedVersion(readSerializedVersions(write.getCell(), timestamp, 1).getFirst())
-            .getValue()
-        : write.getOperand();
+    if (!write.isRelative()) {
+      return write.getOperand();
+    }
+    List<ByteString> versions = new ArrayList<>(1);
+    forEachVersion(write.getCell(), timestamp, 1, 0, versions::add);
+    return new EncodedVersion(versions.getFirst()).getValue();
   }
 
   /** Returns the live references to {@code target} that were written after {@code since}. */

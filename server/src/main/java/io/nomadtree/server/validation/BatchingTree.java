@@ -37,12 +37,24 @@ final class BatchingTree implements LiveTree {
     return result;
   }
 
-  /** Returns those of the fields called {@code names} that the live {@code node} has. */
+  /**
+   * Returns those of the fields called {@code names} that the live {@code node} has, with values as
+   * from {@link TreeFacts#getValueOrDigest}.
+   */
   static Map<String, Value> readFields(TreeFacts tree, NodeId node, Set<String> names) {
     Map<String, Value> fields = new LinkedHashMap<>();
-    MissingFact.forEach(names, name -> fields.put(name, tree.getValue(new Cell(node, name))));
+    MissingFact.forEach(
+        names, name -> fields.put(name, tree.getValueOrDigest(new Cell(node, name))));
     fields.values().removeIf(Values::isAbsent);
     return fields;
+  }
+
+  /** Returns a result of {@link #readFields} with the texts in place of their digests. */
+  static Map<String, Value> loadTexts(TreeFacts tree, NodeId node, Map<String, Value> fields) {
+    Map<String, Value> loaded = new LinkedHashMap<>();
+    MissingFact.forEach(
+        fields.keySet(), name -> loaded.put(name, tree.getValue(new Cell(node, name))));
+    return loaded;
   }
 
   private <T> T read(Supplier<T> reader, T substitute) {

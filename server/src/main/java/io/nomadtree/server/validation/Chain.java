@@ -511,7 +511,9 @@ public final class Chain {
       return null;
     }
     Verdict verdict = stored.getVerdict();
-    DecodedTransaction transaction = new TransactionReader().read(stored.getTransaction());
+    // The predecessors can be a whole outbox, and no guard reads their values.
+    DecodedTransaction transaction =
+        new TransactionReader().read(stored.getTransaction()).withoutValues();
     Link link =
         new Link(
             transaction,

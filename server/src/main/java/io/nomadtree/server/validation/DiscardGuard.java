@@ -6,6 +6,7 @@ import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Header;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +30,9 @@ record DiscardGuard(
   private static final GuardFailure GUARD = GuardFailure.UNSEEN_CHANGE;
   private static final ByteString HASH_OF_NOTHING = new DiscardedFacts(List.of()).computeHash();
 
+  /** The hash covers the texts themselves. With more of them, only the history decides. */
+  private static final int MAX_HASHED_TEXT_BYTES = 32 << 20;
+
   /** The operation's observed fields. It observed nothing if {@code hash} is empty. */
   record Observed(ByteString hash, List<ByteString> nodes) {}
 
@@ -49,11 +53,34 @@ record DiscardGuard(
 
   private boolean hasHash(NodeId root, ByteString hash) {
     try {
-      return !hash.isEmpty() && readSubtree(root, 0).computeHash().equals(hash);
+      return !hash.isEmpty() && hasHash(readSubtree(root, 0), hash);
     } catch (Failure _) {
       // The subtree is larger than any that a commit can compare.
       return false;
     }
+  }
+
+  private boolean hasHash(DiscardedFacts discarded, ByteString hash) {
+    long textBytes =
+        discarded.losses().stream()
+            .flatMap(loss -> loss.fields().values().stream())
+            .mapToLong(TextDigests::getReplacedBytes)
+            .sum();
+    if (textBytes > MAX_HASHED_TEXT_BYTES) {
+      return false;
+    }
+    List<DiscardedFacts.Loss> losses = new ArrayList<>();
+    MissingFact.forEach(
+        discarded.losses(),
+        loss ->
+            losses.add(
+                new DiscardedFacts.Loss(
+                    loss.node(),
+                    loss.losesPosition(),
+                    loss.parent(),
+                    loss.name(),
+                    BatchingTree.loadTexts(tree, loss.node(), loss.fields()))));
+    return new DiscardedFacts(losses).computeHash().equals(hash);
   }
 
   /** Returns at least the discarded facts that were written after {@code since}. */
@@ -76,7 +103,7 @@ record DiscardGuard(
   }
 
   void checkPlan(MergePlan plan, DiscardedFacts discarded, Observed observed) {
-    if (!discarded.computeHash().equals(observed.hash())) {
+    if (!hasHash(discarded, observed.hash())) {
       requireListedNamesakes(plan, discarded, observed);
       requireShown(plan.pairs().getFirst().source(), discarded, observed);
     }

@@ -166,7 +166,7 @@ final class EndingGuards {
           MissingFact.forEach(
               List.<Runnable>of(
                   () -> tree.requireHistories(List.of(pair.destination())),
-                  () -> fieldsBySource.put(pair.source(), readFields(pair.source())),
+                  () -> fieldsBySource.put(pair.source(), readFields(pair)),
                   () ->
                       incoming.addAll(
                           tree.listReferences(
@@ -210,8 +210,10 @@ final class EndingGuards {
         target -> tree.getLiveHeader(target, NodeHistory.LATEST));
   }
 
-  private Map<String, Value> readFields(NodeId node) {
-    return BatchingTree.readFields(tree, node, tree.listFieldNames(node));
+  private Map<String, Value> readFields(MergePlan.Pair pair) {
+    NodeId node = pair.source();
+    Map<String, Value> fields = BatchingTree.readFields(tree, node, tree.listFieldNames(node));
+    return pair.isCopy() ? BatchingTree.loadTexts(tree, node, fields) : fields;
   }
 
   private void copyNodes(

@@ -5,6 +5,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
@@ -36,7 +37,7 @@ final class FactHistory {
       Writer writer, NodeId subject, Supplier<Value> before, Value after, boolean isRelative) {
 
     boolean isChange() {
-      return !Values.areEqual(before.get(), after);
+      return !TextDigests.areEqual(before.get(), after);
     }
   }
 
@@ -62,8 +63,8 @@ final class FactHistory {
   /** Returns whether {@code fact} now has another value than at {@code base}. */
   boolean differsFrom(Fact fact, long base) {
     if (fact.kind() == Fact.Kind.FIELD) {
-      Value now = isLive(fact.node()) ? tree.getValue(fact.toCell()) : Values.ABSENT;
-      return !Values.areEqual(getFieldAt(fact.toCell(), base), now);
+      Value now = isLive(fact.node()) ? tree.getValueOrDigest(fact.toCell()) : Values.ABSENT;
+      return !TextDigests.areEqual(getFieldAt(fact.toCell(), base), now);
     }
     return !getPositionAt(fact, base).equals(getPositionAt(fact, NodeHistory.LATEST));
   }

@@ -8,6 +8,7 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Writer;
 import java.math.BigDecimal;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The guards and effects of set, repoint, add, max, min and expect. */
 record FieldGuards(
@@ -29,20 +31,20 @@ record FieldGuards(
     Cell cell = resolveCell(field);
     effects.lockField(cell, field);
     Value operand = resolver.resolveReference(field.operand());
-    Value current = tree.getValue(cell);
+    Value current = field.testsOnlyEquality() ? tree.getValueOrDigest(cell) : tree.getValue(cell);
     if (field.isOverwrite()) {
       Fact fact = Fact.ofField(cell.node(), cell.name());
       author.requireOverwritable(
           fact,
-          field.hasObserved(current),
-          Values.areEqual(current, operand),
+          hasObserved(field, current),
+          TextDigests.areEqual(current, operand),
           GuardFailure.VALUE_CHANGED);
       if (access.isLimitedToOwnWrites()) {
         author.requireOwnWrites(List.of(fact));
       }
     }
 
-    GuardFailure failure = field.checkGuard(current);
+    GuardFailure failure = checkGuard(field, current);
     if (failure == null) {
       if (field.kind() != OperationKind.EXPECT) {
         effects.writeField(cell, writer, operand);
@@ -60,6 +62,25 @@ record FieldGuards(
           Fact.ofField(cell.node(), cell.name()),
           createAdverseTest(field, failure, current));
     }
+  }
+
+  /** Returns whether {@code current} is what a set observed, or what an expect must equal. */
+  private static boolean hasObserved(DecodedOperation.FieldAccess field, Value current) {
+    if (!TextDigests.isDigest(current)) {
+      return field.hasObserved(current);
+    }
+    Value expected = field.expected();
+    return expected != null
+        ? TextDigests.areEqual(expected, current)
+        : TextDigests.getHash(current).equals(field.observedHash());
+  }
+
+  private static @Nullable GuardFailure checkGuard(
+      DecodedOperation.FieldAccess field, Value current) {
+    if (!TextDigests.isDigest(current)) {
+      return field.checkGuard(current);
+    }
+    return field.isOverwrite() || hasObserved(field, current) ? null : GuardFailure.PREDICATE_FALSE;
   }
 
   private Cell resolveCell(DecodedOperation.FieldAccess field) {

@@ -2,6 +2,7 @@ package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
@@ -72,6 +73,14 @@ public interface TreeFacts extends Ancestry {
 
   /** Returns the value of a field of a live node. */
   Value getValue(Cell cell);
+
+  /**
+   * As {@link #getValue}, but a long text can be replaced; see {@link TextDigests}. So can the
+   * value of a version, unless an operation orders the field's values.
+   */
+  default Value getValueOrDigest(Cell cell) {
+    return getValue(cell);
+  }
 
   /**
    * Returns the version that is {@code age} writes before the newest one, over all validity

@@ -235,7 +235,12 @@ class RandomTreeTest {
       while (edges.hasNext()) {
         NodeId child = edges.next().child();
         children.add(child);
-        Node node = reader.readNode(child, reader.getLiveHeader(child, timestamp), timestamp);
+        Node node =
+            reader
+                .getNodes()
+                .readPart(
+                    child, reader.getLiveHeader(child, timestamp), timestamp, "", Integer.MAX_VALUE)
+                .node();
         Map.Entry<Long, Long> value = getValues(new Cell(child, "a")).floorEntry(timestamp);
         assertThat(node.getName()).isEqualTo(getName(child, timestamp));
         assertThat(Values.findField(node.getFieldsList(), "a").getDecimal())

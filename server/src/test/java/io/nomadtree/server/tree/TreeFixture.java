@@ -79,12 +79,15 @@ public final class TreeFixture {
                 LogUpdate.newBuilder().setPlacementKey(placementKey).setStoresIndex(true)));
   }
 
-  public void prune(long horizon) {
-    for (byte[] position = {}; position != null; ) {
+  /** Returns the number of log entries that it took. */
+  public int prune(long horizon) {
+    int entryCount = 0;
+    for (byte[] position = {}; position != null; entryCount++) {
       ShardWrites.Builder writes = ShardWrites.newBuilder();
       position = tree.collectGarbage(horizon, position, 20, writes);
       apply(writes);
     }
+    return entryCount;
   }
 
   /** Returns the stored keys that begin with {@code prefix} and a placement key. */

@@ -90,6 +90,19 @@ class TreeStoreTest {
   }
 
   @Test
+  void pruningStepEndsAfterLargeRecord() {
+    tree.storeIndex(0);
+    for (long timestamp = 1; timestamp <= 8; timestamp++) {
+      PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
+      TreeFixture.addField(record, BALANCE, OperationKind.SET, 0)
+          .setOperand(Values.ofText("x".repeat(1 << 20)));
+      tree.apply(record);
+    }
+
+    assertThat(tree.prune(8)).isEqualTo(8);
+  }
+
+  @Test
   void orderInASmallPartitionWritesOneKeyAndIsValidatedWithoutASeek() {
     applyOrder(1);
     long stepCount = store.getCursorStepCount();
