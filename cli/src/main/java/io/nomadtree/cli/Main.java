@@ -56,6 +56,8 @@ import picocli.CommandLine.ScopeType;
       CommandLine.HelpCommand.class,
     })
 public final class Main {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -65,8 +67,24 @@ public final class Main {
   public static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::runCommand)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  /**
+   * The JVM puts U+FFFD in place of undecodable bytes, which would name another path or subject.
+   */
+  private static int runCommand(CommandLine.ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        throw new ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "argument \"%s\" is not valid %s; set LC_ALL to a locale with its encoding"
+                .formatted(argument, System.getProperty("native.encoding")));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static int reportUsageError(ParameterException error) {

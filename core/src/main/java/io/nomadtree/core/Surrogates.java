@@ -9,7 +9,7 @@ import io.nomadtree.protocol.Value;
  * Throws {@code MALFORMED} for an unpaired surrogate, which UTF-8 encoding would replace with a
  * question mark. It is the one input check that cannot run on the encoded bytes.
  */
-final class Surrogates {
+public final class Surrogates {
   private Surrogates() {}
 
   static void checkOperation(Operation operation) {
@@ -38,7 +38,7 @@ final class Surrogates {
     checkText("text value", value.getText());
   }
 
-  static void checkText(String description, String text) {
+  public static void checkText(String description, String text) {
     for (int i = 0; i < text.length(); ) {
       int codePoint = text.codePointAt(i);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {

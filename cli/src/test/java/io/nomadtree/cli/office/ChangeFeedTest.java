@@ -100,6 +100,66 @@ class ChangeFeedTest extends OfficeTestBase {
   }
 
   @Test
+  void reportsWhatAnAncestorsChangeDoesToTheSubtree() {
+    admin.commit(
+        formatInsert("~/west/acme", "orders", "{}"), formatInsert("~/east/bolt", "orders", "{}"));
+    String first = admin.getId("~/west/acme/orders");
+    String second = admin.getId("~/east/bolt/orders");
+    String from = admin.commit(formatInsert("~/west", "cole", "{}"));
+    admin.commit(formatMove("~/west/acme", "~/east"));
+    admin.commit(
+        formatMove("~/east/bolt", "~/west"), "{'op':'rename','node':'~/west/bolt','name':'acme'}");
+    admin.commit(
+        formatMove("~/west/acme", "~/west"), formatSet("~/west/acme", "phone", "'hidden'"));
+    admin.commit("{'op':'merge','node':'~/west/acme','into':'~/west/cole'}");
+    admin.commit("{'op':'rename','node':'~/west/cole','name':'acme'}");
+    admin.commit(
+        "{'op':'delete','node':'~/west/acme'}",
+        formatMove("~/east/acme", "~/west"),
+        "{'op':'delete','node':'~/west'}");
+
+    JsonNode events = west.get("/v1/feed?from=%s&path=~/west/acme/orders", from).get("events");
+
+    assertThat(events.findValues("effects"))
+        .map(effects -> west.summarize(effects, "/operationIndex", "/op", "/previousPath", "/path"))
+        .containsExactly(
+            List.of("0 move ~/west/acme/orders null"),
+            List.of("1 move null ~/west/acme/orders"),
+            List.of("0 delete  ~/west/acme/orders"),
+            List.of("1 move null ~/west/acme/orders", "2 delete  ~/west/acme/orders"));
+    assertThat(events.findValuesAsText("node"))
+        .containsExactly(first, second, second, first, first);
+    assertThat(events.toString()).doesNotContain("hidden", "east", "cole", admin.getId("~/east"));
+  }
+
+  @Test
+  void reportsASubtreeThatEntersWithAnAncestorOfTheSameTransaction() {
+    admin.commit(
+        formatInsert("~/east", "dale", "{}"),
+        formatInsert("~/east/dale", "orders", "{}"),
+        formatMove("~/east/dale", "~/west"));
+
+    JsonNode effects =
+        west.get("/v1/feed?from=%s&path=~/west/dale/orders", start).at("/events/0/effects");
+
+    assertThat(west.summarize(effects, "/op", "/previousPath", "/path"))
+        .containsExactly("move null ~/west/dale/orders");
+  }
+
+  @Test
+  void omitsARepeatedDeleteWhosePathNowBelongsToAnotherNode() {
+    Device rep = openDevice(west);
+    rep.transact(edit -> edit.delete(edit.resolve(topPath + "/west/acme")));
+    String from =
+        admin.commit("{'op':'delete','node':'~/west/acme'}", formatInsert("~/west", "acme", "{}"));
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode events = admin.get("/v1/feed?from=%s", from).get("events");
+
+    assertThat(admin.summarize(events, "/status", "/effects")).containsExactly("committed []");
+  }
+
+  @Test
   void waitsForFirstEvent() {
     String cursor = west.get("/v1/feed?from=latest&path=~/west").get("cursor").textValue();
     CompletableFuture<JsonNode> page =

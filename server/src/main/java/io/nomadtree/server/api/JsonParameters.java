@@ -8,6 +8,8 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -30,7 +32,12 @@ record JsonParameters(JsonNode schema) {
   Arguments decodeQuery(String uri) {
     Map<String, List<String>> parameters;
     try {
-      parameters = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri).parameters();
+      parameters =
+          QueryStringDecoder.builder()
+              .charset(StandardCharsets.ISO_8859_1)
+              .semicolonIsNormalChar(true)
+              .build(uri)
+              .parameters();
     } catch (IllegalArgumentException e) {
       throw Arguments.createMalformed("the query is not URL-encoded: " + e.getMessage());
     }
@@ -40,7 +47,7 @@ record JsonParameters(JsonNode schema) {
           if (values.size() > 1) {
             throw Arguments.createMalformed("the query repeats \"" + name + "\"");
           }
-          String value = values.getFirst();
+          String value = decodeUtf8(name, values.getFirst());
           if (schema.path("properties").path(name).path("type").asText().equals("integer")
               && COUNT.matcher(value).matches()) {
             json.put(name, Integer.parseInt(value));
@@ -49,6 +56,18 @@ record JsonParameters(JsonNode schema) {
           }
         });
     return checkNames(json);
+  }
+
+  /** Each character of {@code bytes} is one byte, whether or not it was percent-encoded. */
+  private static String decodeUtf8(String name, String bytes) {
+    try {
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(StandardCharsets.ISO_8859_1.encode(bytes))
+          .toString();
+    } catch (CharacterCodingException e) {
+      throw Arguments.createMalformed("the query's \"" + name + "\" is not valid UTF-8");
+    }
   }
 
   Arguments decodeBody(byte[] body, LongConsumer memoryReserver) {

@@ -8,6 +8,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.PackedHistories;
+import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayDeque;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * are never pruned, so it gives their paths at every timestamp up to the one that it was loaded
  * for. A node that has ended keeps its last parent and name. Immutable once it is loaded.
  */
-public final class NodePositions {
+public final class NodePositions implements Ancestry {
   /** A shard reads headers on its commit pool, so a call must stay short. */
   private static final int MAX_NODES_PER_CALL = 1000;
 
@@ -59,16 +60,26 @@ public final class NodePositions {
         .thenApply(_ -> positions);
   }
 
+  @Override
+  public NodeHistory getHistory(NodeId node) {
+    return histories.getOrDefault(node, NodeHistory.EMPTY);
+  }
+
   /** Returns null if {@code node} was created after {@code at}, or has never existed. */
   public @Nullable Header findHeader(NodeId node, long at) {
-    return histories.getOrDefault(node, NodeHistory.EMPTY).getAt(at);
+    return getHistory(node).getAt(at);
   }
 
   /** Returns null if {@code node} was created after {@code at}, or has never existed. */
   public @Nullable NodePath findPath(NodeId node, long at) {
+    return findPath(node, at, Integer.MAX_VALUE);
+  }
+
+  /** Returns the path directly after an operation of the commit {@code at}, or null. */
+  public @Nullable NodePath findPath(NodeId node, long at, int operationIndex) {
     Deque<NodePath> steps = new ArrayDeque<>();
     for (NodeId current = node; !current.isRoot(); ) {
-      Header header = findHeader(current, at);
+      Header header = getHistory(current).getAt(at, operationIndex);
       if (header == null || steps.size() == histories.size()) {
         return null;
       }

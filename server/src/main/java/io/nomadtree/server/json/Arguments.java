@@ -2,6 +2,7 @@ package io.nomadtree.server.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Surrogates;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import java.math.BigDecimal;
@@ -150,7 +151,9 @@ public final class Arguments {
   }
 
   public static String toText(JsonNode value, String description) {
-    return checkType(value, description, JsonNode::isTextual, "a string").textValue();
+    String text = checkType(value, description, JsonNode::isTextual, "a string").textValue();
+    Surrogates.checkText(description, text);
+    return text;
   }
 
   public static int toCount(JsonNode value, String description) {

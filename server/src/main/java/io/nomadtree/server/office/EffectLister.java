@@ -6,6 +6,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.tree.Ancestry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,8 +18,30 @@ final class EffectLister {
    * One write of a commit.
    *
    * @param index of the operation that it belongs to
+   * @param affectedTop the top node of the feed's subtree, if the operation ends or relocates an
+   *     ancestor of it
    */
-  record Effect(int index, Operation operation, @Nullable NodeId createdNode, boolean isFallback) {}
+  record Effect(
+      int index,
+      Operation operation,
+      @Nullable NodeId createdNode,
+      boolean isFallback,
+      @Nullable NodeId affectedTop) {
+    Effect(int index, Operation operation, @Nullable NodeId createdNode, boolean isFallback) {
+      this(index, operation, createdNode, isFallback, null);
+    }
+
+    boolean isEnding() {
+      return operation.hasDelete() || operation.hasMerge();
+    }
+
+    /** Returns the node that the operation moves, renames or ends, or null. */
+    @Nullable NodeId findRestructuredNode() {
+      return isEnding() || operation.hasMove() || operation.hasRename()
+          ? OperationNodes.findSubject(operation)
+          : null;
+    }
+  }
 
   private EffectLister() {}
 
@@ -41,6 +64,18 @@ final class EffectLister {
       }
     }
     return effects;
+  }
+
+  /** Leaves out each delete or merge of a node that had already ended, which changes nothing. */
+  static List<Effect> removeRepeatedEndings(
+      List<Effect> effects, long timestamp, Ancestry ancestry) {
+    return effects.stream()
+        .filter(
+            effect -> {
+              NodeId node = effect.isEnding() ? effect.findRestructuredNode() : null;
+              return node == null || ancestry.findEnd(node, timestamp, effect.index - 1) == null;
+            })
+        .toList();
   }
 
   static boolean hasMergeWithChildren(TransactionRecord record) {

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +66,7 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
     long encodedBytes = records.stream().mapToLong(TransactionRecord::getSerializedSize).sum();
     cluster.reserveReplyMemory(encodedBytes, 0);
     List<List<Effect>> effects = listEffects(records);
-    NodePositions positions = loadPositions(records.subList(0, effects.size()), effects);
+    NodePositions positions = refineEffects(records.subList(0, effects.size()), effects);
     long charCount = 0;
     int index = 0;
     for (; index < effects.size() && charCount < MAX_PAGE_CHARS; index++) {
@@ -101,6 +102,22 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
     return effects;
   }
 
+  /** Corrects {@code effects} by what the nodes' headers show, and returns those headers. */
+  private NodePositions refineEffects(List<TransactionRecord> records, List<List<Effect>> effects) {
+    NodePositions positions = loadPositions(records, effects);
+    for (int i = 0; i < records.size(); i++) {
+      long timestamp = records.get(i).getVerdict().getTimestamp();
+      effects.set(
+          i,
+          new AncestorEffects(cluster, subtree, positions, timestamp)
+              .markEffects(
+                  EffectLister.removeRepeatedEndings(effects.get(i), timestamp, positions)));
+    }
+    return effects.stream().flatMap(List::stream).anyMatch(effect -> effect.affectedTop() != null)
+        ? loadPositions(records, effects)
+        : positions;
+  }
+
   private NodePositions loadPositions(List<TransactionRecord> records, List<List<Effect>> effects) {
     Set<NodeId> nodes = new HashSet<>();
     long timestamp = 0;
@@ -111,6 +128,9 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
       timestamp = Math.max(timestamp, verdict.getTimestamp());
       for (Effect effect : effects.get(i)) {
         OperationFormatter.addNodes(transaction.getId(), effect.operation(), nodes);
+        Stream.of(effect.findRestructuredNode(), effect.affectedTop())
+            .filter(Objects::nonNull)
+            .forEach(nodes::add);
       }
       for (int index = 0;
           !isCommitted(record) && index < transaction.getOperationsCount();
@@ -182,6 +202,10 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
   }
 
   private static @Nullable ObjectNode formatEffect(Effect effect, OperationFormatter formatter) {
+    NodeId top = effect.affectedTop();
+    if (top != null) {
+      return formatter.formatAncestorOperation(effect.index(), effect.operation(), top);
+    }
     ObjectNode json =
         formatter.formatOperation(effect.index(), effect.operation(), effect.createdNode());
     if (json == null) {

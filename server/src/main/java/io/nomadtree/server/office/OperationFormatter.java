@@ -102,6 +102,30 @@ final class OperationFormatter {
     return location == null && previous == null ? null : json;
   }
 
+  /** Formats {@code operation} on an ancestor of {@code top} as a delete or move of {@code top}. */
+  ObjectNode formatAncestorOperation(int index, Operation operation, NodeId top) {
+    Location previous = findVisibleLocation(top);
+    updatePosition(getSubject(operation), operation);
+    Operation.Builder equivalent = Operation.newBuilder();
+    if (operation.hasDelete() || operation.hasMerge()) {
+      equivalent.getDeleteBuilder().setNode(top.toBytes());
+    } else {
+      equivalent
+          .getMoveBuilder()
+          .setNode(top.toBytes())
+          .setParent(Objects.requireNonNull(findPosition(top)).parent.toBytes());
+    }
+    Location location = findVisibleLocation(top);
+    ObjectNode json =
+        TransactionJson.formatOperation(equivalent.build(), null)
+            .put("operationIndex", index)
+            .put("path", formatPath(location));
+    if (location == null) {
+      json.remove("parent");
+    }
+    return equivalent.hasMove() ? json.put("previousPath", formatPath(previous)) : json;
+  }
+
   private void updatePosition(NodeId node, Operation operation) {
     Position previous = findPosition(node);
     Position position =
