@@ -75,6 +75,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Log writes on {{ $labels.instance }} take {{ $value | humanizeDuration }}"}
+      - alert: StoreQuarantined
+        expr: nomadtree_quarantined_stores > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has quarantined a store that is corrupt, or has commits that its shard lost"}
       - alert: PeerLinkDown
         expr: nomadtree_relayed_peers > 0
         for: 1m

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.download.PageCache;
+import io.nomadtree.server.storage.FileStorageEngine;
 import io.nomadtree.server.time.ClusterTime;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -52,6 +53,10 @@ public final class NodeMetrics {
         "nomadtree_disk_size_bytes",
         "The size of the file system of the data directory.",
         directory::getTotalSpace);
+    addGauge(
+        "nomadtree_quarantined_stores",
+        "The stores in the quarantine of the data directory.",
+        () -> FileStorageEngine.countQuarantinedStores(dataDirectory));
     JvmMetrics.builder().register(registry);
   }
 

@@ -3,7 +3,6 @@ package io.nomadtree.server.node;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.SystemEnvironment;
-import io.nomadtree.server.storage.SharedMemoryMarker;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -49,10 +48,11 @@ public final class NodeMain {
     int warmUpSeconds = Integer.getInteger(WARM_UP_SECONDS_PROPERTY, DEFAULT_WARM_UP_SECONDS);
     SystemEnvironment environment = new SystemEnvironment();
     environment.setWarmingUp(warmUpSeconds > 0);
-    String markerName = configuration.cluster().formatMarkerName(configuration.nodeId());
     Node node;
     try {
-      node = Node.start(configuration, environment, () -> SharedMemoryMarker.open(markerName));
+      node =
+          Node.start(
+              configuration, environment, () -> new NodeMarker(configurationFile, configuration));
     } catch (IOException | RuntimeException e) {
       if (logFile != null) {
         LOGGER.error("Cannot start", e);

@@ -33,7 +33,6 @@ final class ActiveReplica {
   private final StateStore state;
   private final ReplicatedStateMachine stateMachine;
   private final Membership membership;
-  private final ControlEntries controlEntries;
   private final LogApplier applier;
   private final RejoinProtocol rejoin;
 
@@ -65,7 +64,8 @@ final class ActiveReplica {
     this.state = state;
     this.stateMachine = stateMachine;
     membership = new Membership(placement);
-    controlEntries = new ControlEntries(context, log, membership, state, stateMachine);
+    ControlEntries controlEntries =
+        new ControlEntries(context, log, membership, state, stateMachine);
     rejoin = new RejoinProtocol(context, log, membership);
     applier =
         new LogApplier(context.options(), log, state, stateMachine, controlEntries, background);
@@ -73,6 +73,7 @@ final class ActiveReplica {
     for (long index = state.getAppliedIndex() + 1; index <= log.getLast().getIndex(); index++) {
       membership.observeEntry(index, log.readEntry(index));
     }
+    rejoin.checkProgress();
     rejoin.sendRequests(/* hasLeader= */ false);
   }
 
@@ -247,7 +248,7 @@ final class ActiveReplica {
   void advance() {
     rejoin.checkProgress();
     if (rejoin.isCaughtUp()) {
-      controlEntries.observeCaughtUp();
+      log.observeCaughtUp();
     }
     if (driver == null) {
       if (!rejoin.canFollow()) {

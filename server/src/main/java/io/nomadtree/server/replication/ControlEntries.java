@@ -16,9 +16,6 @@ final class ControlEntries {
   private final StateStore state;
   private final ReplicatedStateMachine stateMachine;
 
-  /** The end of the log when the replica was first known to have forgotten nothing. */
-  private long caughtUpIndex = Long.MAX_VALUE;
-
   ControlEntries(
       ReplicaContext context,
       ReplicaLog log,
@@ -44,11 +41,6 @@ final class ControlEntries {
     state.readFork().ifPresent(this::completeFork);
   }
 
-  void observeCaughtUp() {
-    caughtUpIndex = Math.min(caughtUpIndex, log.getLast().getIndex());
-    log.observeCaughtUp();
-  }
-
   /** Writes {@code batch}, which has the state machine's effects of {@code entry}. */
   void write(Entry entry, WriteBatch batch, LogPosition position) {
     if (entry.hasConfiguration()) {
@@ -71,9 +63,7 @@ final class ControlEntries {
     }
     log.observeFork(fork.getGroupId(), fork.getPosition().getIndex());
     if (fork.getPosition().equals(state.getAppliedPosition()) && !fork.getIsCopied()) {
-      // If the new group had existed when this replica caught up, its log would have had the entry.
-      boolean isFirstReplica = caughtUpIndex < fork.getPosition().getIndex();
-      context.forker().fork(state, fork.getGroupId(), isFirstReplica);
+      context.forker().fork(state, fork.getGroupId());
       WriteBatch batch = new WriteBatch();
       StateStore.addFork(batch, fork.toBuilder().setIsCopied(true).build());
       state.write(batch, fork.getPosition());

@@ -3,18 +3,20 @@ package io.nomadtree.server.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.replication.proto.RejoinResponse;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.StorageEngine;
 import io.nomadtree.server.storage.SyncMarker;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,18 +26,13 @@ public final class RaftReplication implements Replication {
 
   private final int nodeId;
   private final Environment environment;
-  private final Transport transport;
   private final StorageEngine engine;
   private final ReplicationOptions options;
   private final SharedLog sharedLog;
   private final SnapshotThrottle snapshotThrottle;
   private final NodeHeartbeat heartbeat;
-
-  /**
-   * The groups whose store this process has copied, and that have never run here. Guarded by {@code
-   * this}.
-   */
-  private final Set<Integer> newGroupIds = new HashSet<>();
+  private final StampExchange stamps;
+  private volatile @Nullable IntFunction<GroupPlacement> placementSource;
 
   private final Map<Integer, Replica> replicasByGroupId = new ConcurrentSkipListMap<>();
 
@@ -58,13 +55,15 @@ public final class RaftReplication implements Replication {
       ReplicationOptions options) {
     this.nodeId = nodeId;
     this.environment = environment;
-    this.transport = transport;
     this.engine = engine;
     this.options = options;
     snapshotThrottle = new SnapshotThrottle(options.snapshotBytesPerSecond());
     sharedLog = new SharedLog(environment, engine, marker);
     heartbeat = new NodeHeartbeat(environment, transport, replicasByGroupId);
     heartbeat.scheduleTick();
+    stamps =
+        new StampExchange(nodeId, environment, transport, sharedLog, replicasByGroupId.values());
+    stamps.scheduleAnnouncement();
     transport.setReceiver(Transport.Channel.RAFT, new Router());
     transport.setReceiver(Transport.Channel.SNAPSHOT, new Router());
   }
@@ -77,13 +76,34 @@ public final class RaftReplication implements Replication {
       ReplicatedStateMachine stateMachine) {
     ReplicaContext context =
         new ReplicaContext(
-            groupId, nodeId, options, environment, transport, snapshotThrottle, this::fork);
+            groupId, nodeId, options, environment, stamps, snapshotThrottle, this::fork);
     Replica replica = new Replica(context, placement, scheduler, sharedLog, engine, stateMachine);
     if (replicasByGroupId.putIfAbsent(groupId, replica) != null) {
       throw new IllegalArgumentException("groupId=" + groupId + " is already started");
     }
-    replica.start(newGroupIds.remove(groupId));
+    replica.start();
+    stamps.announceRun(placement.getConfiguration().getVoterNodeIdsList());
     return replica;
+  }
+
+  @Override
+  public void setPlacementSource(IntFunction<GroupPlacement> source) {
+    placementSource = source;
+  }
+
+  /** Tells a rejoining replica where its group is, according to this node's map. */
+  private void answerWithoutReplica(int senderNodeId, ReplicaMessage request) {
+    IntFunction<GroupPlacement> source = placementSource;
+    if (source != null) {
+      RejoinResponse.Builder response =
+          RejoinResponse.newBuilder()
+              .setNonce(request.getRejoinRequest().getNonce())
+              .setPlacement(source.apply(request.getGroupId()));
+      stamps.sendMessage(
+          senderNodeId,
+          Transport.Channel.RAFT,
+          ReplicaMessage.newBuilder().setGroupId(request.getGroupId()).setRejoinResponse(response));
+    }
   }
 
   @Override
@@ -103,16 +123,13 @@ public final class RaftReplication implements Replication {
     return sharedLog.getLatencyMeter().getLatencyMillis();
   }
 
-  private synchronized void fork(StateStore source, int groupId, boolean isFirstReplica) {
+  private synchronized void fork(StateStore source, int groupId) {
     boolean hasHadReplica =
         replicasByGroupId.containsKey(groupId)
             || listStoredGroupIds().contains(groupId)
             || new ReplicaLog(groupId, sharedLog, Runnable::run).getTerm() > 0;
     if (!hasHadReplica) {
       new StateStoreFactory(engine, environment, groupId).copyStore(source);
-      if (isFirstReplica) {
-        newGroupIds.add(groupId);
-      }
     }
   }
 
@@ -143,10 +160,14 @@ public final class RaftReplication implements Replication {
     public void onMessage(int senderNodeId, ByteString encoded) {
       try {
         ReplicaMessage message = Records.parse(ReplicaMessage.parser(), encoded);
+        stamps.checkStamps(senderNodeId, message);
         Replica replica = replicasByGroupId.get(message.getGroupId());
         if (message.hasIdleGroups()) {
           heartbeat.handleIdleGroups(senderNodeId, message.getIdleGroups());
+        } else if (replica == null && message.hasRejoinRequest()) {
+          answerWithoutReplica(senderNodeId, message);
         } else if (replica != null
+            && !message.hasStampNotice()
             && message.getBodyCase() != ReplicaMessage.BodyCase.BODY_NOT_SET) {
           replica.onMessage(senderNodeId, message);
         }

@@ -7,12 +7,7 @@ import io.nomadtree.server.replication.proto.RejoinRequest;
 import io.nomadtree.server.replication.proto.RejoinResponse;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +15,15 @@ import org.jspecify.annotations.Nullable;
  * Owned by the group's scheduler. Until one of the following happens, the replica is silent.
  *
  * <ul>
- *   <li>Every other member reports its term and log. The replica then votes only in a higher term,
- *       and only for a log that is as current as the best one reported.
+ *   <li>A {@link RejoinRound} proves that a member has every acknowledged entry. The replica then
+ *       votes only in a higher term, and only for a log that is as current as the best one
+ *       reported.
  *   <li>A leader admits it, by committing a new entry without it. That proves the leader current,
  *       and defeats every candidate that holds a forgotten vote, since its log lacks the entry. The
  *       replica then follows, and votes once it has that entry.
  * </ul>
  *
- * <p>The members are the voters of the latest committed configuration that any answer names, and of
- * the one that is pending in the best log. A new replica of an existing group follows the same
- * rule.
+ * <p>A new replica of an existing group follows the same rule.
  */
 final class RejoinProtocol {
   /** An override skips this many terms, to pass those that the missing members may have used. */
@@ -38,15 +32,14 @@ final class RejoinProtocol {
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
-  private final Map<Integer, MemberState> statesByNodeId = new TreeMap<>();
-  private long nonce;
+  private RejoinRound round;
   private @Nullable LogPosition admission;
 
   RejoinProtocol(ReplicaContext context, ReplicaLog log, Membership membership) {
     this.membership = membership;
     this.context = context;
     this.log = log;
-    nonce = context.environment().nextRandomLong();
+    round = new RejoinRound(context, membership, this::describeState);
   }
 
   /** Returns whether the replica's term is safe, so that it can accept a leader's entries. */
@@ -81,9 +74,10 @@ final class RejoinProtocol {
       return "the log up to index %d of term %d, or an operator's override if no member has it"
           .formatted(target.getIndex(), target.getTerm());
     }
-    List<Integer> missingNodeIds = getMissingNodeIds();
+    List<Integer> missingNodeIds = round.listMissingNodeIds();
     return missingNodeIds.isEmpty()
-        ? "an operator's override, because every replica has an old or corrupt disk"
+        ? "the data of nodes %s, whose disks are empty, old or corrupt, or an operator's override"
+            .formatted(round.findLostMajority())
         : "a leader or an answer from nodes %s, because this disk cannot be proven current"
             .formatted(missingNodeIds);
   }
@@ -95,8 +89,13 @@ final class RejoinProtocol {
   void sendRequests(boolean hasLeader) {
     if (!log.isVerified() || (!hasLeader && !isCaughtUp())) {
       RejoinRequest request =
-          RejoinRequest.newBuilder().setNonce(nonce).setNeedsAdmission(!canFollow()).build();
-      for (int nodeId : listPeerNodeIds()) {
+          RejoinRequest.newBuilder()
+              .setNonce(round.getNonce())
+              .setNeedsAdmission(!canFollow())
+              .build();
+      Set<Integer> nodeIds = round.listPeerNodeIds();
+      nodeIds.addAll(round.listMissingNodeIds());
+      for (int nodeId : nodeIds) {
         context.send(nodeId, ReplicaMessage.newBuilder().setRejoinRequest(request));
       }
       finishRoundIfComplete();
@@ -115,18 +114,24 @@ final class RejoinProtocol {
             .setTerm(log.getTerm())
             .setLast(log.getLast())
             .setIsRolledBack(log.isRolledBack())
+            .setIsIncomplete(log.isIncomplete())
+            .setLostPosition(log.getLostPosition())
+            .setIsVerified(log.isVerified())
+            .setHasHadLeader(membership.getPlacement().getHasHadLeader())
             .setCommittedConfiguration(membership.getCommitted());
     GroupConfiguration pending = membership.getPending();
     return (pending == null ? state : state.setPendingConfiguration(pending)).build();
   }
 
   void handleResponse(int senderNodeId, RejoinResponse response) {
-    if (response.getNonce() != nonce || isCaughtUp()) {
+    if (response.getNonce() != round.getNonce() || isCaughtUp()) {
       return;
     }
     if (response.hasMemberState()) {
-      statesByNodeId.put(senderNodeId, response.getMemberState());
-      membership.observeCommitted(response.getMemberState().getCommittedConfiguration());
+      round.addState(senderNodeId, response.getMemberState());
+      finishRoundIfComplete();
+    } else if (response.hasPlacement()) {
+      round.addPlacement(senderNodeId, response.getPlacement());
       finishRoundIfComplete();
     } else if (!canFollow()) {
       admission = response.getAdmission();
@@ -136,6 +141,7 @@ final class RejoinProtocol {
 
   /** Lifts the restrictions that the log has outgrown. */
   void checkProgress() {
+    log.verifyIfNew();
     if (admission != null && LogPositions.isAtLeast(log.getLast(), admission)) {
       admission = null;
       log.markVerified(LogPositions.START);
@@ -147,78 +153,32 @@ final class RejoinProtocol {
 
   /** Continues with the answers so far. Entries that only the missing members hold are lost. */
   void override() {
-    forfeitVotesUpTo(getHighestTerm() + OVERRIDE_TERM_INCREMENT);
+    forfeitVotesUpTo(round.getHighestTerm() + OVERRIDE_TERM_INCREMENT);
     log.clearVoteFloor();
     finishRound();
   }
 
   private void finishRoundIfComplete() {
-    if (!getMissingNodeIds().isEmpty() || isEveryMemberRolledBack()) {
+    if (!round.listMissingNodeIds().isEmpty() || !round.findLostMajority().isEmpty()) {
       return;
     }
     if (!canFollow()) {
-      forfeitVotesUpTo(getHighestTerm());
+      forfeitVotesUpTo(round.getHighestTerm());
     }
-    if (streamPeerStates().noneMatch(MemberState::getIsRolledBack)) {
-      // The others hold all committed entries, so the rest of a discarded log does not matter.
-      // The replica stays rolled back until it has caught up, in case they lose their data first.
-      log.limitLostPosition(getBestPeerPosition());
-    }
+    // The others hold all committed entries, so the rest of a discarded log does not matter.
+    // The replica stays rolled back until it has caught up, in case they lose their data first.
+    log.limitLostPosition(round.getBestPeerPosition());
     finishRound();
   }
 
-  private LogPosition getBestPeerPosition() {
-    return statesByNodeId.values().stream()
-        .map(MemberState::getLast)
-        .reduce(LogPositions.START, LogPositions::max);
-  }
-
   private void finishRound() {
-    log.markVerified(getBestPeerPosition());
+    log.markVerified(round.getBestPeerPosition());
     admission = null;
-    statesByNodeId.clear();
-    nonce = context.environment().nextRandomLong();
+    round = new RejoinRound(context, membership, this::describeState);
   }
 
   /** A vote for itself stands in for any vote that the replica has forgotten. */
   private void forfeitVotesUpTo(int term) {
     log.setTerm(Math.max(term, log.getTerm()), context.nodeId());
-  }
-
-  private boolean isEveryMemberRolledBack() {
-    return log.isRolledBack() && streamPeerStates().allMatch(MemberState::getIsRolledBack);
-  }
-
-  private int getHighestTerm() {
-    return statesByNodeId.values().stream()
-        .mapToInt(MemberState::getTerm)
-        .reduce(log.getTerm(), Math::max);
-  }
-
-  private List<Integer> getMissingNodeIds() {
-    return listPeerNodeIds().stream()
-        .filter(nodeId -> !statesByNodeId.containsKey(nodeId))
-        .toList();
-  }
-
-  private Stream<MemberState> streamPeerStates() {
-    return listPeerNodeIds().stream().map(statesByNodeId::get).filter(Objects::nonNull);
-  }
-
-  private Set<Integer> listPeerNodeIds() {
-    GroupConfiguration committed = membership.getCommitted();
-    GroupConfiguration pending =
-        statesByNodeId.values().stream()
-            .reduce(
-                describeState(),
-                (best, next) ->
-                    LogPositions.isAtLeast(best.getLast(), next.getLast()) ? best : next)
-            .getPendingConfiguration();
-    Set<Integer> nodeIds = new TreeSet<>(committed.getVoterNodeIdsList());
-    if (pending.getVersion() > committed.getVersion()) {
-      nodeIds.addAll(pending.getVoterNodeIdsList());
-    }
-    nodeIds.remove(context.nodeId());
-    return nodeIds;
   }
 }

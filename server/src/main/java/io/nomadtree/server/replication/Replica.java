@@ -111,15 +111,23 @@ final class Replica implements ReplicatedLog {
     return status;
   }
 
-  /** A replica that {@code isFirstReplica} of its group on this node has nothing to forget. */
-  void start(boolean isFirstReplica) {
+  void start() {
+    scheduler.execute(() -> activate(stores.openLatestStore(), () -> {}));
+  }
+
+  /** Ends the replica's part in Raft, so that it rejoins if its log is no longer verified. */
+  void requestRestart() {
     scheduler.execute(
         () -> {
-          if (isFirstReplica) {
-            log.markVerified(LogPositions.START);
+          if (state != null) {
+            restart(state);
           }
-          activate(stores.openLatestStore(), () -> {});
         });
+  }
+
+  private void restart(StateStore current) {
+    deactivate();
+    background.run(current.getStore()::flush, () -> activate(current, () -> {}));
   }
 
   void onMessage(int senderNodeId, ReplicaMessage message) {
@@ -167,8 +175,7 @@ final class Replica implements ReplicatedLog {
             return false;
           }
           LOGGER.warn("Group {}: an operator has overridden the rejoin rule", context.groupId());
-          deactivate();
-          background.run(current.getStore()::flush, () -> activate(current, () -> {}));
+          restart(current);
           return true;
         },
         scheduler);

@@ -10,18 +10,14 @@ record ReplicaContext(
     int nodeId,
     ReplicationOptions options,
     Environment environment,
-    Transport transport,
+    StampExchange stamps,
     SnapshotThrottle snapshotThrottle,
     Forker forker) {
 
   /** Creates the first store of a new group. */
   interface Forker {
-    /**
-     * Copies {@code source}, unless this node already has or had a replica of the group.
-     *
-     * @param isFirstReplica whether no earlier disk of this node can have had one either
-     */
-    void fork(StateStore source, int groupId, boolean isFirstReplica);
+    /** Copies {@code source}, unless this node already has or had a replica of the group. */
+    void fork(StateStore source, int groupId);
   }
 
   long getMonotonicMillis() {
@@ -33,6 +29,6 @@ record ReplicaContext(
         message.hasSnapshotChunk() || message.hasSnapshotAck()
             ? Transport.Channel.SNAPSHOT
             : Transport.Channel.RAFT;
-    transport.send(targetNodeId, channel, message.setGroupId(groupId).build());
+    stamps.sendMessage(targetNodeId, channel, message.setGroupId(groupId));
   }
 }

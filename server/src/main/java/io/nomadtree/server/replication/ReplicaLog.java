@@ -140,27 +140,66 @@ final class ReplicaLog {
 
   /** Returns whether the replica knows that it has lost synced writes. */
   boolean isRolledBack() {
-    return (record.getVerifiedEpoch() < sharedLog.getRollbackEpoch()
-            && !sharedLog.isCreatedAfterRollback(groupId))
-        || record.getLostPosition().getIndex() > 0;
+    return isDiskRolledBack() || record.getLostPosition().getIndex() > 0;
+  }
+
+  private boolean isDiskRolledBack() {
+    return record.getVerifiedEpoch() < sharedLog.getRollbackEpoch()
+        && !sharedLog.isCreatedAfterRollback(groupId);
+  }
+
+  /**
+   * Returns whether the replica can lack acknowledged entries beyond {@link #getLostPosition}. That
+   * lasts from a rollback or an empty disk until it has caught up.
+   */
+  boolean isIncomplete() {
+    return record.getIsIncomplete()
+        || isDiskRolledBack()
+        || (hasNeverJoined() && !sharedLog.isCreatedAfterRollback(groupId));
+  }
+
+  private boolean hasNeverJoined() {
+    return record.getVerifiedEpoch() == 0
+        && record.getLostPosition().getIndex() == 0
+        && !record.getIsIncomplete();
+  }
+
+  LogPosition getLostPosition() {
+    return record.getLostPosition();
+  }
+
+  /** The replica of a group that was forked in the current epoch has forgotten nothing. */
+  void verifyIfNew() {
+    if (hasNeverJoined() && sharedLog.isCreatedInCurrentEpoch(groupId)) {
+      markVerified(LogPositions.START);
+    }
   }
 
   /** Call it whenever the replica is caught up. */
   void observeCaughtUp() {
-    if (record.getRecoveredEpoch() < sharedLog.getRollbackEpoch()) {
+    if (record.getIsIncomplete() || record.getRecoveredEpoch() < sharedLog.getRollbackEpoch()) {
       edit()
+          .clearIsIncomplete()
           .setRecoveredEpoch(sharedLog.getRollbackEpoch())
           .setRecoveredIndex(getLast().getIndex());
+    }
+    if (record.getCaughtUpEpoch() != record.getVerifiedEpoch()) {
+      edit().setCaughtUpEpoch(record.getVerifiedEpoch()).setCaughtUpIndex(getLast().getIndex());
     }
   }
 
   /**
-   * A rollback has lost nothing of a group that was forked after this one had recovered from it.
+   * If the new group had existed when this replica caught up, its log would have had the fork. So
+   * nothing that happened to the disk before then concerns that group.
    */
   void observeFork(int newGroupId, long forkIndex) {
-    if (record.getRecoveredEpoch() == sharedLog.getRollbackEpoch()
+    if (!isIncomplete()
+        && record.getRecoveredEpoch() == sharedLog.getRollbackEpoch()
         && record.getRecoveredIndex() < forkIndex) {
       sharedLog.addGroupCreatedAfterRollback(newGroupId);
+    }
+    if (record.getCaughtUpIndex() < forkIndex) {
+      sharedLog.setFirstEpoch(newGroupId, record.getCaughtUpEpoch());
     }
   }
 
@@ -170,12 +209,20 @@ final class ReplicaLog {
   }
 
   void markVerified(LogPosition heardPosition) {
-    edit().setVerifiedEpoch(sharedLog.getEpoch()).setHeardPosition(heardPosition);
+    edit()
+        .setIsIncomplete(isIncomplete())
+        .setVerifiedEpoch(sharedLog.getEpoch())
+        .setHeardPosition(heardPosition);
   }
 
-  /** Makes the replica rejoin, because it discards acknowledged entries up to {@code position}. */
+  /**
+   * Makes the replica rejoin, because it discards acknowledged entries up to {@code position}, or
+   * up to an unknown one if that is {@code START}.
+   */
   void markLost(LogPosition position) {
     edit()
+        .setIsIncomplete(isIncomplete() || position.getIndex() == 0)
+        .clearCaughtUpEpoch()
         .setVerifiedEpoch(Math.min(record.getVerifiedEpoch(), sharedLog.getEpoch() - 1))
         .setLostPosition(LogPositions.max(position, record.getLostPosition()));
   }

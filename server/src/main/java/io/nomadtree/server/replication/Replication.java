@@ -6,6 +6,7 @@ import io.nomadtree.server.runtime.Scheduler;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** The Raft replicas of one node. All methods are thread-safe. */
 public interface Replication {
@@ -32,6 +33,15 @@ public interface Replication {
    * After that, the group can be started again.
    */
   CompletableFuture<Void> deleteReplica(int groupId);
+
+  /**
+   * Lets the node answer for the groups that it has no replica of. Call it after the replicas on
+   * its disk have been started.
+   *
+   * @param source returns a group's latest placement, or the default instance for an unknown group.
+   *     Any thread calls it
+   */
+  void setPlacementSource(IntFunction<GroupPlacement> source);
 
   /** Returns the groups that have data on this node's disk. It blocks. */
   Set<Integer> listStoredGroupIds();

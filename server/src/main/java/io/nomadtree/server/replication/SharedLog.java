@@ -1,6 +1,7 @@
 package io.nomadtree.server.replication;
 
 import com.google.protobuf.Parser;
+import io.nomadtree.server.replication.proto.DiskHistoryRecord;
 import io.nomadtree.server.replication.proto.DiskRecord;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
@@ -11,9 +12,11 @@ import io.nomadtree.server.storage.SyncMarker;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,11 +28,13 @@ import org.slf4j.LoggerFactory;
  * <p>Each group commit stores a random token, and copies it to the {@link SyncMarker} before it
  * reports any write as durable. A disk that matches the marker at startup therefore holds all that
  * this node ever acknowledged. Any other disk begins a new epoch, in which every group must rejoin.
+ * So does one that the {@link DiskHistory} proves stale.
  */
 final class SharedLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
   private static final String STORE_NAME = "log";
   private static final byte[] DISK_RECORD_KEY = {0};
+  private static final byte[] HISTORY_KEY = {0, 1};
 
   private record OpenedStore(LogStore store, boolean wasCorrupt) {}
 
@@ -40,11 +45,14 @@ final class SharedLog {
   private final SyncMarker marker;
   private final LogStore store;
   private final LogLatencyMeter latencyMeter = new LogLatencyMeter();
-  private final long epoch;
+  private final DiskHistory history;
+  private final AtomicLong epoch;
   private final long rollbackEpoch;
 
   /** The groups that are known to have been created after the last rollback. */
   private final Set<Integer> laterGroupIds = ConcurrentHashMap.newKeySet();
+
+  private final Map<Integer, Long> firstEpochsByGroupId = new ConcurrentHashMap<>();
 
   /** Guarded by {@code this}. */
   private List<PendingWrite> pendingWrites = new ArrayList<>();
@@ -53,6 +61,8 @@ final class SharedLog {
     this.environment = environment;
     this.marker = marker;
     writer = environment.createScheduler("raft-log");
+    boolean hasOtherStores =
+        engine.listStores().stream().anyMatch(name -> !name.equals(STORE_NAME));
     OpenedStore opened = openOrReplaceStore(engine);
     store = opened.store;
     DiskRecord record =
@@ -63,9 +73,20 @@ final class SharedLog {
     // With previousSyncToken, the process ended between an fsync and the update of the marker.
     boolean isCurrent =
         canCompare && (token == record.getSyncToken() || token == record.getPreviousSyncToken());
-    boolean isRolledBack = opened.wasCorrupt || (canCompare && !isCurrent);
-    epoch = record.getEpoch() + (isCurrent ? 0 : 1);
-    rollbackEpoch = isRolledBack ? epoch : record.getRollbackEpoch();
+    // The first commit precedes all other stores.
+    boolean isErased = record.getEpoch() == 0 && (hasOtherStores || marker.hasBeenWritten());
+    boolean isRolledBack =
+        opened.wasCorrupt || store.hasLostCommits() || isErased || (canCompare && !isCurrent);
+    boolean beginsEpoch = isRolledBack || !isCurrent;
+    epoch = new AtomicLong(record.getEpoch() + (beginsEpoch ? 1 : 0));
+    rollbackEpoch = isRolledBack ? epoch.get() : record.getRollbackEpoch();
+    history =
+        new DiskHistory(
+            environment,
+            read(HISTORY_KEY, DiskHistoryRecord.parser())
+                .orElse(DiskHistoryRecord.getDefaultInstance()),
+            record.getCommitCount(),
+            beginsEpoch);
     if (isRolledBack) {
       LOGGER.warn("The log has lost synced writes; all replicas on this node will rejoin");
     }
@@ -83,7 +104,30 @@ final class SharedLog {
   }
 
   long getEpoch() {
-    return epoch;
+    return epoch.get();
+  }
+
+  /** Makes every group rejoin. The running replicas must then be restarted. */
+  void beginEpoch() {
+    epoch.incrementAndGet();
+    saveHistory();
+  }
+
+  DiskHistory getHistory() {
+    return history;
+  }
+
+  void saveHistory() {
+    write(new WriteBatch(), () -> {});
+  }
+
+  /** Records that no replica of the group has run on this node before {@code firstEpoch}. */
+  void setFirstEpoch(int groupId, long firstEpoch) {
+    firstEpochsByGroupId.put(groupId, firstEpoch);
+  }
+
+  boolean isCreatedInCurrentEpoch(int groupId) {
+    return firstEpochsByGroupId.getOrDefault(groupId, 0L) == getEpoch();
   }
 
   LogLatencyMeter getLatencyMeter() {
@@ -134,16 +178,24 @@ final class SharedLog {
   }
 
   private void commit(WriteBatch batch) {
+    boolean hasGroupWrites = batch.size() > 0;
+    long commitCount = history.getStamp().getCommitCount() + 1;
     long token = environment.nextRandomLong() | 1;
     DiskRecord record =
         DiskRecord.newBuilder()
             .setSyncToken(token)
             .setPreviousSyncToken(marker.read())
-            .setEpoch(epoch)
+            .setCommitCount(commitCount)
+            .setEpoch(getEpoch())
             .setRollbackEpoch(rollbackEpoch)
             .build();
     batch.put(DISK_RECORD_KEY, record.toByteArray());
+    history.takeUnsavedRecord().ifPresent(unsaved -> batch.put(HISTORY_KEY, unsaved.toByteArray()));
     store.commit(batch);
-    marker.write(token);
+    history.setCommitCount(commitCount);
+    // Otherwise a start on an unmounted volume's empty directory would invalidate the real disk.
+    if (hasGroupWrites) {
+      marker.write(token);
+    }
   }
 }

@@ -26,6 +26,7 @@ import org.rocksdb.RocksDB;
  */
 public final class FileStorageEngine implements StorageEngine, AutoCloseable {
   private static final long LOG_SEGMENT_BYTES = 32 << 20;
+  private static final String QUARANTINE_DIRECTORY_NAME = "quarantine";
 
   private final Path storesDirectory;
   private final Path quarantineDirectory;
@@ -50,7 +51,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
       Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered) {
     RocksDB.loadLibrary();
     storesDirectory = dataDirectory.resolve("stores");
-    quarantineDirectory = dataDirectory.resolve("quarantine");
+    quarantineDirectory = dataDirectory.resolve(QUARANTINE_DIRECTORY_NAME);
     trashDirectory = dataDirectory.resolve("trash");
     try {
       Files.createDirectories(storesDirectory);
@@ -136,6 +137,11 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     } catch (IOException e) {
       throw new StorageException("Cannot move " + storesDirectory.resolve(name) + ": " + e, e);
     }
+  }
+
+  public static int countQuarantinedStores(Path dataDirectory) {
+    String[] names = dataDirectory.resolve(QUARANTINE_DIRECTORY_NAME).toFile().list();
+    return names == null ? 0 : names.length;
   }
 
   /** Closes all stores, which makes their writes durable. */

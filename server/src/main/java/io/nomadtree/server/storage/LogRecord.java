@@ -3,6 +3,7 @@ package io.nomadtree.server.storage;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,24 @@ final class LogRecord {
   /** Returns the length of the record that begins with {@code header}. It can be garbage. */
   static int parseLength(byte[] header) {
     return ByteBuffer.wrap(header).getInt(LENGTH_OFFSET);
+  }
+
+  /**
+   * Returns the record at {@code offset} of {@code bytes} if its header is plausible, or null. The
+   * checksum is not verified.
+   */
+  static @Nullable LogRecord findRecord(
+      ByteBuffer bytes, int offset, LongPredicate isSegmentStart) {
+    int remainingBytes = bytes.limit() - offset;
+    if (remainingBytes < HEADER_BYTES) {
+      return null;
+    }
+    int length = bytes.getInt(offset + LENGTH_OFFSET);
+    return length >= HEADER_BYTES
+            && length <= remainingBytes
+            && isSegmentStart.test(bytes.getLong(offset + FIRST_POSITION_OFFSET))
+        ? new LogRecord(bytes.slice(offset, length))
+        : null;
   }
 
   int getLength() {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,29 @@ final class LogSegment {
     }
     advancePast(record);
     return record;
+  }
+
+  /**
+   * Returns whether an intact record follows the damaged one at the end position. It proves that
+   * the damage is no torn write, because a record is appended only after the previous is durable.
+   */
+  boolean hasRecordAfterDamage(LongPredicate isSegmentStart) throws IOException {
+    ByteBuffer tail =
+        ByteBuffer.wrap(
+            read(endPosition, Math.toIntExact(channel.size() - (endPosition - startPosition))));
+    for (int offset = 0; offset < tail.limit(); offset++) {
+      LogRecord previous = LogRecord.findRecord(tail, offset, isSegmentStart);
+      if (previous != null) {
+        int nextOffset = offset + previous.getLength();
+        LogRecord next = LogRecord.findRecord(tail, nextOffset, isSegmentStart);
+        if (next != null
+            && next.getChecksum()
+                == next.computeChecksum(endPosition + nextOffset, previous.getChecksum())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Removes all that follows the end position, and makes the rest durable. */

@@ -13,6 +13,9 @@ public interface LogStore extends AutoCloseable {
   /** Applies {@code batch} atomically, and blocks until it is durable. */
   void commit(WriteBatch batch);
 
+  /** Returns whether recovery has dropped a commit that had been durable, and none has followed. */
+  boolean hasLostCommits();
+
   @Override
   void close();
 }

@@ -45,6 +45,9 @@ final class RocksStore {
   private volatile boolean isClosed;
   private volatile @Nullable CorruptionException corruption;
 
+  /** Any other error. Each later call throws, so that the replica's next tick stops the node. */
+  private volatile @Nullable StorageException diskFailure;
+
   private interface NativeAction {
     void run() throws RocksDBException, IOException;
   }
@@ -185,7 +188,7 @@ final class RocksStore {
   }
 
   boolean isUsable() {
-    return !isClosed && corruption == null;
+    return !isClosed && corruption == null && diskFailure == null;
   }
 
   void checkUsable() {
@@ -194,6 +197,9 @@ final class RocksStore {
     }
     if (corruption != null) {
       throw new CorruptionException("The store " + directory + " is corrupt", corruption);
+    }
+    if (diskFailure != null) {
+      throw new StorageException("The store " + directory + " has had a disk error", diskFailure);
     }
   }
 
@@ -206,6 +212,8 @@ final class RocksStore {
       } catch (IOException e) {
         failure.addSuppressed(e);
       }
+    } else {
+      diskFailure = failure;
     }
     return failure;
   }

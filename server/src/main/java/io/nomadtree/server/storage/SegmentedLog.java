@@ -3,8 +3,11 @@ package io.nomadtree.server.storage;
 import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -27,11 +30,13 @@ import org.jspecify.annotations.Nullable;
  * one of the {@link SpareFiles}.
  *
  * <p>Recovery verifies every record. It drops the last segment's records from the first damaged one
- * on, as after a torn write, and treats any other loss as corruption.
+ * on, as after a torn write, and treats any other loss as corruption. If intact records follow the
+ * damage, it keeps a copy of the segment, which is named after the position of the damage.
  */
 final class SegmentedLog implements LogStore {
   private static final String SEGMENT_SUFFIX = ".log";
   private static final String SPARE_SUFFIX = ".spare";
+  private static final String DAMAGED_SUFFIX = ".damaged";
   private static final int POSITION_DIGITS = 19;
 
   /**
@@ -129,6 +134,11 @@ final class SegmentedLog implements LogStore {
   }
 
   @Override
+  public synchronized boolean hasLostCommits() {
+    return Files.exists(getFile(segments.getLast().getEndPosition(), DAMAGED_SUFFIX));
+  }
+
+  @Override
   public synchronized void close() {
     spareFiles.close();
     try {
@@ -178,8 +188,25 @@ final class SegmentedLog implements LogStore {
     if (segments.getFirst().getStartPosition() > firstNeededPosition) {
       throw createCorruption("lacks the segment at", firstNeededPosition);
     }
+    copyLastSegmentIfDamaged();
     segments.getLast().truncateTail();
     DurableFiles.syncDirectory(directory);
+  }
+
+  private void copyLastSegmentIfDamaged() throws IOException {
+    LogSegment last = segments.getLast();
+    long[] startPositions = segments.stream().mapToLong(LogSegment::getStartPosition).toArray();
+    if (last.hasRecordAfterDamage(position -> Arrays.binarySearch(startPositions, position) >= 0)) {
+      Path copy = getFile(last.getEndPosition(), DAMAGED_SUFFIX);
+      Files.copy(
+          getFile(last.getStartPosition(), SEGMENT_SUFFIX),
+          copy,
+          StandardCopyOption.REPLACE_EXISTING);
+      try (FileChannel channel = FileChannel.open(copy, StandardOpenOption.WRITE)) {
+        channel.force(true);
+      }
+      DurableFiles.syncDirectory(directory);
+    }
   }
 
   private synchronized void indexLastRecord(LogSegment segment, LogRecord record) {

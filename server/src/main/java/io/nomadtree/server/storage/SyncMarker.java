@@ -9,4 +9,9 @@ public interface SyncMarker {
   long read();
 
   void write(long value);
+
+  /** Returns whether any write is known, even one whose value a reboot has erased. */
+  default boolean hasBeenWritten() {
+    return read() != 0;
+  }
 }

@@ -138,6 +138,20 @@ public final class ClusterMaps {
         .toList();
   }
 
+  /** Returns the nodes that have a replica or can get one, and that are expected to run. */
+  private static List<Integer> listPossibleHosts(ClusterMap map) {
+    return map.getNodesList().stream()
+        .filter(
+            node ->
+                switch (node.getState()) {
+                  case ACTIVE, DRAINING -> true;
+                  case JOINING -> map.getVersion() == 0 || hasReplicaOn(map, node.getId());
+                  case DEAD, REMOVED, STATE_UNSPECIFIED, UNRECOGNIZED -> false;
+                })
+        .map(ClusterNode::getId)
+        .toList();
+  }
+
   static GroupPlacement toPlacement(ClusterMap map, ClusterShard shard) {
     long earlierShardCount =
         listDataShards(map).stream()
@@ -154,6 +168,8 @@ public final class ClusterMaps {
                 .setTargetVersion(shard.getConfiguredTargetVersion()))
         .addAllTargetNodeIds(shard.getTargetNodeIdsList())
         .setTargetVersion(shard.getTargetVersion())
+        .setHasHadLeader(shard.getHasHadLeader())
+        .addAllClusterNodeIds(listPossibleHosts(map))
         .setTransferDelayMillis((int) earlierShardCount * TRANSFER_INTERVAL_MILLIS)
         .build();
   }

@@ -3,6 +3,7 @@ package io.nomadtree.server.topology;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterShard;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
+import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Scheduler;
 import java.util.Collection;
@@ -30,7 +31,7 @@ final class LocalReplicas {
   private final Function<GroupReplica.Context, GroupReplica> factory;
   private final IntConsumer forkListener;
   private final Map<Integer, GroupReplica> replicasByGroupId = new ConcurrentSkipListMap<>();
-  private final Map<Integer, ClusterShard> appliedShardsById = new HashMap<>();
+  private final Map<Integer, GroupPlacement> placementsByGroupId = new HashMap<>();
 
   /** A scheduler cannot be stopped, so the next replica of its group takes it over. */
   private final Map<Integer, Scheduler> schedulersByGroupId = new HashMap<>();
@@ -88,8 +89,9 @@ final class LocalReplicas {
       } else if (!isHost && isAsCurrentAs(shard, replica)) {
         delete(shard.getId());
       } else {
-        if (!shard.equals(appliedShardsById.put(shard.getId(), shard))) {
-          replica.getLog().setPlacement(ClusterMaps.toPlacement(map, shard));
+        GroupPlacement placement = ClusterMaps.toPlacement(map, shard);
+        if (!placement.equals(placementsByGroupId.put(shard.getId(), placement))) {
+          replica.getLog().setPlacement(placement);
         }
         replica.followMap();
       }
@@ -109,8 +111,9 @@ final class LocalReplicas {
             groupId, _ -> node.environment().createScheduler("shard-" + groupId));
     GroupReplica replica =
         factory.apply(new GroupReplica.Context(node.getId(), groupId, scheduler, forkListener));
-    replica.start(node.replication(), ClusterMaps.toPlacement(map, shard));
-    appliedShardsById.put(groupId, shard);
+    GroupPlacement placement = ClusterMaps.toPlacement(map, shard);
+    replica.start(node.replication(), placement);
+    placementsByGroupId.put(groupId, placement);
     replicasByGroupId.put(groupId, replica);
     router.addReplica(groupId, replica);
   }

@@ -179,6 +179,7 @@ public final class MapEdits {
             .setId(newShardId)
             .setFirstKey(splitKey)
             .setParentShardId(shardId)
+            .clearHasHadLeader()
             .setConfigurationVersion(parent.getConfigurationVersion() + 1));
     return newShardId;
   }
@@ -231,7 +232,7 @@ public final class MapEdits {
   }
 
   private static void applyConfiguration(ClusterShard.Builder shard, GroupConfiguration committed) {
-    shard.clearParentShardId();
+    shard.clearParentShardId().setHasHadLeader(true);
     if (committed.getVersion() > shard.getConfigurationVersion()) {
       shard
           .setConfigurationVersion(committed.getVersion())

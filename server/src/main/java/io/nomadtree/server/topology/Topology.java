@@ -16,6 +16,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.TopologyMessage;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
+import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
@@ -72,8 +73,16 @@ public final class Topology {
     // A fork can be reported from now on, and waits for the future.
     created.reconcile(map);
     replicas.complete(created);
+    node.replication().setPlacementSource(this::findPlacement);
     node.transport().setReceiver(Transport.Channel.CLUSTER, new Receiver());
     execute(this::tick);
+  }
+
+  private GroupPlacement findPlacement(int groupId) {
+    ClusterMap latest = map;
+    return groupId < latest.getShardsCount()
+        ? ClusterMaps.toPlacement(latest, latest.getShards(groupId))
+        : GroupPlacement.getDefaultInstance();
   }
 
   /** Completes when no more replicas will be started or deleted. */

@@ -43,6 +43,35 @@ class ForkTest {
   }
 
   @Test
+  void electsALeaderAfterARestartWhileOneMemberIsDown() {
+    simulation.getNode(3).kill();
+    fork();
+    simulation.getNode(1).kill();
+    simulation.getNode(1).start();
+
+    assertElectsLeader(List.of(startNewReplica(1), startNewReplica(2)));
+  }
+
+  @Test
+  void countsTheVoteOfAReplicaThatStartedBeforeItsParentPassedTheFork() {
+    simulation.getNode(3).kill();
+    fork();
+    CheckedReplica second = startNewReplica(2);
+    assertElectsLeader(List.of(startNewReplica(1), second));
+    simulation.getNode(1).kill();
+    simulation.getNode(3).start();
+
+    assertElectsLeader(List.of(second, startNewReplica(3)));
+  }
+
+  private void assertElectsLeader(List<CheckedReplica> replicas) {
+    simulation.runFor(10_000);
+    assertThat(replicas)
+        .anyMatch(replica -> replica.getLeaderTerm() != 0)
+        .allMatch(replica -> replica.getEntryCount() == 4);
+  }
+
+  @Test
   void copiesTheStoreOfAReplicaThatAcknowledgedTheEntryAndThenNeedsASnapshot() {
     long forkIndex = cluster.getReplica(1).getStatus().commitIndex() + 1;
     simulation
@@ -116,7 +145,8 @@ class ForkTest {
     assertThat(replicas)
         .allSatisfy(
             replica ->
-                assertThat(replica.getStatus().waitingFor()).contains("every replica has an old"));
+                assertThat(replica.getStatus().waitingFor())
+                    .contains("the data of nodes [1, 2, 3]"));
   }
 
   /** A crash can leave the range deletions of the next entry without its applied position. */

@@ -7,8 +7,11 @@ import io.nomadtree.server.simulation.SimulatedNetwork;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripted moves of a group that is founded on the nodes 1, 2 and 3. Node 1 leads. */
 class MoveTest {
@@ -71,6 +74,31 @@ class MoveTest {
 
     simulation.runUntil("recovery", SimulatedCluster.TIMEOUT_MILLIS, group::hasConverged);
     assertThat(group.getReplica(2).getEntryCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void formerMembersDoNotContinueTheGroupFromEmptyOrOldDisks(int replicaCount, boolean isOld) {
+    Simulation other = new Simulation(1);
+    List<Integer> founders = IntStream.rangeClosed(1, replicaCount).boxed().toList();
+    MovingGroup moved = new MovingGroup(other, 2 * replicaCount, founders);
+    other.runFor(MAP_DELAY_MILLIS);
+    List<MemoryStorageEngine> disks =
+        founders.stream()
+            .map(nodeId -> isOld ? other.getNode(nodeId).copyDisk() : new MemoryStorageEngine())
+            .toList();
+    moved.moveTo(founders.stream().map(nodeId -> nodeId + replicaCount).toList());
+    other.runUntil("the move to end", SimulatedCluster.TIMEOUT_MILLIS, moved::hasConverged);
+
+    for (int nodeId : founders) {
+      moved.stopUpdating(nodeId);
+      other.getNode(nodeId).replaceDisk(disks.get(nodeId - 1));
+      other.getNode(nodeId).cutPower();
+    }
+    founders.forEach(nodeId -> other.getNode(nodeId).start());
+    other.runFor(SimulatedCluster.TIMEOUT_MILLIS);
+
+    assertThat(founders).allMatch(nodeId -> moved.getReplica(nodeId).getLeaderTerm() == 0);
   }
 
   private void moveTo(Integer... nodeIds) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * One group of {@link CheckedReplica}s that moves between nodes. It stands in for the cluster map,
@@ -39,7 +40,9 @@ final class MovingGroup {
   MovingGroup(Simulation simulation, int nodeCount, List<Integer> founders) {
     this.simulation = simulation;
     maxMapDelayMillis = 50 << simulation.getRandom().nextInt(7);
-    versions.add(new MapVersion(Replication.createPlacement(founders), Set.copyOf(founders)));
+    GroupPlacement.Builder placement = Replication.createPlacement(founders).toBuilder();
+    IntStream.rangeClosed(1, nodeCount).forEach(placement::addClusterNodeIds);
+    versions.add(new MapVersion(placement.build(), Set.copyOf(founders)));
     for (int i = 0; i < nodeCount; i++) {
       simulation.addNode(process -> hostsByNodeId.put(process.getNodeId(), new Host(process)));
     }
@@ -172,6 +175,7 @@ final class MovingGroup {
             new CheckedReplica(
                 process.getNodeId(), GROUP_ID, map.placement, scheduler, replication, checker);
       }
+      replication.setPlacementSource(_ -> map.placement);
       scheduler.schedule(this::fetchMap, simulation.getRandom().nextInt(maxMapDelayMillis));
     }
 

@@ -11,6 +11,7 @@ import io.nomadtree.server.simulation.SimulatedNetwork;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.StorageException;
+import io.nomadtree.server.storage.SyncMarker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,81 @@ class RejoinTest {
 
     simulation.getNode(1).start();
     assertAllHave(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForTwoUnmountedDisksAndContinuesOnceOneIsBack(boolean reboots) {
+    startCluster(3, TINY_OPTIONS);
+    simulation.getNode(3).kill();
+    cluster.commitEntries(5);
+    MemoryStorageEngine volume = simulation.getNode(1).copyDisk();
+    for (int nodeId : List.of(1, 2)) {
+      simulation.getNode(nodeId).replaceDisk(new MemoryStorageEngine());
+      if (reboots) {
+        simulation.getNode(nodeId).cutPower();
+      }
+    }
+    simulation.getNodes().forEach(SimulatedNode::start);
+    assertNoLeader(1, "the data of nodes [1, 2]");
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    assertNoLeader(2, "the data of nodes [1, 2]");
+
+    simulation.getNode(1).replaceDisk(volume);
+    simulation.getNode(1).start();
+
+    assertAllHave(15);
+  }
+
+  @Test
+  void continuesIfTheIntactLogCoversThoseOfTwoCorruptReplicas() {
+    startCluster(3, TINY_OPTIONS);
+    commitAndTruncate(50);
+    List.of(1, 2).forEach(nodeId -> simulation.getNode(nodeId).getDisk().corruptStores("group-"));
+    simulation.runFor(1000);
+
+    assertAllHave(60);
+  }
+
+  @Test
+  void waitsForAnOverrideIfTheOnlyLogIsErased() {
+    startCluster(1, ReplicationOptions.DEFAULT);
+    simulation.getNode(1).cutPower();
+    simulation.getNode(1).getDisk().deleteStore("log");
+    simulation.getNode(1).start();
+
+    assertNoLeader(1, "override");
+  }
+
+  /** The stale copy can start more often than the original did, before it meets a peer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rejoinsIfAPeerProvesBothTheDiskAndTheMarkerStale(int startCount) {
+    startCluster(3, TINY_OPTIONS);
+    SimulatedNode stale = simulation.getNode(2);
+    SyncMarker marker = stale.getProcess().getMarker();
+    stale.kill();
+    MemoryStorageEngine copy = stale.copyDisk();
+    long token = marker.read();
+    stale.start();
+    simulation.runFor(1000);
+    simulation.getNode(3).kill();
+    cluster.commitEntries(5);
+    simulation.getNode(1).kill();
+
+    stale.replaceDisk(copy);
+    marker.write(token);
+    for (int i = 0; i < startCount; i++) {
+      stale.kill();
+      stale.start();
+      simulation.runFor(1000);
+    }
+    simulation.getNode(3).start();
+    assertNoLeader(2, "nodes [1]");
+
+    simulation.getNode(1).start();
+    assertAllHave(15);
   }
 
   @Test

@@ -113,6 +113,11 @@ public final class MemoryStore implements KeyValueStore, LogStore {
   }
 
   @Override
+  public boolean hasLostCommits() {
+    return false;
+  }
+
+  @Override
   public void commit(WriteBatch batch) {
     write(batch);
     flush();

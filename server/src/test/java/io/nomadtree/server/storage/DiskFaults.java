@@ -2,10 +2,16 @@ package io.nomadtree.server.storage;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Copies and damages the files of real stores. */
@@ -64,6 +70,35 @@ public final class DiskFaults {
     byte[] content = Files.readAllBytes(file);
     content[content.length / 2] ^= (byte) 0xFF;
     Files.write(file, content);
+  }
+
+  /** Makes each read fail on this process's open descriptors of {@code file}. */
+  @SuppressWarnings("restricted")
+  public static void failReads(Path file) throws Throwable {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle duplicate =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("dup2"),
+            FunctionDescriptor.of(
+                ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+    Path substitute = Files.createTempFile(file.getParent(), "write-only", "");
+    try (var _ = Files.newOutputStream(substitute)) {
+      for (int descriptor : listDescriptors(file)) {
+        duplicate.invoke(listDescriptors(substitute).getFirst(), descriptor);
+      }
+    }
+  }
+
+  private static List<Integer> listDescriptors(Path file) throws IOException {
+    List<Integer> descriptors = new ArrayList<>();
+    try (DirectoryStream<Path> links = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path link : links) {
+        if (link.toFile().getCanonicalFile().toPath().equals(file.toRealPath())) {
+          descriptors.add(Integer.valueOf(link.getFileName().toString()));
+        }
+      }
+    }
+    return descriptors;
   }
 
   public static void deleteFiles(Path directory, String glob) throws IOException {

@@ -104,6 +104,28 @@ class FileStorageEngineTest {
   }
 
   @Test
+  void failsEveryCallAfterAReadErrorAndKeepsTheData() throws Throwable {
+    KeyValueStore store = engine.openStore("state");
+    WriteBatch batch = new WriteBatch();
+    // The block in the middle is not cached.
+    List.of("a", "flushed", "z")
+        .forEach(key -> batch.put(toBytes(key), createRandomBytes(100_000)));
+    store.write(batch);
+    store.flush();
+    put(store, "buffered");
+    DiskFaults.failReads(DiskFaults.findLargestFile(directory, ".sst"));
+
+    assertThatThrownBy(() -> store.get(toBytes("flushed")))
+        .isExactlyInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> store.get(toBytes("buffered")))
+        .isExactlyInstanceOf(StorageException.class);
+
+    closeEngine();
+    openEngine();
+    assertThat(engine.openStore("state").get(toBytes("flushed"))).isNotNull();
+  }
+
+  @Test
   void closesWhileOtherThreadsRead() throws InterruptedException {
     KeyValueStore store = engine.openStore("state");
     put(store, "a");

@@ -87,6 +87,7 @@ class SegmentedLogTest {
         Files.write(files.getLast(), torn);
         expectedValues = Arrays.equals(torn, after) ? expectedValues : previousValues;
         reopenLog();
+        assertThat(log.hasLostCommits()).isFalse();
       }
       checkValues();
     }
@@ -116,6 +117,27 @@ class SegmentedLogTest {
 
     reopenLog();
     checkValues();
+  }
+
+  @Test
+  void reportsALossAndKeepsTheSegmentIfIntactRecordsFollowTheDamage() throws IOException {
+    log.close();
+    log = new SegmentedLog(directory, 1 << 20, Runnable::run);
+    for (int key = 0; key < 4; key++) {
+      commitValue(key, 100);
+    }
+    Path segment = listFiles(".log").getLast();
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, 0, 150, (byte) 0);
+    Files.write(segment, content);
+
+    reopenLog();
+    reopenLog();
+
+    assertThat(log.hasLostCommits()).isTrue();
+    assertThat(listFiles(".damaged").getFirst()).hasBinaryContent(content);
+    commitValue(0, 100);
+    assertThat(log.hasLostCommits()).isFalse();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** Counts the snapshot installations and the deletions of one node's replicas. */
 record CountingReplication(Replication delegate, Coverage coverage) implements Replication {
@@ -26,6 +27,11 @@ record CountingReplication(Replication delegate, Coverage coverage) implements R
   public CompletableFuture<Void> deleteReplica(int groupId) {
     coverage.count("deletedReplicas");
     return delegate.deleteReplica(groupId);
+  }
+
+  @Override
+  public void setPlacementSource(IntFunction<GroupPlacement> source) {
+    delegate.setPlacementSource(source);
   }
 
   @Override

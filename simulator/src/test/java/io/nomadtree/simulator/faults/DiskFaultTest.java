@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.faults;
 
+import static io.nomadtree.simulator.faults.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.protocol.ReadRequest;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.EnumSource.Mode;
@@ -74,6 +76,35 @@ final class DiskFaultTest extends FaultTestBase {
         .anyMatch(problem -> problem.matches("shard 1 on node 2 waits for .*nodes \\[1].*"));
 
     cluster.startNode(1);
+    office.sync();
+    assertThat(office.readDecimal("/key-account", "orderCount")).isOne();
+  }
+
+  @Test
+  void clusterWaitsForItsVolumesAfterAllMachinesRebootWithoutThem() throws Exception {
+    openRep("rep", 1).commit(SalesTree.createThreeShardOrder(1));
+    killAllNodes();
+    for (int nodeId : cluster.getNodeIds()) {
+      Files.move(cluster.getDataDirectory(nodeId), directory.resolve("volume-" + nodeId));
+      clearSharedMemory(nodeId);
+    }
+
+    cluster.startMissingNodes();
+    waitUntil(
+        "shard 1 reports the loss",
+        () ->
+            cluster
+                .getStatus()
+                .listProblems()
+                .toString()
+                .contains("shard 1 on node 1 waits for the data of nodes [1, 2, 3]"));
+
+    killAllNodes();
+    for (int nodeId : cluster.getNodeIds()) {
+      Files.move(cluster.getDataDirectory(nodeId), directory.resolve("empty-" + nodeId));
+      Files.move(directory.resolve("volume-" + nodeId), cluster.getDataDirectory(nodeId));
+    }
+    cluster.startMissingNodes();
     office.sync();
     assertThat(office.readDecimal("/key-account", "orderCount")).isOne();
   }

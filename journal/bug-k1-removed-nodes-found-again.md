@@ -1,0 +1,42 @@
+# Former members founded a shard again
+
+`known/k1_removed_nodes_found_again`, K1. Found by a model's testing of the known area.
+
+## How it showed
+
+Drained founding nodes started with empty disks, and committed transactions that the real cluster never had.
+`RandomMovesTest` had shown two leaders in one term at the seeds 1301 and 5253.
+
+## Cause
+
+A node without a map uses the founding one, and a rejoining replica asked only the voters in it. Nothing told
+an empty directory from a first start.
+
+## Fix
+
+If at least half of the voters are unverified, none of them need remember a move. The round then also asks the
+other nodes of the map, which answer from their own maps if they have no replica. Only as many may be silent
+as a shard can lose, so one of the answers comes from a current voter. A majority of all nodes, as [first
+proposed](peer-packets.md), is not enough: the two former members of a cluster of three are one.
+
+The founding map does not have the added nodes, so that does not cover a cluster whose founders have all been
+replaced. A node therefore creates a file beside its configuration at its first write, and takes an empty
+directory for a loss from then on.
+
+We rejected a delay before each founding, during which the added nodes would send their map to removed ones.
+It depends on timing, and slows each new cluster.
+
+## What remains
+
+All founders with empty disks and unused copies of their configuration directories have exactly the input of a
+first start. So have old disks whose map names none of the current nodes.
+
+## Cost
+
+After a power loss, a shard of three replicas waits while two or more other nodes are down. With one or two
+replicas, a rebooted node waits for all nodes that are not yet dead. Speed was not measured.
+
+## Test
+
+`MoveTest.formerMembersDoNotContinueTheGroupFromEmptyOrOldDisks`, and
+`DiskFaultTest.clusterWaitsForItsVolumesAfterAllMachinesRebootWithoutThem` on real processes.

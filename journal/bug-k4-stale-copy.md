@@ -1,0 +1,36 @@
+# A stale copy with its sync marker voted
+
+`known/k4_stale_copy`, K4. Found by a model's testing of the known area.
+
+## How it showed
+
+Node 2 started from an earlier copy of its directory and of its marker, and elected a leader with node 3,
+which had missed an order. Node 1 then quarantined the only copy of that order, and the cluster was healthy.
+
+## Cause
+
+The disk was compared only with a marker on the same machine.
+
+## Fix
+
+Each message between replicas carries the *stamp* of the sender's disk, which is the number and random ID of
+its run with its count of commits, and the latest stamp that the sender has seen of the target. Nodes store
+their peers' stamps. A node that is shown a stamp that its disk lacks begins a new epoch before it acts on the
+message, and so rejoins. The node itself compares, so a delayed message causes no false alarm. A counter alone
+would not do: the copy passes it after a few restarts. Followers exchange no messages, so each run is
+announced to all voters.
+
+A quarantined store now raises the alert `StoreQuarantined`.
+
+## What remains
+
+If no running peer has heard from the node since the copy was made, the running nodes have exactly the state
+of a correct history. No protocol can tell the two apart without waiting for all members after every restart.
+
+## Cost
+
+Two stamps in each Raft message, and one more fsync on each peer when a node starts. Speed was not measured.
+
+## Test
+
+`RejoinTest.rejoinsIfAPeerProvesBothTheDiskAndTheMarkerStale`.

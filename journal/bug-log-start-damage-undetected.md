@@ -1,0 +1,33 @@
+# Damage at the start of the log emptied a shard
+
+`cluster/log_start_damage_undetected`. Found by a model's testing of the cluster area.
+
+## How it showed
+
+With one replica and a damaged first sector of the only segment, the node served 0 of 30 acknowledged orders
+without a warning, and truncated the intact records.
+
+## Cause
+
+`SharedLog` ignored the marker if the log had no record. By reading, damage anywhere in the last segment also
+passed for a torn write after a reboot, when no marker exists.
+
+## Fix
+
+A log without a record is a loss if the marker has been written or another store exists. Recovery also
+searches the rest of the last segment for a record whose checksum follows from the header before it. Such a
+record proves that the damaged one had been durable. The log then reports the loss, and keeps a copy of the
+segment.
+
+## What remains
+
+After a reboot, damage to the last record, or to the header before it, still looks like a torn write.
+
+## Cost
+
+Each start reads the unused part of one segment, at most 32 MiB. The time was not measured.
+
+## Test
+
+`RejoinTest.waitsForAnOverrideIfTheOnlyLogIsErased` and
+`SegmentedLogTest.reportsALossAndKeepsTheSegmentIfIntactRecordsFollowTheDamage`.
