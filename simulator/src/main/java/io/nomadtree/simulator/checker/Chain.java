@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,7 @@ final class Chain {
   private final long sharedTimestamp;
   private final boolean hasLostView;
   private final long effectiveBase;
+  private final @Nullable ResendRules resendRules;
 
   /** The pending predecessors that failed, in queue order. */
   private final List<TransactionEntry> failedPredecessors;
@@ -86,6 +88,21 @@ final class Chain {
         entry.getFailedPredecessors(
             Integer.toUnsignedLong(transaction.getPendingPredecessorCount()));
     effectiveBase = hasLostView ? 0 : computeEffectiveBase();
+    Receipt receipt = entry.getReceipt();
+    resendRules =
+        receipt == null
+            ? null
+            : new ResendRules(
+                tree, this, receipt, epochs.getSharedTimestamp(receipt.getEpoch(), epoch));
+  }
+
+  /** Returns null unless the transaction presents the receipt of a lost commit. */
+  @Nullable ResendRules getResendRules() {
+    return resendRules;
+  }
+
+  boolean isFromOtherEpoch() {
+    return sharedTimestamp != Long.MAX_VALUE;
   }
 
   private long computeEffectiveBase() {

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.checker;
 
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -93,7 +94,10 @@ final class DeviceLoader {
       if (canHaveEffect) {
         entry.addSend(sender, timeNanos);
         boolean isListedAsFailed = upload.getFailedNoncesList().contains(sent.getId().getNonce());
-        entry.addUpload(requestEpoch, isListedAsFailed);
+        entry.addUpload(
+            requestEpoch,
+            isListedAsFailed,
+            upload.getReceiptsOrDefault(sent.getId().getNonce(), Receipt.getDefaultInstance()));
         checkFailedList(entry, isListedAsFailed);
       }
     }

@@ -83,6 +83,7 @@ public final class DeviceRecorder {
             .setOldestBase(request.getOldestBase())
             .setEpoch(request.getEpoch())
             .addAllFailedNonces(request.getFailedNoncesList())
+            .putAllReceipts(request.getReceiptsMap())
             .addAllEpochOrigins(request.getEpochOriginsList());
     for (Transaction transaction : request.getTransactionsList()) {
       upload.addTransactions(

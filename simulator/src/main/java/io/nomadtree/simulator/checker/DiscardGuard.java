@@ -29,6 +29,7 @@ final class DiscardGuard {
 
   private final Set<Fact> discardedFacts = new LinkedHashSet<>();
   private boolean readsHistory;
+  private boolean reliesOnReceipt;
 
   /** {@code expansion} is null unless the operation is a {@code mergeWithChildren}. */
   DiscardGuard(ModelTree tree, Chain chain, ModelNode top, @Nullable Expansion expansion) {
@@ -55,13 +56,21 @@ final class DiscardGuard {
     return readsHistory;
   }
 
+  boolean reliesOnReceipt() {
+    return reliesOnReceipt;
+  }
+
   /** Returns the first clause that fails, or null. */
   @Nullable FailedGuard findFailure() {
     List<Fact> references = listUnseenReferences();
     if (!references.isEmpty()) {
       return FailedGuard.of(GuardFailure.UNSEEN_CHANGE, references);
     }
-    if (getObservedHash().equals(ModelHashes.hashLosses(losses))) {
+    ResendRules resend = chain.getResendRules();
+    ByteString discardedHash = resend == null ? null : resend.findDiscardedHash();
+    if (Objects.requireNonNullElse(discardedHash, getObservedHash())
+        .equals(ModelHashes.hashLosses(losses))) {
+      reliesOnReceipt |= discardedHash != null;
       return null;
     }
     readsHistory = true;
@@ -112,7 +121,12 @@ final class DiscardGuard {
         readsHistory = true;
         if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
           Write write = Objects.requireNonNull(tree.getHistory(fact).findLastWrite());
-          factsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(fact);
+          ResendRules resend = chain.getResendRules();
+          if (resend != null && resend.isSigned() && resend.isEarlier(write)) {
+            reliesOnReceipt = true;
+          } else {
+            factsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(fact);
+          }
         }
       }
     }

@@ -22,6 +22,9 @@ final class Effects {
       }
       return;
     }
+    if (outcome.isSuperseded()) {
+      return;
+    }
     ByteString id = outcome.nodeId();
     switch (operation.getKindCase()) {
       case INSERT -> {

@@ -11,6 +11,7 @@ import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Move;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Rename;
@@ -51,6 +52,7 @@ final class Evaluation {
   private final ModelTree tree;
   private final Chain chain;
   private final Operation operation;
+  private final @Nullable ResendRules resend;
   private final List<Requirement> requirements = new ArrayList<>(2);
   private final List<Redirect> redirects = new ArrayList<>(0);
   private final List<Write> merges = new ArrayList<>(0);
@@ -61,11 +63,14 @@ final class Evaluation {
   private boolean runsFallback;
   private boolean isParentForwarded;
   private boolean readsHistory;
+  private boolean isSuperseded;
+  private boolean reliesOnReceipt;
 
   private Evaluation(ModelTree tree, Chain chain) {
     this.tree = tree;
     this.chain = chain;
     this.operation = chain.getOperation();
+    this.resend = chain.getResendRules();
   }
 
   /** Evaluates the next operation of {@code chain}, which is well-formed. */
@@ -104,16 +109,30 @@ final class Evaluation {
     return readsHistory || failure != null;
   }
 
+  /**
+   * Returns whether the order of the lost history justifies it, and not what its author's view
+   * showed.
+   */
+  boolean reliesOnReceipt() {
+    return reliesOnReceipt || isSuperseded;
+  }
+
   private Outcome createOutcome(Operation used) {
     ByteString id =
         nodeId != null
             ? nodeId
             : ModelOperations.getNodeId(chain.getTransaction().getId(), chain.getIndex(), used);
-    return new Outcome(used, id, runsFallback, isParentForwarded, redirects, merges);
+    return new Outcome(used, id, runsFallback, isParentForwarded, redirects, merges, isSuperseded);
   }
 
   /** Returns the operation with the IDs and values that are used. */
   private Operation evaluateGuard() throws InapplicableException {
+    if (resend != null && isSettled(resend)) {
+      isSuperseded = true;
+      runsFallback = resend.hasRunFallback();
+      checkFallbackNodes();
+      return operation;
+    }
     return switch (operation.getKindCase()) {
       case INSERT -> evaluateInsert(operation.getInsert());
       case ENSURE -> evaluateEnsure(operation.getEnsure());
@@ -126,6 +145,66 @@ final class Evaluation {
       case MERGE -> evaluateMerge(operation.getMerge());
       case RESOLVE, KIND_NOT_SET -> operation;
     };
+  }
+
+  /**
+   * Returns whether the operation of a resend holds without a guard, and has no effect on its node.
+   */
+  private boolean isSettled(ResendRules rules) throws InapplicableException {
+    if (operation.hasInsert() || operation.hasResolve()) {
+      return false;
+    }
+    ByteString id = Outcome.createPlain(chain.getTransaction(), chain.getIndex()).nodeId();
+    if (operation.hasEnsure()) {
+      findGranted(
+          operation.getEnsure().getParent(), operation.getEnsure().getName(), Permission.WRITE);
+      return rules.isDeletedLater(id);
+    }
+    ModelNode node = findGranted(id, null, getPermission());
+    return switch (operation.getKindCase()) {
+      case MOVE, RENAME ->
+          node.isLive()
+              ? rules.isOverwrittenLater(
+                  Fact.of(id, operation.hasMove() ? Aspect.PARENT : Aspect.NAME))
+              : rules.isEndedLater(node);
+      case DELETE -> ByteString.EMPTY.equals(rules.findDiscardedHash()) || rules.isDeletedLater(id);
+      case MERGE -> ByteString.EMPTY.equals(rules.findDiscardedHash());
+      case EXPECT_CHILDREN ->
+          node.isLive()
+              ? rules.keepsGuard(Fact.of(id, Aspect.CHILDREN))
+              : rules.isSigned() && rules.isEndedLater(node);
+      case EXPECT ->
+          rules.isSigned()
+              && (rules.hasRunFallback()
+                  || rules.isDeletedLater(id)
+                  || (node.isLive()
+                      ? rules.keepsGuard(FieldOperation.of(operation).getFact())
+                      : rules.isEndedLater(node)));
+      default -> rules.hasRunFallback() || rules.isDeletedLater(id);
+    };
+  }
+
+  private Permission getPermission() {
+    return switch (operation.getKindCase()) {
+      case ADD -> Permission.ADD;
+      case EXPECT, EXPECT_CHILDREN -> Permission.READ;
+      default -> Permission.WRITE;
+    };
+  }
+
+  private void checkFallbackNodes() throws InapplicableException {
+    for (SetField set :
+        runsFallback ? FieldOperation.listOtherwise(operation) : List.<SetField>of()) {
+      requireLive(requireExisting(set.getNode()));
+    }
+  }
+
+  /** Fails a resend that would write {@code fact} after work that can have followed it. */
+  private void checkNotOvertaken(GuardFailure kind, Fact fact) {
+    if (resend != null
+        && resend.isOvertaken(fact, OperationKind.forNumber(operation.getKindCase().getNumber()))) {
+      addFailure(FailedGuard.of(kind, List.of(fact)));
+    }
   }
 
   private Operation evaluateInsert(Insert insert) throws InapplicableException {
@@ -165,6 +244,21 @@ final class Evaluation {
 
   private Operation evaluateSet(SetField set) throws InapplicableException {
     ModelNode node = requireLive(findGranted(set.getNode(), null, Permission.WRITE));
+    Fact fact = Fact.ofField(node.getId(), set.getField());
+    if (resend != null) {
+      isSuperseded = resend.isOverwrittenLater(fact);
+      if (isSuperseded) {
+        return operation;
+      }
+      reliesOnReceipt =
+          resend.keepsGuard(fact) && resend.applyLaterWrites(fact, set.getValue()) != null;
+      if (reliesOnReceipt) {
+        return replaceValue(
+            set,
+            Objects.requireNonNull(resend.applyLaterWrites(fact, resolveValue(set.getValue()))));
+      }
+      checkNotOvertaken(GuardFailure.VALUE_CHANGED, fact);
+    }
     Value newValue = resolveValue(set.getValue());
     Value value = node.getField(set.getField()).getValue();
     boolean isObserved =
@@ -172,10 +266,11 @@ final class Evaluation {
             ? ModelValues.areEqual(value, set.getObserved())
             : set.hasObservedHash() && set.getObservedHash().equals(ModelHashes.hashValue(value));
     checkOverwrite(
-        GuardFailure.VALUE_CHANGED,
-        Fact.ofField(node.getId(), set.getField()),
-        isObserved,
-        ModelValues.areEqual(value, newValue));
+        GuardFailure.VALUE_CHANGED, fact, isObserved, ModelValues.areEqual(value, newValue));
+    return replaceValue(set, newValue);
+  }
+
+  private Operation replaceValue(SetField set, Value newValue) {
     SetField used = set.toBuilder().setValue(newValue).build();
     Operation.Builder builder = operation.toBuilder();
     return (operation.hasSet() ? builder.setSet(used) : builder.setRepoint(used)).build();
@@ -183,23 +278,22 @@ final class Evaluation {
 
   private Operation evaluateValueGuard(FieldOperation field) throws InapplicableException {
     List<SetField> otherwise = FieldOperation.listOtherwise(operation);
-    Permission permission =
-        switch (operation.getKindCase()) {
-          case ADD -> Permission.ADD;
-          case EXPECT -> Permission.READ;
-          default -> Permission.WRITE;
-        };
-    ModelNode named = findGranted(field.nodeId(), null, permission);
+    ModelNode named = findGranted(field.nodeId(), null, getPermission());
     ModelNode node =
         operation.hasAdd() || !otherwise.isEmpty() ? resolveNode(named) : requireLive(named);
-    GuardFailure kind = field.checkValue(node.getField(field.field()).getValue());
-    runsFallback = kind != null && kind != GuardFailure.WRONG_TYPE && !otherwise.isEmpty();
-    if (runsFallback) {
-      for (SetField set : otherwise) {
-        requireLive(requireExisting(set.getNode()));
+    Fact fact = Fact.ofField(node.getId(), field.field());
+    if (resend != null && !operation.hasExpect()) {
+      isSuperseded = resend.isOverwrittenLater(fact);
+      if (!isSuperseded) {
+        checkNotOvertaken(GuardFailure.VALUE_CHANGED, fact);
       }
-    } else if (kind != null) {
-      addFailure(FailedGuard.of(kind, List.of(Fact.ofField(node.getId(), field.field()))));
+    }
+    GuardFailure kind =
+        isSuperseded ? null : field.checkValue(node.getField(field.field()).getValue());
+    runsFallback = kind != null && kind != GuardFailure.WRONG_TYPE && !otherwise.isEmpty();
+    checkFallbackNodes();
+    if (!runsFallback && kind != null) {
+      addFailure(FailedGuard.of(kind, List.of(fact)));
     }
     if (node.equals(named)) {
       return operation;
@@ -314,10 +408,22 @@ final class Evaluation {
     if (failed != null) {
       addFailure(failed);
     }
+    reliesOnReceipt = guard.reliesOnReceipt();
+    if (resend != null
+        && resend.isReopened(tree.getNode(ModelOperations.listNamedNodes(operation).getFirst()))) {
+      addFailure(FailedGuard.of(GuardFailure.UNSEEN_CHANGE, List.of()));
+    }
   }
 
   private void checkOverwrite(
       GuardFailure kind, Fact fact, boolean isObserved, boolean isNewValue) {
+    if (resend != null && fact.aspect() != Aspect.FIELD) {
+      reliesOnReceipt = resend.keepsGuard(fact);
+      if (reliesOnReceipt) {
+        return;
+      }
+      checkNotOvertaken(kind, fact);
+    }
     if (isObserved || (isNewValue && !chain.isReplayed())) {
       return;
     }

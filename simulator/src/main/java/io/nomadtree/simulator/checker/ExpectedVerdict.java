@@ -107,12 +107,16 @@ final class ExpectedVerdict {
       }
     } else if (failedGuard.error() != null) {
       addError(failedGuard.error(), /* isCertain= */ true);
-    } else if (chain.hasLostView()) {
+    } else if (isBaseLost()) {
       failure = createGuardVerdict(new CauseSearch.NoCause());
     } else {
       causeSearch = new CauseSearch(tree, chain, evaluation);
       failure = createGuardVerdict(causeSearch.findCause());
     }
+  }
+
+  private boolean isBaseLost() {
+    return chain.hasLostView() || chain.getResendRules() != null;
   }
 
   private void addMissingGrant(Certainty isAllowed) {
@@ -127,6 +131,20 @@ final class ExpectedVerdict {
   }
 
   private void addResolve(TransactionId id) {
+    TransactionEntry target = history.findTransaction(id);
+    if (chain.isFromOtherEpoch()
+        && target != null
+        && target.isCommitted()
+        && target.getTimestamp() < entry.getTimestamp()
+        && authorization.checkResolve(target) == Certainty.CERTAINLY) {
+      Verdict.Builder refusal =
+          createFailedVerdict()
+              .setStatus(VerdictStatus.REFUSED)
+              .setGuardFailure(GuardFailure.ALREADY_RESOLVED);
+      refusal.getConflictBuilder().setTransaction(id).setCommitTimestamp(target.getTimestamp());
+      failure = new Option(refusal.build(), List.of());
+      return;
+    }
     TransactionEntry failed = history.findFailedBefore(id, entry);
     // The server does not lock the absence of a verdict.
     Certainty isFound =
@@ -202,7 +220,7 @@ final class ExpectedVerdict {
           verdict
               .setStatus(VerdictStatus.INVALID)
               .getErrorBuilder()
-              .setCode(chain.hasLostView() ? ErrorCode.BASE_LOST : ErrorCode.GUARD_FALSE_AT_BASE);
+              .setCode(isBaseLost() ? ErrorCode.BASE_LOST : ErrorCode.GUARD_FALSE_AT_BASE);
     }
     return new Option(Verdicts.normalize(verdict.build()), writes);
   }

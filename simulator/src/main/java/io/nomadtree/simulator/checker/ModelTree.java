@@ -30,7 +30,7 @@ final class ModelTree {
    */
   record UnpredictedWrite(TransactionEntry transaction, boolean affectsOwnTransaction) {}
 
-  private static final Value FALSE = ModelValues.createBoolean(false);
+  static final Value FALSE = ModelValues.createBoolean(false);
   private static final Value TRUE = ModelValues.createBoolean(true);
 
   private final Map<ByteString, ModelNode> nodes = new HashMap<>();

@@ -58,6 +58,7 @@ final class Replay {
       if (transaction.hasFirstAttempt()) {
         entry.setFirstAttempt(history.findTransaction(transaction.getFirstAttempt()));
       }
+      new ReceiptChecker(history.getEpochs(), findings).checkReceipt(entry, transaction);
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
       entry.setBases(chain.getBase(), chain.getEffectiveBase());

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.checker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ final class TransactionEntry {
   /** A device that sent the transaction, and the grants of its token. */
   record Sender(DeviceEntry device, Grants grants) {}
 
-  private record Upload(int epoch, boolean isListedAsFailed) {}
+  private record Upload(int epoch, boolean isListedAsFailed, Receipt receipt) {}
 
   private final TransactionId id;
   private final List<Sender> senders = new ArrayList<>(1);
@@ -59,6 +61,7 @@ final class TransactionEntry {
   private @Nullable TransactionEntry otherBasePredecessor;
   private List<Write> conflictWrites = List.of();
   private @Nullable TransactionEntry firstAttempt;
+  private @Nullable Receipt receipt;
 
   /** By operation index, the outcomes that differ from the operation's text. */
   private Map<Integer, Outcome> outcomes = Map.of();
@@ -101,8 +104,8 @@ final class TransactionEntry {
   }
 
   /** {@code epoch} is 0 if the request named none. */
-  void addUpload(int epoch, boolean isListedAsFailed) {
-    Upload upload = new Upload(epoch, isListedAsFailed);
+  void addUpload(int epoch, boolean isListedAsFailed, Receipt presented) {
+    Upload upload = new Upload(epoch, isListedAsFailed, presented);
     if (!uploads.contains(upload)) {
       uploads.add(upload);
     }
@@ -122,8 +125,28 @@ final class TransactionEntry {
 
   /** Returns whether a request in the epoch of its verdict had it, listed as failed or not. */
   boolean isSentAs(boolean isListedAsFailed) {
-    return uploads.contains(new Upload(verdict.getEpoch(), isListedAsFailed))
-        || uploads.contains(new Upload(0, isListedAsFailed));
+    return streamDecidingUploads().anyMatch(upload -> upload.isListedAsFailed == isListedAsFailed);
+  }
+
+  /**
+   * Returns the receipt of each request in the epoch of its verdict. It is empty for one without.
+   */
+  List<Receipt> listPresentedReceipts() {
+    return streamDecidingUploads().map(Upload::receipt).toList();
+  }
+
+  private Stream<Upload> streamDecidingUploads() {
+    return uploads.stream()
+        .filter(upload -> upload.epoch == verdict.getEpoch() || upload.epoch == 0);
+  }
+
+  /** Returns null unless it was decided as the resend of a lost commit. */
+  @Nullable Receipt getReceipt() {
+    return receipt;
+  }
+
+  void setReceipt(Receipt value) {
+    receipt = value;
   }
 
   /** Keeps the fields of {@code transaction}, the decoded content, that its successors need. */

@@ -65,9 +65,9 @@ record VerdictChecker(
           expected.addOperation(evaluation);
         }
         outcome = evaluation.getOutcome();
-      }
-      if (outcome != null) {
-        displays.checkCommittedOperation(chain, outcome);
+        if (outcome != null && !evaluation.reliesOnReceipt()) {
+          displays.checkCommittedOperation(chain, outcome);
+        }
       }
       chain.applyOperation(outcome);
     }

@@ -64,7 +64,8 @@ final class Verdicts {
    * leaves out the position in commit order, the error's message and the conflict's details.
    */
   static Verdict normalize(Verdict verdict) {
-    Verdict.Builder result = verdict.toBuilder().clearTransaction().clearTimestamp().clearEpoch();
+    Verdict.Builder result =
+        verdict.toBuilder().clearTransaction().clearTimestamp().clearEpoch().clearReceipt();
     if (verdict.getRedirectsCount() > 1) {
       result
           .clearRedirects()
