@@ -140,6 +140,9 @@ final class EffectWriter {
         .addFixed64(StoredWriter.TIMESTAMP_FIELD_NUMBER, writer.timestamp())
         .addField(
             StoredWriter.AUTHOR_FIELD_NUMBER, writer.author().getBytes(StandardCharsets.UTF_8));
+    if (writer.original() != null) {
+      transaction.addField(StoredWriter.ORIGINAL_FIELD_NUMBER, writer.original().toByteArray());
+    }
     openPartitionsByKey.clear();
     parts.clear();
     openCount = 0;

@@ -17,6 +17,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.Chain;
@@ -238,6 +239,18 @@ final class Evaluator {
     TransactionFact original = tree.getTransaction(id);
     boolean isVisible =
         upload.isAdministrator() || original.getAuthor().equals(upload.request().getSubject());
+    if (isVisible
+        && original.getVerdict().getStatus() == VerdictStatus.COMMITTED
+        && upload.epochs().getSharedThrough(chain.getCurrent().envelope.getEpoch())
+            != Epochs.UNLIMITED) {
+      // It had failed only in the epoch of the resolve.
+      throw Failure.createRefusal(
+          GuardFailure.ALREADY_RESOLVED,
+          CommittedOperation.newBuilder()
+              .setTransaction(id)
+              .setCommitTimestamp(original.getVerdict().getTimestamp())
+              .build());
+    }
     if (!isVisible
         || !original.hasVerdict()
         || original.getVerdict().getStatus() == VerdictStatus.COMMITTED) {

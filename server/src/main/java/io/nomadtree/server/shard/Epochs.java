@@ -68,6 +68,11 @@ public final class Epochs {
     return isRestored() ? state.getOriginsList().getLast().getFirstTimestamp() : 0;
   }
 
+  /** Returns the timestamp of the backup that the current epoch began with, or 0. */
+  public long getRestoredTimestamp() {
+    return isRestored() ? state.getOriginsList().getLast().getTimestamp() : 0;
+  }
+
   /** Throws {@code HISTORY_PRUNED} if a restore has lost the snapshot at {@code timestamp}. */
   public void checkNotLost(long timestamp) {
     for (EpochOrigin origin : state.getOriginsList()) {

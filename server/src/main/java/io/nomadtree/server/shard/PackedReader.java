@@ -8,6 +8,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.WireReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.tree.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -69,8 +70,19 @@ public final class PackedReader {
     previousWriter =
         readBoolean()
             ? previousWriter.withOperation(index, kind)
-            : new Writer(readLong(), readLong(), readLong(), index, kind, readText());
+            : new Writer(
+                readLong(), readLong(), readLong(), index, kind, readText(), readOriginalCommit());
     return previousWriter;
+  }
+
+  private @Nullable StoredOriginalCommit readOriginalCommit() {
+    return readBoolean()
+        ? StoredOriginalCommit.newBuilder()
+            .setEpoch(readInt())
+            .setTimestamp(readLong())
+            .setIsSigned(readBoolean())
+            .build()
+        : null;
   }
 
   public boolean readBoolean() {

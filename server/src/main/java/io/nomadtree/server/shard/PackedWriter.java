@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.tree.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -98,6 +99,13 @@ public final class PackedWriter {
       writeLong(writer.nonce());
       writeLong(writer.timestamp());
       writeText(writer.author());
+      StoredOriginalCommit original = writer.original();
+      writeBoolean(original != null);
+      if (original != null) {
+        writeInt(original.getEpoch());
+        writeLong(original.getTimestamp());
+        writeBoolean(original.getIsSigned());
+      }
       previousTimestamp = writer.timestamp();
     }
   }

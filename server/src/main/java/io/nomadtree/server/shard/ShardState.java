@@ -37,6 +37,7 @@ public final class ShardState {
 
   private final HomeCache homeCache;
   private final Revocations revocations;
+  private final CommutingRuns commutingRuns = new CommutingRuns();
   private final TokenEndings tokenEndings;
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
   private volatile TreeStore tree;
@@ -81,6 +82,10 @@ public final class ShardState {
 
   public HomeCache getHomeCache() {
     return homeCache;
+  }
+
+  public CommutingRuns getCommutingRuns() {
+    return commutingRuns;
   }
 
   public TreeStore getTree() {

@@ -5,12 +5,17 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.WireReader;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.storage.Messages;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operation that wrote a version. Versions are ordered by commit timestamp, then by operation
  * index.
+ *
+ * @param original the first commit of a resend, or else null
  */
 public record Writer(
     long homeKey,
@@ -18,7 +23,8 @@ public record Writer(
     long timestamp,
     int operationIndex,
     OperationKind kind,
-    String author) {
+    String author,
+    @Nullable StoredOriginalCommit original) {
 
   /** The writer of the root, which precedes every commit. */
   public static final Writer NONE = new Writer(0, 0, 0, 0, OperationKind.INSERT, "");
@@ -27,6 +33,16 @@ public record Writer(
   public static final Comparator<Writer> ORDER =
       Comparator.comparingLong(Writer::timestamp).thenComparingInt(Writer::operationIndex);
 
+  public Writer(
+      long homeKey,
+      long nonce,
+      long timestamp,
+      int operationIndex,
+      OperationKind kind,
+      String author) {
+    this(homeKey, nonce, timestamp, operationIndex, kind, author, null);
+  }
+
   public static Writer of(StoredWriter stored) {
     return new Writer(
         stored.getHomeKey(),
@@ -34,7 +50,8 @@ public record Writer(
         stored.getTimestamp(),
         stored.getOperationIndex(),
         stored.getKind(),
-        stored.getAuthor());
+        stored.getAuthor(),
+        stored.hasOriginal() ? stored.getOriginal() : null);
   }
 
   /** Reads a serialized {@link StoredWriter}. */
@@ -45,6 +62,7 @@ public record Writer(
     int index = 0;
     int kind = 0;
     String author = "";
+    StoredOriginalCommit original = null;
     while (stored.nextField()) {
       switch (stored.getNumber()) {
         case StoredWriter.HOME_KEY_FIELD_NUMBER -> homeKey = stored.getScalar();
@@ -53,15 +71,18 @@ public record Writer(
         case StoredWriter.OPERATION_INDEX_FIELD_NUMBER -> index = (int) stored.getScalar();
         case StoredWriter.KIND_FIELD_NUMBER -> kind = (int) stored.getScalar();
         case StoredWriter.AUTHOR_FIELD_NUMBER -> author = stored.getText();
+        case StoredWriter.ORIGINAL_FIELD_NUMBER ->
+            original = Messages.parse(StoredOriginalCommit.parser(), stored.getBytes());
         default -> {}
       }
     }
-    return new Writer(homeKey, nonce, timestamp, index, OperationKind.forNumber(kind), author);
+    return new Writer(
+        homeKey, nonce, timestamp, index, OperationKind.forNumber(kind), author, original);
   }
 
   /** Returns another operation of the same transaction. */
   public Writer withOperation(int index, OperationKind operationKind) {
-    return new Writer(homeKey, nonce, timestamp, index, operationKind, author);
+    return new Writer(homeKey, nonce, timestamp, index, operationKind, author, original);
   }
 
   public boolean isAfter(Writer other) {
@@ -74,14 +95,15 @@ public record Writer(
   }
 
   public StoredWriter toStored() {
-    return StoredWriter.newBuilder()
-        .setHomeKey(homeKey)
-        .setNonce(nonce)
-        .setTimestamp(timestamp)
-        .setOperationIndex(operationIndex)
-        .setKind(kind)
-        .setAuthor(author)
-        .build();
+    StoredWriter.Builder stored =
+        StoredWriter.newBuilder()
+            .setHomeKey(homeKey)
+            .setNonce(nonce)
+            .setTimestamp(timestamp)
+            .setOperationIndex(operationIndex)
+            .setKind(kind)
+            .setAuthor(author);
+    return (original == null ? stored : stored.setOriginal(original)).build();
   }
 
   /** Returns the form that a verdict names, for an operation on {@code node}. */

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  * only what changed after the base, so it comes first where a subtree can be large.
  */
 record DiscardGuard(
-    TreeFacts tree, FactHistory history, Chain chain, AuthorHistory author, AccessCheck access) {
+    TreeFacts tree,
+    FactHistory history,
+    Chain chain,
+    AuthorHistory author,
+    AccessCheck access,
+    Resend resend) {
   private static final GuardFailure GUARD = GuardFailure.UNSEEN_CHANGE;
   private static final ByteString HASH_OF_NOTHING = new DiscardedFacts(List.of()).computeHash();
 
@@ -41,6 +47,7 @@ record DiscardGuard(
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
       boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
       requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
+      recordHash(() -> readSubtree(root, 0), observed);
     } catch (FailedGuard | Failure failure) {
       if (!hasHash(root, observed.hash())) {
         throw failure;
@@ -60,14 +67,30 @@ record DiscardGuard(
     }
   }
 
+  /** A resend cannot repeat the proof from history, so its receipt says what was discarded. */
+  private void recordHash(Supplier<DiscardedFacts> discarded, Observed observed) {
+    try {
+      ByteString hash = resend.isRecording() ? computeHash(discarded.get()) : null;
+      if (hash != null && !hash.equals(observed.hash())) {
+        resend.recordDiscardedHash(hash);
+      }
+    } catch (Failure _) {
+      // The subtree is larger than any that a commit can compare.
+    }
+  }
+
   private boolean hasHash(DiscardedFacts discarded, ByteString hash) {
+    return hash.equals(computeHash(discarded));
+  }
+
+  private @Nullable ByteString computeHash(DiscardedFacts discarded) {
     long textBytes =
         discarded.losses().stream()
             .flatMap(loss -> loss.fields().values().stream())
             .mapToLong(TextDigests::getReplacedBytes)
             .sum();
     if (textBytes > MAX_HASHED_TEXT_BYTES) {
-      return false;
+      return null;
     }
     List<DiscardedFacts.Loss> losses = new ArrayList<>();
     MissingFact.forEach(
@@ -80,7 +103,7 @@ record DiscardGuard(
                     loss.parent(),
                     loss.name(),
                     BatchingTree.loadTexts(tree, loss.node(), loss.fields()))));
-    return new DiscardedFacts(losses).computeHash().equals(hash);
+    return new DiscardedFacts(losses).computeHash();
   }
 
   /** Returns at least the discarded facts that were written after {@code since}. */
@@ -106,6 +129,7 @@ record DiscardGuard(
     if (!hasHash(discarded, observed.hash())) {
       requireListedNamesakes(plan, discarded, observed);
       requireShown(plan.pairs().getFirst().source(), discarded, observed);
+      recordHash(() -> discarded, observed);
     }
     if (access.isLimitedToOwnWrites()) {
       author.requireOwnWrites(listFacts(discarded));

@@ -1,5 +1,6 @@
 package io.nomadtree.server.validation;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.MergePlan;
@@ -37,6 +38,7 @@ final class EndingGuards {
   private final PositionGuards positions;
   private final DiscardGuard discards;
   private final ReferenceGuard references;
+  private final ResendOrder order;
   private final List<Expansion> expansions = new ArrayList<>(0);
 
   /** No operation of the current transaction below this index sets a field of an ensured node. */
@@ -49,7 +51,9 @@ final class EndingGuards {
       NodeResolver resolver,
       PositionGuards positions,
       DiscardGuard discards,
-      ReferenceGuard references) {
+      ReferenceGuard references,
+      ResendOrder order) {
+    this.order = order;
     this.tree = tree;
     this.effects = effects;
     this.chain = chain;
@@ -71,13 +75,34 @@ final class EndingGuards {
   void delete(Delete delete, Writer writer) {
     NodeId node = NodeId.of(delete.getNode());
     effects.lockStructure(node);
-    if (resolver.findEnd(node, Grants.Right.WRITE, "") == null) {
-      var observed =
-          new DiscardGuard.Observed(delete.getObservedHash(), delete.getObservedNodesList());
-      endSubtree(node, null, observed, writer);
-    } else if (chain.isReplayed()) {
+    Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
+    if (hadNoEffect() || order.isDeletedLater(node)) {
+      return;
+    }
+    if (end == null) {
+      endSubtree(
+          node, null, getObserved(delete.getObservedHash(), delete.getObservedNodesList()), writer);
+    } else {
+      acceptRepetition(node);
+    }
+  }
+
+  /** Returns whether the operation of a resend had found its node ended at the first commit. */
+  private boolean hadNoEffect() {
+    return ByteString.EMPTY.equals(order.resend.findDiscardedHash());
+  }
+
+  /** A later merge has kept data elsewhere that a resend was to discard. */
+  private void acceptRepetition(NodeId node) {
+    if (chain.isReplayed() || order.isEndedLater(node)) {
       throw FailedGuard.ofEndedNode(node);
     }
+    order.resend.recordDiscardedHash(ByteString.EMPTY);
+  }
+
+  private DiscardGuard.Observed getObserved(ByteString hash, List<ByteString> nodes) {
+    return new DiscardGuard.Observed(
+        Objects.requireNonNullElse(order.resend.findDiscardedHash(), hash), nodes);
   }
 
   void merge(Merge merge, Writer writer) {
@@ -85,27 +110,32 @@ final class EndingGuards {
     NodeId into = NodeId.of(merge.getInto());
     effects.lockStructure(node);
     Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
+    if (hadNoEffect()) {
+      return;
+    }
     if (end != null) {
       boolean isRepetition =
           !end.isForwarding()
               && node.equals(end.endedRoot())
               && into.equals(end.mergedInto())
               && end.isCombined() == merge.getWithChildren();
-      if (!isRepetition || chain.isReplayed()) {
+      if (!isRepetition) {
         throw FailedGuard.ofEndedNode(node);
       }
+      acceptRepetition(node);
       expansions.add(new Expansion(writer, node, List.of()));
       return;
     }
 
     resolver.requireLive(into, Grants.Right.WRITE);
     positions.requireOutside(into, node);
-    var observed = new DiscardGuard.Observed(merge.getObservedHash(), merge.getObservedNodesList());
+    DiscardGuard.Observed observed =
+        getObserved(merge.getObservedHash(), merge.getObservedNodesList());
     if (merge.getWithChildren()) {
       mergeWithChildren(node, into, observed, writer);
       return;
     }
-    if (observed.hash().isEmpty() && hasSetEnsuredNode()) {
+    if (merge.getObservedHash().isEmpty() && hasSetEnsuredNode()) {
       throw Failure.createInvalid(
           ErrorCode.UNSUPPORTED_VERSION,
           "an earlier SDK made this merge, and the values that it copied can be out of date;"
@@ -135,6 +165,7 @@ final class EndingGuards {
     subtree.partitionTops().forEach(top -> partitions.add(top.placementKey()));
     references.check(subtree.references(), source -> isInside(source, root, partitions));
     discards.checkSubtree(root, observed);
+    order.requireNotReopened(root);
     for (NodeId top : subtree.partitionTops()) {
       effects.replaceHeader(top, tree.getHeader(top).toTombstone(writer, root, into));
     }

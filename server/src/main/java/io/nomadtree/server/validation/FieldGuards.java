@@ -25,20 +25,36 @@ record FieldGuards(
     Chain chain,
     AuthorHistory author,
     NodeResolver resolver,
-    AccessCheck access) {
+    AccessCheck access,
+    ResendOrder order) {
 
   void evaluate(DecodedOperation.FieldAccess field, Writer writer) {
+    if (order.resend.hasReceipt() && isSettled(field)) {
+      repeatFallback(field, writer);
+      return;
+    }
     Cell cell = resolveCell(field);
     effects.lockField(cell, field);
+    ResendOrder.Position position =
+        field.kind() == OperationKind.EXPECT
+            ? ResendOrder.Position.LAST
+            : order.locateFieldWrite(cell, field.kind());
+    if (position == ResendOrder.Position.SUPERSEDED) {
+      return;
+    }
     Value operand = resolver.resolveReference(field.operand());
-    Value current = field.testsOnlyEquality() ? tree.getValueOrDigest(cell) : tree.getValue(cell);
+    Value current = readValue(field, cell);
     if (field.isOverwrite()) {
       Fact fact = Fact.ofField(cell.node(), cell.name());
-      author.requireOverwritable(
-          fact,
-          hasObserved(field, current),
-          TextDigests.areEqual(current, operand),
-          GuardFailure.VALUE_CHANGED);
+      if (position == ResendOrder.Position.ORIGINAL) {
+        operand = order.applyLaterWrites(cell, operand);
+      } else {
+        author.requireOverwritable(
+            fact,
+            hasObserved(field, current),
+            TextDigests.areEqual(current, operand),
+            GuardFailure.VALUE_CHANGED);
+      }
       if (access.isLimitedToOwnWrites()) {
         author.requireOwnWrites(List.of(fact));
       }
@@ -83,13 +99,53 @@ record FieldGuards(
     return field.isOverwrite() || hasObserved(field, current) ? null : GuardFailure.PREDICATE_FALSE;
   }
 
+  /**
+   * Returns whether an operation of a resend holds without a guard, and leaves its field as it is.
+   */
+  private boolean isSettled(DecodedOperation.FieldAccess field) {
+    boolean isLive = resolver.findEnd(field.node(), getRight(field), "") == null;
+    if (order.isDeletedLater(field.node())) {
+      return field.kind() != OperationKind.EXPECT || order.isSigned();
+    }
+    if (order.resend.hasRunFallback()) {
+      return true;
+    }
+    if (field.kind() != OperationKind.EXPECT || !order.isSigned()) {
+      return false;
+    }
+    if (!isLive) {
+      return order.isEndedLater(field.node());
+    }
+    Cell cell = new Cell(field.node(), field.field());
+    effects.lockField(cell, field);
+    if (checkGuard(field, readValue(field, cell)) == null) {
+      return true;
+    }
+    // A lock that it shares with additions would hide those that are in progress.
+    effects.lockStructure(cell.node());
+    return order.keepsRead(cell);
+  }
+
+  private Value readValue(DecodedOperation.FieldAccess field, Cell cell) {
+    return field.testsOnlyEquality() ? tree.getValueOrDigest(cell) : tree.getValue(cell);
+  }
+
+  private void repeatFallback(DecodedOperation.FieldAccess field, Writer writer) {
+    if (order.resend.hasRunFallback()) {
+      runFallback(field.otherwise(), writer);
+    }
+  }
+
+  private static Grants.Right getRight(DecodedOperation.FieldAccess field) {
+    return switch (field.kind()) {
+      case ADD -> Grants.Right.ADD;
+      case EXPECT -> Grants.Right.READ;
+      default -> Grants.Right.WRITE;
+    };
+  }
+
   private Cell resolveCell(DecodedOperation.FieldAccess field) {
-    Grants.Right right =
-        switch (field.kind()) {
-          case ADD -> Grants.Right.ADD;
-          case EXPECT -> Grants.Right.READ;
-          default -> Grants.Right.WRITE;
-        };
+    Grants.Right right = getRight(field);
     if (field.kind() == OperationKind.ADD || !field.otherwise().isEmpty()) {
       return new Cell(resolver.forward(field.node(), right, ""), field.field());
     }

@@ -3,6 +3,8 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.server.shard.CommutingRuns;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.List;
  */
 public final class Guards {
   private final Chain chain;
+  private final Resend resend;
   private final NodeResolver resolver;
   private final FieldGuards fields;
   private final PositionGuards positions;
@@ -21,12 +24,23 @@ public final class Guards {
   private final CauseFinder causes;
 
   public Guards(TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access) {
+    this(
+        tree,
+        effects,
+        chain,
+        access,
+        new ResendOrder(tree, chain, new Resend(chain, Epochs.INITIAL, new CommutingRuns())));
+  }
+
+  public Guards(
+      TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access, ResendOrder order) {
+    resend = order.resend;
     this.chain = chain;
     FactHistory history = new FactHistory(tree);
     AuthorHistory author = new AuthorHistory(tree, history, chain);
-    resolver = new NodeResolver(tree, chain, access);
-    fields = new FieldGuards(tree, effects, chain, author, resolver, access);
-    positions = new PositionGuards(tree, effects, chain, author, resolver, access);
+    resolver = new NodeResolver(tree, chain, access, resend);
+    fields = new FieldGuards(tree, effects, chain, author, resolver, access, order);
+    positions = new PositionGuards(tree, effects, chain, author, resolver, access, order);
     endings =
         new EndingGuards(
             tree,
@@ -34,9 +48,10 @@ public final class Guards {
             chain,
             resolver,
             positions,
-            new DiscardGuard(tree, history, chain, author, access),
-            new ReferenceGuard(tree, history, chain, author));
-    children = new ChildrenGuard(tree, chain, author, resolver);
+            new DiscardGuard(tree, history, chain, author, access, resend),
+            new ReferenceGuard(tree, history, chain, author, resend),
+            order);
+    children = new ChildrenGuard(tree, chain, author, resolver, order);
     causes = new CauseFinder(tree, history, chain);
   }
 
@@ -82,6 +97,9 @@ public final class Guards {
    * @throws MissingFact if the search needs another round
    */
   public Failure findCause(FailedGuard failed) {
+    if (resend.hasReceipt()) {
+      return Failure.createBaseLost(failed.guard, failed.getMessage());
+    }
     List<NodeId> involvedNodes = new ArrayList<>(chain.getCurrentOperation().listNamedNodes());
     involvedNodes.addAll(resolver.getPassedNodes());
     try {

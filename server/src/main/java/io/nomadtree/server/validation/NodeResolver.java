@@ -22,11 +22,13 @@ final class NodeResolver {
   private final TreeFacts tree;
   private final Chain chain;
   private final AccessCheck access;
+  private final Resend resend;
 
   /** The ended nodes that forwarding has passed for the current operation. */
   private final List<NodeId> passedNodes = new ArrayList<>(0);
 
-  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access) {
+  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, Resend resend) {
+    this.resend = resend;
     this.tree = tree;
     this.chain = chain;
     this.access = access;
@@ -155,12 +157,15 @@ final class NodeResolver {
       }
       return value;
     }
-    Header end = value.getReference().getIsCopy() ? findEnd(target, Grants.Right.READ, "") : null;
+    boolean isCopy = value.getReference().getIsCopy();
+    Header end = isCopy || resend.hasReceipt() ? findEnd(target, Grants.Right.READ, "") : null;
     boolean staysDangling =
         end != null
             && !end.isForwarding()
-            && (end.writer().timestamp() <= chain.getBase()
-                || chain.findLink(end.writer()) != null);
+            && (resend.isLater(end.writer())
+                || (isCopy
+                    && (end.writer().timestamp() <= chain.getBase()
+                        || chain.findLink(end.writer()) != null)));
     return Values.ofLiveReference(staysDangling ? target : forward(target, Grants.Right.READ, ""));
   }
 }

@@ -29,7 +29,8 @@ record PositionGuards(
     Chain chain,
     AuthorHistory author,
     NodeResolver resolver,
-    AccessCheck access) {
+    AccessCheck access,
+    ResendOrder order) {
 
   void insert(DecodedOperation.Insertion insertion, Writer writer) {
     NodeId node = insertion.node();
@@ -67,6 +68,13 @@ record PositionGuards(
   void ensure(DecodedOperation.Ensuring ensure, Writer writer) {
     String name = ensure.name();
     NodeId requestedParent = ensure.parent();
+    if (order.resend.hasReceipt()) {
+      resolver.findEnd(requestedParent, Grants.Right.WRITE, name);
+      tree.getEnsuredHistory(requestedParent, ensure.node());
+      if (order.isDeletedLater(ensure.node())) {
+        return;
+      }
+    }
     NodeId parent = resolver.forward(requestedParent, Grants.Right.WRITE, name);
     boolean isForwarded = !parent.equals(requestedParent);
     NodeId node = isForwarded ? NodeId.ofEnsured(parent, name) : ensure.node();
@@ -115,13 +123,18 @@ record PositionGuards(
   void move(Move move, Writer writer) {
     NodeId node = NodeId.of(move.getNode());
     effects.lockStructure(node);
+    ResendOrder.Position position = locateWrite(Fact.ofParent(node), writer);
+    if (position == ResendOrder.Position.SUPERSEDED) {
+      return;
+    }
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     NodeId parent =
         resolver.forward(NodeId.of(move.getParent()), Grants.Right.WRITE, header.name());
     boolean isInPlace = header.parent().equals(parent);
     author.requireOverwritable(
         Fact.ofParent(node),
-        header.parent().toBytes().equals(move.getObservedParent()),
+        position == ResendOrder.Position.ORIGINAL
+            || header.parent().toBytes().equals(move.getObservedParent()),
         isInPlace,
         GuardFailure.POSITION_CHANGED);
     if (!isInPlace) {
@@ -138,12 +151,17 @@ record PositionGuards(
   void rename(Rename rename, Writer writer) {
     NodeId node = NodeId.of(rename.getNode());
     effects.lockStructure(node);
+    ResendOrder.Position position = locateWrite(Fact.ofName(node), writer);
+    if (position == ResendOrder.Position.SUPERSEDED) {
+      return;
+    }
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     boolean hasName = header.name().equals(rename.getName());
     authorizeNewName(node, header, rename.getName());
     author.requireOverwritable(
         Fact.ofName(node),
-        rename.hasObservedName() && rename.getObservedName().equals(header.name()),
+        position == ResendOrder.Position.ORIGINAL
+            || (rename.hasObservedName() && rename.getObservedName().equals(header.name())),
         hasName,
         GuardFailure.POSITION_CHANGED);
     if (!hasName) {
@@ -153,6 +171,19 @@ record PositionGuards(
       author.requireOwnWrites(List.of(Fact.ofName(node)));
     }
     effects.replaceHeader(node, header.withPosition(writer, header.parent(), rename.getName()));
+  }
+
+  private ResendOrder.Position locateWrite(Fact fact, Writer writer) {
+    if (!order.resend.hasReceipt()) {
+      return ResendOrder.Position.LAST;
+    }
+    boolean isLive = resolver.findEnd(fact.node(), Grants.Right.WRITE, "") == null;
+    if (isLive) {
+      return order.locatePositionWrite(fact, writer.kind());
+    }
+    return order.isEndedLater(fact.node())
+        ? ResendOrder.Position.SUPERSEDED
+        : ResendOrder.Position.LAST;
   }
 
   /**

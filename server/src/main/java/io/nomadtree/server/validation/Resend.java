@@ -1,0 +1,157 @@
+package io.nomadtree.server.validation;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Receipts;
+import io.nomadtree.protocol.Discard;
+import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.proto.StoredOriginalCommit;
+import io.nomadtree.server.shard.CommutingRuns;
+import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.tree.Writer;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receipt of the chain's current transaction: the one that a resend presents, or the one that a
+ * first commit is to get. For one thread at a time.
+ */
+public final class Resend {
+  /** How a version relates to the resend. */
+  enum Relation {
+    /** It is in the backup, or had committed before the resend, or is the resend's own. */
+    EARLIER,
+    /** A signed receipt shows that it had committed after the resend. */
+    LATER,
+    /** Its receipt has a higher timestamp, but is unsigned or of another epoch. */
+    POSSIBLY_LATER,
+    /** It is not from the history that the resend had committed in. */
+    UNRELATED;
+
+    boolean isOrdered() {
+      return this == EARLIER || this == LATER;
+    }
+
+    boolean canBeLater() {
+      return this == LATER || this == POSSIBLY_LATER;
+    }
+  }
+
+  private final Chain chain;
+  final Epochs epochs;
+  final CommutingRuns runs;
+  private final Map<Integer, ByteString> discardedHashes = new TreeMap<>();
+  private Set<Integer> fallbackIndexes = Set.of();
+  private @Nullable Receipt receipt;
+
+  public Resend(Chain chain, Epochs epochs, CommutingRuns runs) {
+    this.chain = chain;
+    this.epochs = epochs;
+    this.runs = runs;
+  }
+
+  /** {@code verified} is null unless the transaction is a resend, and has no invalid signature. */
+  public void beginTransaction(@Nullable Receipt verified) {
+    receipt = verified;
+    discardedHashes.clear();
+    fallbackIndexes =
+        verified == null ? Set.of() : new HashSet<>(verified.getFallbackIndexesList());
+    if (verified != null) {
+      verified
+          .getDiscardsList()
+          .forEach(discard -> discardedHashes.put(discard.getOperationIndex(), discard.getHash()));
+    }
+  }
+
+  /** Returns what the transaction's versions store of its receipt, or null. */
+  public @Nullable StoredOriginalCommit findOriginalCommit() {
+    return receipt == null
+        ? null
+        : StoredOriginalCommit.newBuilder()
+            .setEpoch(receipt.getEpoch())
+            .setTimestamp(receipt.getTimestamp())
+            .setIsSigned(isSigned())
+            .build();
+  }
+
+  /** Returns the receipt of a first commit, without a signature. */
+  public Receipt createReceipt(Verdict.Builder commit) {
+    Receipt.Builder created =
+        Receipt.newBuilder().setEpoch(commit.getEpoch()).setTimestamp(commit.getTimestamp());
+    commit
+        .getFallbackIndexesList()
+        .forEach(index -> created.addFallbackIndexes(index - getFirstIndex()));
+    discardedHashes.forEach(
+        (index, hash) ->
+            created.addDiscards(Discard.newBuilder().setOperationIndex(index).setHash(hash)));
+    return created.build();
+  }
+
+  boolean hasReceipt() {
+    return receipt != null;
+  }
+
+  public boolean isSigned() {
+    return receipt != null && Receipts.isSigned(receipt);
+  }
+
+  /** Returns the last timestamp that the resend's original history shares with the current one. */
+  long getBackupTimestamp() {
+    return epochs.getSharedThrough(Objects.requireNonNull(receipt).getEpoch());
+  }
+
+  Relation getRelation(Writer writer) {
+    if (receipt == null) {
+      return Relation.UNRELATED;
+    }
+    if (writer.timestamp() <= getBackupTimestamp()) {
+      return Relation.EARLIER;
+    }
+    StoredOriginalCommit original = writer.original();
+    if (original == null) {
+      return Relation.UNRELATED;
+    }
+    boolean isSameEpoch = original.getEpoch() == receipt.getEpoch();
+    if (original.getTimestamp() > receipt.getTimestamp()) {
+      return isSameEpoch && original.getIsSigned() ? Relation.LATER : Relation.POSSIBLY_LATER;
+    }
+    return isSameEpoch ? Relation.EARLIER : Relation.UNRELATED;
+  }
+
+  boolean isLater(Writer writer) {
+    return getRelation(writer) == Relation.LATER;
+  }
+
+  /** Returns whether the current operation ran its {@code otherwise} at the first commit. */
+  boolean hasRunFallback() {
+    return !fallbackIndexes.isEmpty() && fallbackIndexes.contains(getReceiptIndex());
+  }
+
+  /** Returns the {@link Discard#getHash} of the current operation, or null. */
+  @Nullable ByteString findDiscardedHash() {
+    return receipt == null ? null : discardedHashes.get(getReceiptIndex());
+  }
+
+  /** Returns whether a commit gets a new receipt, which needs {@link #recordDiscardedHash}. */
+  boolean isRecording() {
+    return receipt == null && !epochs.getState().getReceiptSecret().isEmpty();
+  }
+
+  void recordDiscardedHash(ByteString hash) {
+    if (isRecording()) {
+      discardedHashes.put(getReceiptIndex(), hash);
+    }
+  }
+
+  private int getReceiptIndex() {
+    return chain.getOperationIndex() - getFirstIndex();
+  }
+
+  private int getFirstIndex() {
+    return Receipts.getFirstIndex(chain.getCurrent().envelope);
+  }
+}

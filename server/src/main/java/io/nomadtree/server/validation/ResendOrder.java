@@ -1,0 +1,249 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.shard.CommutingRuns;
+import io.nomadtree.server.shard.TextDigests;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.FieldVersion;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Gives an operation of a resend its original position among the writes since the backup, by the
+ * rules under "After a restore" in docs/validation.md. For other transactions it reads nothing.
+ */
+public final class ResendOrder {
+  /** What the writes since the backup mean for an operation. */
+  enum Position {
+    /** A later resend has replaced its effect. */
+    SUPERSEDED,
+    /** All are from its own history, in which its guard on the overwritten value has held. */
+    ORIGINAL,
+    /** Its guard decides, as for any transaction. */
+    LAST
+  }
+
+  /** A shorter history is read again. */
+  private static final int MIN_SUMMARIZED_VERSION_COUNT = 8;
+
+  private static final Comparator<Writer> ORIGINAL_ORDER =
+      Comparator.<Writer>comparingLong(
+              writer -> Objects.requireNonNull(writer.original()).getTimestamp())
+          .thenComparingInt(Writer::operationIndex);
+
+  private final TreeFacts tree;
+  private final FactHistory history;
+  private final Chain chain;
+  final Resend resend;
+
+  public ResendOrder(TreeFacts tree, Chain chain, Resend resend) {
+    this.tree = tree;
+    this.chain = chain;
+    this.resend = resend;
+    history = new FactHistory(tree);
+  }
+
+  public boolean isSigned() {
+    return resend.isSigned();
+  }
+
+  /** Returns whether a later resend has deleted {@code node}, with whatever was written to it. */
+  boolean isDeletedLater(NodeId node) {
+    return resend.hasReceipt() && hasLater(listEndings(node), kind -> kind == OperationKind.DELETE);
+  }
+
+  boolean isEndedLater(NodeId node) {
+    return resend.hasReceipt() && hasLater(listEndings(node), _ -> true);
+  }
+
+  /** Returns whether a read of {@code cell} keeps the result that it had at the first commit. */
+  public boolean keepsRead(Cell cell) {
+    if (!resend.isSigned()) {
+      return false;
+    }
+    List<Writer> writers = listEndings(cell.node());
+    listVersions(cell, resend.getBackupTimestamp())
+        .forEach(version -> writers.add(version.writer()));
+    return areOrdered(writers);
+  }
+
+  /** As {@link #keepsRead}, for the children of the live {@code parent}. */
+  boolean keepsChildrenRead(NodeId parent) {
+    if (!resend.isSigned()) {
+      return false;
+    }
+    TreeFacts.Children children = tree.getChildren(parent, resend.getBackupTimestamp());
+    tree.requireHistories(children.changed());
+    return children.changed().stream()
+        .allMatch(child -> areOrdered(listWriters(Fact.ofEdge(parent, child), _ -> true)));
+  }
+
+  /**
+   * Throws if the write does not commute with one that can be later, and cannot be put before it.
+   */
+  Position locateFieldWrite(Cell cell, OperationKind kind) {
+    if (!resend.hasReceipt()) {
+      return Position.LAST;
+    }
+    List<Writer> writers = listOtherWriters(cell, kind);
+    if (hasLater(writers, later -> later == OperationKind.SET || later == OperationKind.REPOINT)) {
+      return Position.SUPERSEDED;
+    }
+    if (resend.isSigned()
+        && !FieldRules.isRelative(kind)
+        && areOrdered(writers)
+        && areOrdered(listEndings(cell.node()))
+        && !hasLater(writers, later -> !FieldRules.isRelative(later))) {
+      return Position.ORIGINAL;
+    }
+    requireNoLater(writers, GuardFailure.VALUE_CHANGED, cell.node());
+    return Position.LAST;
+  }
+
+  /**
+   * As {@link #locateFieldWrite}, for the parent that a move writes or the name that a rename does.
+   */
+  Position locatePositionWrite(Fact fact, OperationKind kind) {
+    if (!resend.hasReceipt()) {
+      return Position.LAST;
+    }
+    List<Writer> writers = listWriters(fact, _ -> true);
+    if (hasLater(writers, later -> later == kind)) {
+      return Position.SUPERSEDED;
+    }
+    if (resend.isSigned() && areOrdered(writers)) {
+      return Position.ORIGINAL;
+    }
+    requireNoLater(writers, GuardFailure.POSITION_CHANGED, fact.node());
+    return Position.LAST;
+  }
+
+  /** Returns {@code value} with the later resends' additions, maxima and minima applied. */
+  Value applyLaterWrites(Cell cell, Value value) {
+    List<FieldVersion> later = listVersions(cell, resend.getBackupTimestamp());
+    later.removeIf(version -> !resend.isLater(version.writer()));
+    later.sort(Comparator.comparing(FieldVersion::writer, ORIGINAL_ORDER));
+    Value result = value;
+    for (FieldVersion version : later) {
+      if (TextDigests.isDigest(version.value()) || TextDigests.isDigest(version.operand())) {
+        requireNoLater(List.of(version.writer()), GuardFailure.VALUE_CHANGED, cell.node());
+      }
+      result = version.rebase(result).value();
+    }
+    return result;
+  }
+
+  /** Throws if a resend that can be later has created or written the live ensured {@code node}. */
+  void requireNotReopened(NodeId node) {
+    if (!resend.hasReceipt() || !node.isEnsured()) {
+      return;
+    }
+    List<Writer> writers = new ArrayList<>();
+    MissingFact.forEach(
+        tree.getSubtree(node, resend.getBackupTimestamp()).fieldsByNode().entrySet(),
+        entry -> {
+          writers.add(tree.getHeader(entry.getKey()).creator());
+          MissingFact.forEach(
+              entry.getValue(),
+              field ->
+                  writers.addAll(
+                      listOtherWriters(new Cell(entry.getKey(), field), OperationKind.SET)));
+        });
+    requireNoLater(writers, GuardFailure.UNSEEN_CHANGE, node);
+  }
+
+  private void requireNoLater(List<Writer> writers, GuardFailure guard, NodeId node) {
+    if (writers.stream().anyMatch(writer -> resend.getRelation(writer).canBeLater())) {
+      throw new FailedGuard(
+          guard,
+          "work that had committed later has already been resent to node " + node,
+          List.of());
+    }
+  }
+
+  private boolean hasLater(List<Writer> writers, Predicate<OperationKind> condition) {
+    return writers.stream()
+        .anyMatch(writer -> resend.isLater(writer) && condition.test(writer.kind()));
+  }
+
+  private boolean areOrdered(List<Writer> writers) {
+    return writers.stream().allMatch(writer -> resend.getRelation(writer).isOrdered());
+  }
+
+  private List<Writer> listEndings(NodeId node) {
+    return listWriters(Fact.ofExistence(node), version -> Values.isAbsent(version.after()));
+  }
+
+  private List<Writer> listWriters(Fact fact, Predicate<FactHistory.Version> condition) {
+    List<Writer> writers = new ArrayList<>();
+    history.findVersion(
+        fact,
+        resend.getBackupTimestamp(),
+        version -> {
+          if (condition.test(version)) {
+            writers.add(version.writer());
+          }
+          return false;
+        });
+    return writers;
+  }
+
+  /** Returns the writers of {@code cell} since the backup that do not commute with {@code kind}. */
+  private List<Writer> listOtherWriters(Cell cell, OperationKind kind) {
+    long since = resend.getBackupTimestamp();
+    if (!FieldRules.isRelative(kind)) {
+      return listVersions(cell, since).stream().map(FieldVersion::writer).toList();
+    }
+    CommutingRuns.Key key = new CommutingRuns.Key(resend.epochs.getCurrent(), since, cell, kind);
+    CommutingRuns.Summary known =
+        Objects.requireNonNullElse(
+            resend.runs.findSummary(key), new CommutingRuns.Summary(since, List.of()));
+    List<Writer> writers = new ArrayList<>(known.otherWriters());
+    List<FieldVersion> versions = listVersions(cell, known.through());
+    versions.stream()
+        .map(FieldVersion::writer)
+        .filter(writer -> writer.kind() != kind)
+        .forEach(writers::add);
+
+    // Writes of another kind have a conflicting lock, so none can still commit below a stored
+    // version.
+    long chunkTimestamp = chain.getLink(0).timestamp;
+    versions.removeIf(version -> version.writer().timestamp() >= chunkTimestamp);
+    if (versions.size() >= MIN_SUMMARIZED_VERSION_COUNT) {
+      resend.runs.putSummary(
+          key,
+          new CommutingRuns.Summary(
+              versions.getFirst().writer().timestamp(),
+              writers.stream().filter(writer -> writer.timestamp() < chunkTimestamp).toList()));
+    }
+    return writers;
+  }
+
+  /** Returns the versions above {@code since}, newest first. */
+  private List<FieldVersion> listVersions(Cell cell, long since) {
+    long restoredTimestamp = resend.epochs.getRestoredTimestamp();
+    List<FieldVersion> versions = new ArrayList<>();
+    FieldVersion version = tree.findVersion(cell, 0);
+    while (version != null && version.writer().timestamp() > since) {
+      versions.add(version);
+      long timestamp = version.writer().timestamp();
+      if (timestamp <= tree.getHorizon() && version.writer().kind() != OperationKind.INSERT) {
+        if (timestamp > restoredTimestamp) {
+          throw Failure.createHistoryPruned();
+        }
+        break;
+      }
+      version = tree.findVersion(cell, versions.size());
+    }
+    return versions;
+  }
+}
