@@ -2,6 +2,7 @@ package io.nomadtree.server.download;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -19,14 +20,17 @@ final class EquivalentWatermarks {
   /**
    * Returns a watermark at which the partition is as at {@code watermark}, which is final there.
    *
-   * @param horizon the changes at or below it can be missing
+   * @param horizon the changes at or below it can be missing. It can advance during a read
    * @param findNextChange returns the partition's first change above a timestamp
    */
-  long find(long placementKey, long watermark, long horizon, LongUnaryOperator findNextChange) {
+  long find(
+      long placementKey, long watermark, LongSupplier horizon, LongUnaryOperator findNextChange) {
     Interval interval = new Interval(placementKey, findNextChange.applyAsLong(watermark));
     // Never a higher one: the caller's reader can lack the commits above its own watermark.
     long lowest = lowestWatermarks.asMap().merge(interval, watermark, Math::min);
     // A change can have arrived in the interval since that watermark was recorded.
-    return lowest >= horizon && findNextChange.applyAsLong(lowest) > watermark ? lowest : watermark;
+    return findNextChange.applyAsLong(lowest) > watermark && lowest >= horizon.getAsLong()
+        ? lowest
+        : watermark;
   }
 }

@@ -134,7 +134,7 @@ final class StepRunner {
     return cache.watermarks.find(
         placementKey,
         request.getTo(),
-        state.getCounters().getHorizon(),
+        () -> state.getCounters().getHorizon(),
         timestamp -> reader.getChangeLog().findFirstChange(placementKey, timestamp));
   }
 
@@ -200,15 +200,15 @@ final class StepRunner {
 
   /** Returns whether all changes since {@code page} are of fields of nodes that it lacks. */
   private boolean isUnchanged(WalkPage page, StepCache.Key key) {
-    if (page.watermark < state.getCounters().getHorizon()) {
-      return false;
-    }
     Set<NodeId> changedNodes =
         reader
             .getChangeLog()
             .findNodesWithFieldChanges(
                 key.task().node().placementKey(), page.watermark, key.to(), pageBytes);
-    return changedNodes != null && changedNodes.stream().noneMatch(page::mayContain);
+    // After the read, because pruning can remove records while it runs.
+    return page.watermark >= state.getCounters().getHorizon()
+        && changedNodes != null
+        && changedNodes.stream().noneMatch(page::mayContain);
   }
 
   /** Devices with different watermarks get the same large page, and each a small patch. */

@@ -32,7 +32,8 @@ final class NetChangeCache {
   @Nullable NetChanges load(
       int treeId, TreeReader reader, long placementKey, long from, long to, boolean needsIndex) {
     Key key = new Key(treeId, placementKey);
-    NetChanges summary = summaries.get(key, _ -> new NetChanges(placementKey, from, needsIndex));
+    NetChanges summary =
+        summaries.get(key, _ -> new NetChanges(placementKey, Math.min(from, to), needsIndex));
     if (needsIndex && !summary.isIndexed()) {
       summaries.asMap().remove(key, summary);
       return load(treeId, reader, placementKey, from, to, true);

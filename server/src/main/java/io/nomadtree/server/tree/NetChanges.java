@@ -111,8 +111,13 @@ public final class NetChanges {
    * maxBytes}, and returns whether it did.
    */
   synchronized boolean cover(TreeReader reader, long from, long to, long maxBytes) {
-    if (from < coveredFrom && add(reader, from, coveredFrom, maxBytes)) {
-      coveredFrom = from;
+    if (from < coveredFrom) {
+      // Another download can have started the range above the last commit that reader has.
+      try (TreeReader current = reader.openNewReader()) {
+        if (add(current, from, coveredFrom, maxBytes)) {
+          coveredFrom = from;
+        }
+      }
     }
     if (to > coveredTo && add(reader, coveredTo, to, maxBytes)) {
       coveredTo = to;

@@ -70,6 +70,10 @@ final class PartitionReader implements AutoCloseable {
     batchNumber = batches.getWrittenNumber();
   }
 
+  PartitionReader openNewReader() {
+    return new PartitionReader(store, batches, indexedPartitions, hotState);
+  }
+
   long getBatchNumber() {
     return batchNumber;
   }

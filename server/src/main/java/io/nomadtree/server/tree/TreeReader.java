@@ -36,6 +36,11 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return partitions.getBatchNumber();
   }
 
+  /** Opens a reader of the same tree that has every batch written by now. */
+  TreeReader openNewReader() {
+    return new TreeReader(partitions.openNewReader());
+  }
+
   public boolean hasNetChanges(long placementKey) {
     return partitions.getHotState().hasNetChanges(placementKey);
   }

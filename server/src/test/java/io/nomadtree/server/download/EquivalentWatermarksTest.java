@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class EquivalentWatermarksTest {
@@ -33,7 +34,25 @@ class EquivalentWatermarksTest {
     assertThat(find(17, 16)).isEqualTo(17);
   }
 
+  @Test
+  void keepsWatermarkIfChangeInBetweenIsPrunedDuringTheRead() {
+    find(12, 0);
+    AtomicLong horizon = new AtomicLong();
+
+    long result =
+        watermarks.find(
+            1,
+            17,
+            horizon::get,
+            timestamp -> {
+              horizon.set(16);
+              return changes.higher(timestamp);
+            });
+
+    assertThat(result).isEqualTo(17);
+  }
+
   private long find(long watermark, long horizon) {
-    return watermarks.find(1, watermark, horizon, changes::higher);
+    return watermarks.find(1, watermark, () -> horizon, changes::higher);
   }
 }
