@@ -52,6 +52,9 @@ public final class ShardRouter {
 
   private static final int MAX_REROUTE_COUNT = 50;
 
+  /** How many sequence numbers one call accepts from a {@link CallSequencer}. */
+  private static final int MAX_SEQUENCE_COUNT = 1000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Route {
@@ -82,6 +85,7 @@ public final class ShardRouter {
     }
   }
 
+  private final int nodeId;
   private final Environment environment;
   private final Scheduler scheduler;
   private final RpcEndpoint endpoint;
@@ -93,6 +97,7 @@ public final class ShardRouter {
   private boolean isSweepScheduled;
 
   public ShardRouter(int nodeId, ShardMap shardMap, Environment environment, Transport transport) {
+    this.nodeId = nodeId;
     this.shardMap = shardMap;
     this.environment = environment;
     scheduler = environment.createScheduler("router");
@@ -164,7 +169,7 @@ public final class ShardRouter {
   }
 
   public void addReplica(int shardId, LocalReplica replica) {
-    endpoint.addReplica(shardId, replica);
+    endpoint.addReplica(shardId, new CallSequencer(nodeId, shardId, replica));
   }
 
   public void removeReplica(int shardId) {
@@ -221,7 +226,26 @@ public final class ShardRouter {
     if (!routes.containsKey(shardId)) {
       return CompletableFuture.failedFuture(new StaleShardMapException(shardId));
     }
-    return startCall(RpcMessage.newBuilder().setShardId(shardId).setRequest(request));
+    return sendRequest(shardId, request.build(), MAX_SEQUENCE_COUNT);
+  }
+
+  private CompletableFuture<ShardResponse> sendRequest(
+      int shardId, ShardRequest request, int remainingCount) {
+    return startCall(RpcMessage.newBuilder().setShardId(shardId).setRequest(request))
+        .thenCompose(
+            response -> {
+              if (!response.hasSequence()) {
+                return CompletableFuture.completedFuture(response);
+              }
+              if (remainingCount == 0) {
+                throw Futures.createUnavailable(
+                    "concurrent requests to shard " + shardId + " keep preceding this one");
+              }
+              return sendRequest(
+                  shardId,
+                  request.toBuilder().setSequence(response.getSequence()).build(),
+                  remainingCount - 1);
+            });
   }
 
   private CompletableFuture<ShardResponse> startCall(RpcMessage.Builder message) {
