@@ -176,18 +176,19 @@ public final class BackupService {
 
   private CompletableFuture<?> seal(long timestamp) {
     checkRestored();
-    holdHistory(timestamp);
-    return gate.admitAll(timestamp);
+    return CompletableFuture.allOf(holdHistory(timestamp), gate.admitAll(timestamp));
   }
 
   private CompletableFuture<BackupResponse.Builder> readPage(
       ReadBackupPage request, KeyRange range) {
     checkRestored();
-    if (request.hasTimestamp()) {
-      holdHistory(request.getTimestamp());
-    }
-    return CompletableFuture.supplyAsync(
-            () -> {
+    CompletableFuture<Void> leased =
+        request.hasTimestamp()
+            ? holdHistory(request.getTimestamp())
+            : CompletableFuture.completedFuture(null);
+    return leased
+        .thenApplyAsync(
+            _ -> {
               BackupResponse.Builder response =
                   PageReader.readPage(state.getStore(), range, request);
               if (request.hasTimestamp()) {
@@ -238,9 +239,9 @@ public final class BackupService {
     return lastRecord;
   }
 
-  private void holdHistory(long timestamp) {
+  private CompletableFuture<Void> holdHistory(long timestamp) {
     state.checkRetained(timestamp);
-    gate.renewLease(timestamp);
+    return gate.renewLease(timestamp);
   }
 
   private void checkRestored() {

@@ -50,10 +50,13 @@ public final class ScanService {
   }
 
   public CompletableFuture<ScanResponse> scan(ScanRequest request) {
-    if (request.getMaxNodeCount() > 0
-        && request.getTo() >= leadership.getState().getCounters().getHorizon()) {
-      gate.renewLease(request.getTo());
-    }
+    return request.getMaxNodeCount() > 0
+        ? gate.renewLease(request.getTo())
+            .thenCombine(startScan(request), (_, response) -> response)
+        : startScan(request);
+  }
+
+  private CompletableFuture<ScanResponse> startScan(ScanRequest request) {
     Scan scan =
         new Scan(request, leadership.getState(), cache, limiter, leadership.getRange()::contains);
     // The scan has read the shard's clock, which is current if the leadership is confirmed later.

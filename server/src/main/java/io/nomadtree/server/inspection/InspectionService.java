@@ -14,6 +14,7 @@ import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.NodeChanges;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoreQuery;
@@ -93,13 +94,18 @@ public final class InspectionService {
         HistoryQuery query = request.getHistory();
         yield readVersions(
                 query.getTo(), List.of(query.getNode()), reader -> reader.readHistory(query))
+            .thenComposeAsync(this::leaseNextPage, leadership.getExecutor())
             .thenApply(response::setNodeChanges);
       }
       case COMPARISON -> {
         ComparisonQuery query = request.getComparison();
+        CompletableFuture<Void> leased =
+            query.getFrom() == 0
+                ? CompletableFuture.completedFuture(null)
+                : gate.renewLease(query.getFrom());
         yield readVersions(
                 query.getTo(), query.getNodesList(), reader -> reader.compareNodes(query))
-            .thenApply(response::setNodeChanges);
+            .thenCombine(leased, (changes, _) -> response.setNodeChanges(changes));
       }
       case CHILDREN -> {
         ChildQuery query = request.getChildren();
@@ -167,6 +173,13 @@ public final class InspectionService {
               new NomadtreeException(
                   ErrorCode.UNSUPPORTED_VERSION, "this node does not know the inspection request"));
     };
+  }
+
+  private CompletableFuture<NodeChanges> leaseNextPage(NodeChanges history) {
+    return history.getHasMore()
+        ? gate.renewLease(history.getChangesList().getLast().getWriter().getTimestamp() - 1)
+            .thenApply(_ -> history)
+        : CompletableFuture.completedFuture(history);
   }
 
   /** Returns the newest rules of the shard afterwards. */

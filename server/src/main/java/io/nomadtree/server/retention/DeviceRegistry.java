@@ -59,16 +59,26 @@ public final class DeviceRegistry {
                   DeviceRecord.parser(),
                   leadership.getState().getStore(),
                   ShardKeys.getDevicePrefix(),
-                  device -> {
-                    if (!DeviceLister.isRetired(device)
-                        && device.getUpdatedAt() >= request.getExpiry()) {
-                      lowest.accumulateAndGet(device.getPin(), Math::min);
-                    }
-                  });
+                  device -> lowest.accumulateAndGet(getOldestLiveBase(device, request), Math::min));
               oldestPin = lowest.get() == NodeHistory.LATEST ? 0 : lowest.get();
               return Math.min(lowest.get(), lowestInUse);
             },
             leadership.getEnvironment().getBulkPool());
+  }
+
+  /**
+   * A store reports a watermark only in its next sync, so it can have a later base than its pin.
+   */
+  private static long getOldestLiveBase(DeviceRecord device, PinsRequest request) {
+    if (DeviceLister.isRetired(device)) {
+      return NodeHistory.LATEST;
+    }
+    if (device.getUpdatedAt() >= request.getExpiry()) {
+      return device.getPin();
+    }
+    return device.getSyncedAt() >= request.getExpiry()
+        ? Math.max(device.getPin(), device.getSyncedAt() - request.getMaxWatermarkAge())
+        : NodeHistory.LATEST;
   }
 
   /** Returns the lowest pin that {@link #getLowestPin} last found, or 0. Thread-safe. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.retention;
 
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupUpdate;
@@ -42,6 +43,7 @@ public final class HorizonPlanner {
   private final ShardRouter router;
   private final long periodMillis;
   private final long pinLifetimeMillis;
+  private final long maxWatermarkAge;
   private final long resendPeriodMillis;
   private final NavigableMap<Long, Long> timestampsByElapsedMillis = new TreeMap<>();
   private final long originMillis;
@@ -51,6 +53,9 @@ public final class HorizonPlanner {
     this.router = router;
     periodMillis = policy.period().toMillis();
     pinLifetimeMillis = policy.pinLifetime().toMillis();
+    // The policy's bound holds at the start of a sync, which can then wait a minute for its shard.
+    maxWatermarkAge =
+        Timestamps.fromDurationMillis(policy.getMaxWatermarkAge().plusMinutes(1).toMillis());
     resendPeriodMillis = policy.resendPeriod().toMillis();
     RetentionSamples stored =
         Messages.load(
@@ -77,6 +82,7 @@ public final class HorizonPlanner {
     PinsRequest.Builder request =
         PinsRequest.newBuilder()
             .setFloor(timestamp)
+            .setMaxWatermarkAge(maxWatermarkAge)
             .setExpiry(getTimestampAtAge(pinLifetimeMillis));
     Futures.onComplete(
         router.callAll(ShardRequest.newBuilder().setPins(request)),

@@ -10,11 +10,8 @@ import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /**
  * Decides when a snapshot at a timestamp is final on this shard. That takes a durable promise that
@@ -33,9 +30,6 @@ public final class ReadGate {
   private static final long MIN_CEILING_LEAD = Timestamps.fromDurationMillis(4);
 
   private static final long WAIT_TIMEOUT_MILLIS = 3000;
-
-  /** A paged read holds its history for this long after each page. */
-  private static final long READ_LEASE_MILLIS = 60_000;
 
   private record Blocker(long token, PartitionSet partitions) {}
 
@@ -70,16 +64,15 @@ public final class ReadGate {
 
   private final Leadership leadership;
   private final LockTable lockTable;
+  private final ReadLeases leases;
   private long readCount;
   private long requestedCeiling;
   private CompletableFuture<Void> ceilingLogged = CompletableFuture.completedFuture(null);
 
-  /** The lowest timestamp read in each of the last two lease periods. */
-  private final NavigableMap<Long, Long> lowestReadByPeriod = new TreeMap<>();
-
   public ReadGate(Leadership leadership, Participant participant) {
     this.leadership = leadership;
     lockTable = participant.getLockTable();
+    leases = new ReadLeases(leadership);
   }
 
   /**
@@ -155,27 +148,21 @@ public final class ReadGate {
             - Math.max(timestamp, time.getCurrentTimestamp()));
   }
 
-  /** Keeps the history above {@code timestamp} for the next page of a read. */
-  public void renewLease(long timestamp) {
-    lowestReadByPeriod.merge(expireLeases(), timestamp, Math::min);
+  /**
+   * Keeps the history above {@code timestamp} for the next page of a read, unless it is pruned.
+   * Return the page only after the result has completed.
+   */
+  public CompletableFuture<Void> renewLease(long timestamp) {
+    return timestamp < leadership.getState().getCounters().getHorizon()
+        ? CompletableFuture.completedFuture(null)
+        : leases.renewLease(timestamp);
   }
 
   /** Returns the lowest timestamp that a running read or an undecided attempt needs, or LATEST. */
   public long getLowestTimestampInUse() {
-    expireLeases();
-    return LongStream.concat(
-            lowestReadByPeriod.values().stream().mapToLong(Long::longValue),
-            lockTable.getHolders().stream().mapToLong(holder -> holder.token - 1))
-        .min()
-        .orElse(NodeHistory.LATEST);
-  }
-
-  /** Returns the current lease period. */
-  private long expireLeases() {
-    long period =
-        Math.floorDiv(leadership.getEnvironment().getMonotonicMillis(), READ_LEASE_MILLIS);
-    lowestReadByPeriod.headMap(period - 1).clear();
-    return period;
+    return lockTable.getHolders().stream()
+        .mapToLong(holder -> holder.token - 1)
+        .reduce(leases.updateLowestLease(), Math::min);
   }
 
   private List<Blocker> getBlockers(long timestamp) {

@@ -32,6 +32,7 @@ import java.util.List;
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
+ * 60                            Int64Value: the lowest read lease
  * </pre>
  */
 public final class ShardKeys {
@@ -173,6 +174,10 @@ public final class ShardKeys {
 
   public static byte[] getRetentionKey() {
     return new byte[] {12};
+  }
+
+  static byte[] getReadLeaseKey() {
+    return new byte[] {60};
   }
 
   public static byte[] getPrunedChunkKey() {

@@ -113,9 +113,9 @@ public final class NodeCore implements NodeService {
         .filter(
             member ->
                 switch (member.getState()) {
-                  case ACTIVE, DRAINING -> true;
+                  case ACTIVE, DRAINING, DEAD -> true;
                   case JOINING -> member.getId() <= founderCount;
-                  case DEAD, REMOVED, STATE_UNSPECIFIED, UNRECOGNIZED -> false;
+                  case REMOVED, STATE_UNSPECIFIED, UNRECOGNIZED -> false;
                 })
         .map(ClusterNode::getId)
         .toList();

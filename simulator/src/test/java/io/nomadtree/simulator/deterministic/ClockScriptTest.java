@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.ClusterNode;
+import io.nomadtree.protocol.ClusterSettings;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
@@ -60,6 +63,32 @@ class ClockScriptTest extends ScriptedTestBase {
     assertReadFails(nodeId, getTrueMillis() + DAY_MILLIS / 2, ErrorCode.FUTURE_TIMESTAMP);
     assertAllDated(commits);
     assertThat(getTime(nodeId).getTimeline().getVersion()).isZero();
+  }
+
+  @Test
+  void ignoresAWrongMinorityWhileOtherNodesAreDead() {
+    for (int nodeId = 4; nodeId <= 5; nodeId++) {
+      cluster.change(SimulatedCluster.createAddition(nodeId));
+      cluster.addMachine();
+    }
+    simulation.runFor(5000);
+    cluster.change(
+        ClusterChange.newBuilder()
+            .setConfigure(ClusterSettings.newBuilder().setReplaceAfterSeconds(2)));
+    for (int nodeId = 4; nodeId <= 5; nodeId++) {
+      cluster.awaitSettled();
+      cluster.breakNode(nodeId);
+      simulation.runFor(15_000);
+      assertThat(cluster.getMap().getNodes(nodeId - 1).getState())
+          .isEqualTo(ClusterNode.State.DEAD);
+    }
+
+    simulation.getNode(1).setClockOffset(DAY_MILLIS);
+    simulation.getNode(2).setClockOffset(DAY_MILLIS);
+    simulation.runFor(10_000);
+
+    assertDated(3, commitStock());
+    cluster.repairNodes();
   }
 
   @Test

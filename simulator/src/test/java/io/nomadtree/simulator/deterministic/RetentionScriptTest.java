@@ -149,6 +149,19 @@ class RetentionScriptTest extends ScriptedTestBase {
     assertCommitted(edit);
   }
 
+  @Test
+  void keepsTheWatermarkOfASyncJustBeforeThePinEnds() {
+    restrictRepToWest();
+    queue(tx -> tx.insert(acme, "4710", Map.of()));
+    upload(rep);
+    runWhileOfficeWorks(45);
+    sync(rep);
+    TransactionId order = queue(tx -> tx.insert(acme, "4711", Map.of()));
+    commit(office, tx -> tx.move(acme, east));
+    runWhileOfficeWorks(30);
+    assertCommitted(order);
+  }
+
   @Override
   RetentionPolicy getRetention() {
     return new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1));

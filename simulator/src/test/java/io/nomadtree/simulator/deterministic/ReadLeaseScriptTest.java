@@ -1,0 +1,103 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.ComparisonQuery;
+import io.nomadtree.server.proto.HistoryQuery;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A page keeps the history for the next one, also across a change of leader. */
+class ReadLeaseScriptTest extends ScriptedTestBase {
+  private long from;
+  private long to;
+
+  @BeforeEach
+  void commitTwoVersions() {
+    rep.getMonitor().allowPinLoss();
+    office.getMonitor().allowPinLoss();
+    from =
+        office
+            .getDevice()
+            .findVerdict(commit(office, tx -> tx.add(acme, "stock", 1)))
+            .getTimestamp();
+    to =
+        office
+            .getDevice()
+            .findVerdict(commit(office, tx -> tx.add(acme, "stock", 1)))
+            .getTimestamp();
+  }
+
+  @Test
+  void keepsTheSnapshotOfARead() {
+    ReadRequest request =
+        ReadRequest.newBuilder().setPath("/").setTimestamp(to).setMaxNodeCount(1).build();
+    cluster.call((node, principal) -> node.read(principal, request));
+    assertLeased(to);
+  }
+
+  @Test
+  void keepsTheSnapshotOfABackup() {
+    callShard(
+        ShardRequest.newBuilder()
+            .setBackup(
+                BackupRequest.newBuilder()
+                    .setFormatVersion(BackupFormat.VERSION)
+                    .setFirstKey(acme.placementKey())
+                    .setLastKey(-1)
+                    .setSeal(to)));
+    assertLeased(to);
+  }
+
+  @Test
+  void keepsTheStartOfADiff() {
+    ComparisonQuery.Builder query =
+        ComparisonQuery.newBuilder().addNodes(acme.toBytes()).setFrom(from).setTo(to);
+    callShard(
+        ShardRequest.newBuilder()
+            .setInspection(InspectionRequest.newBuilder().setComparison(query)));
+    assertLeased(from);
+  }
+
+  @Test
+  void keepsTheNextPageOfAHistory() {
+    HistoryQuery.Builder query =
+        HistoryQuery.newBuilder().setNode(acme.toBytes()).setTo(to).setMaxCount(1);
+    callShard(
+        ShardRequest.newBuilder().setInspection(InspectionRequest.newBuilder().setHistory(query)));
+    assertLeased(to - 1);
+  }
+
+  @Override
+  RetentionPolicy getRetention() {
+    return new RetentionPolicy(Duration.ofSeconds(2), Duration.ofSeconds(2));
+  }
+
+  private void callShard(ShardRequest.Builder request) {
+    cluster.call(
+        (node, _) -> node.getReadServices().router().callOwner(acme.placementKey(), request));
+  }
+
+  private void assertLeased(long timestamp) {
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(50_000);
+    assertThat(cluster.getReplicas())
+        .extracting(ReplicaStatus::getHorizon)
+        .allMatch(horizon -> horizon <= timestamp);
+
+    simulation.runFor(90_000);
+    assertThat(cluster.getReplicas())
+        .extracting(ReplicaStatus::getHorizon)
+        .anyMatch(horizon -> horizon > timestamp);
+  }
+}
