@@ -3,12 +3,12 @@
  * protocol and the storage compare bytes, so a stored name in another form is selected by exactly
  * that spelling.
  */
-import { checkNodeName, formatPath, parsePath } from "./paths.js";
+import { formatPath, isNameTooLong, parseName, parsePath } from "./paths.js";
 import type { Subscription } from "./scope.js";
 
+/** The result can be too long for a new name, which the check of its operation reports. */
 export function normalizeName(name: string): string {
-  checkNodeName(name);
-  return name.normalize("NFC");
+  return parseName(name).normalize("NFC");
 }
 
 /** Returns `name` if `isStored` accepts it, and otherwise its NFC form. */
@@ -41,8 +41,9 @@ function listSpellings(path: string): string[] {
   const names = parsePath(path);
   const spellings = [formatPath(names)];
   for (const [level, name] of [...names.entries()].reverse()) {
-    names[level] = normalizeName(name);
-    if (names[level] !== name) {
+    const normalized = normalizeName(name);
+    if (normalized !== name && !isNameTooLong(normalized)) {
+      names[level] = normalized;
       spellings.push(formatPath(names));
     }
   }

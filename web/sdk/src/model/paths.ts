@@ -12,8 +12,22 @@ export function parsePath(path: string): string[] {
   );
   const names = path.split("/").filter((name) => name !== "");
   checkLimit("count of names in the path", names.length, MAX_DEPTH);
-  names.forEach(checkNodeName);
-  return names;
+  return names.map(parseName);
+}
+
+/** Returns `name`, or its NFC form if only that can be stored. Throws if neither can. */
+export function parseName(name: string): string {
+  checkText("node name", name, Infinity);
+  const spelling = isNameTooLong(name) ? name.normalize("NFC") : name;
+  checkNodeName(spelling);
+  return spelling;
+}
+
+export function isNameTooLong(name: string): boolean {
+  return (
+    name.length * MAX_BYTES_PER_CODE_UNIT > MAX_NAME_BYTES &&
+    utf8ToBytes(name).length > MAX_NAME_BYTES
+  );
 }
 
 export function formatPath(names: readonly string[]): string {

@@ -27,6 +27,8 @@ const MAX_UINT32 = 2 ** 32 - 1;
 export class Scope {
   /** The node's ID and name alone. */
   static readonly STUB = new Scope([]);
+  /** The node with its fields, and no children. */
+  static readonly FIELDS = new Scope([{ path: [], depth: 0, exclusions: [] }]);
   /** The whole subtree. */
   static readonly ALL = new Scope([{ path: [], depth: Infinity, exclusions: [] }]);
 
@@ -64,6 +66,10 @@ export class Scope {
     );
     checkLimit("count of subscription paths", pathCount, MAX_SUBSCRIPTION_PATHS);
     return new Scope(subscriptions.map(parseRule));
+  }
+
+  get carriesAnyChild(): boolean {
+    return this.carriesAllChildren || this.#rulesByNextName.size > 0;
   }
 
   /** Returns the scope of the child called `name` (empty if unnamed), unless it is not carried. */

@@ -97,6 +97,9 @@ function changeStructure(
   if (operation.op === "move") {
     overlay.markPositioned(operation.node);
   }
+  if (operation.op === "merge" && operation.withChildren && !overlay.findNode(operation.node)) {
+    markChildrenUnknown(overlay, operation.into);
+  }
   const node = overlay.findLiveNode(operation.node);
   if (!node?.position) {
     return;
@@ -132,10 +135,20 @@ function applyMergePlan(overlay: Overlay, plan: MergePlan, commitTimestamp: Time
         source.scope,
       );
       source.fields.forEach((value, field) => copy.fields.set(field, value));
+    } else if (!source.scope.carriesAllChildren) {
+      markChildrenUnknown(overlay, destination);
     }
   }
   plan.moves.forEach(({ child, parent }) => overlay.setPosition(child, parent, getName(child)));
   plan.pairs.forEach(({ source }) => overlay.endNode(source));
+}
+
+/** A child that the view lacks moves to `destination`, or is combined with a namesake. */
+function markChildrenUnknown(overlay: Overlay, destination: NodeId): void {
+  const node = overlay.findLiveNode(destination);
+  if (node?.scope.carriesAnyChild) {
+    overlay.markChildrenUnknown(node);
+  }
 }
 
 function canAttach(overlay: Overlay, id: NodeId, parent: NodeId): boolean {

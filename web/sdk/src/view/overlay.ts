@@ -1,5 +1,5 @@
 import type { NodeId, Timestamp } from "../model/ids.js";
-import type { Scope } from "../model/scope.js";
+import { Scope } from "../model/scope.js";
 import type { Value } from "../model/values.js";
 import { ChildIndex, createEntry } from "../query/child-index.js";
 import { listIndexFields, NODE_NAME, selectPage, type ChildQuery } from "../query/child-query.js";
@@ -146,6 +146,18 @@ export class Overlay {
 
   setField(target: ViewNode, field: string, value: Value): void {
     this.#putEntry(this.#markChanged(target).fields, field, value);
+  }
+
+  /** Records that `top` and its descendants can have children that the view lacks. */
+  markChildrenUnknown(top: ViewNode): void {
+    const nodes = [top];
+    for (const each of nodes) {
+      const node = this.#markChanged(each);
+      this.getChildren(node.id).forEach((child) => nodes.push(child));
+      const previous = node.scope;
+      node.scope = previous.carriesFields ? Scope.FIELDS : Scope.STUB;
+      this.#undoLog.push(() => (node.scope = previous));
+    }
   }
 
   endNode(target: ViewNode): void {

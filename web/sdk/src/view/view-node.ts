@@ -21,7 +21,7 @@ export interface ViewNode {
   readonly incarnation: number;
   readonly validFrom: Timestamp;
   /** What the device knows about the node. A local move does not change it. */
-  readonly scope: Scope;
+  scope: Scope;
   /** Null marks a field that is known to be absent. */
   readonly fields: Map<string, Value>;
   /** Undefined for the root. */

@@ -1,6 +1,7 @@
 package io.nomadtree.core;
 
 import io.nomadtree.protocol.Subscription;
+import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,23 +16,49 @@ import java.util.stream.Collectors;
  * that spelling.
  */
 public final class NodeNames {
+  private static final int MAX_BYTES_PER_CHAR = 3;
+  private static final int MAX_SPELLING_LENGTH = 4 * Limits.MAX_NAME_BYTES;
+
   private NodeNames() {}
 
-  /** Returns the NFC form of {@code name}, or throws if it is not a valid node name. */
+  /** Returns the NFC form of {@code name}, or throws if that is not a valid node name. */
   public static String normalize(String name) {
-    TransactionFormat.checkNodeName(name);
-    return Normalizer.normalize(name, Normalizer.Form.NFC);
+    String normalized = toNfc(name);
+    TransactionFormat.checkNodeName(normalized);
+    return normalized;
   }
 
   /** Returns {@code name} if {@code isStored} accepts it, and otherwise its NFC form. */
   public static String selectSpelling(String name, Predicate<String> isStored) {
-    String normalized = normalize(name);
-    return normalized.equals(name) || isStored.test(name) ? name : normalized;
+    String parsed = parseName(name);
+    String normalized = toNfc(parsed);
+    return normalized.equals(parsed) || isStored.test(parsed) ? parsed : normalized;
   }
 
   /** Returns whether the name that a caller supplied selects {@code storedName}. */
   public static boolean selectsName(String suppliedName, String storedName) {
-    return suppliedName.equals(storedName) || normalize(suppliedName).equals(storedName);
+    return suppliedName.equals(storedName) || toNfc(suppliedName).equals(storedName);
+  }
+
+  /** Returns {@code name}, or its NFC form if only that can be stored. Throws if neither can. */
+  static String parseName(String name) {
+    String spelling = isTooLong(name) ? toNfc(name) : name;
+    TransactionFormat.checkNodeName(spelling);
+    return spelling;
+  }
+
+  private static boolean isTooLong(String name) {
+    return name.length() * MAX_BYTES_PER_CHAR > Limits.MAX_NAME_BYTES
+        && name.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES;
+  }
+
+  /**
+   * Normalizing can take quadratic time, so a name that is too long in every form is left as is.
+   */
+  private static String toNfc(String name) {
+    return name.length() > MAX_SPELLING_LENGTH
+        ? name
+        : Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 
   /**
@@ -42,8 +69,8 @@ public final class NodeNames {
     List<String> names = TreePaths.parse(path);
     List<List<String>> spellings = new ArrayList<>(List.of(names));
     for (int level = names.size() - 1; level >= 0; level--) {
-      String normalized = normalize(names.get(level));
-      if (!normalized.equals(names.get(level))) {
+      String normalized = toNfc(names.get(level));
+      if (!normalized.equals(names.get(level)) && !isTooLong(normalized)) {
         List<String> spelling = new ArrayList<>(spellings.get(spellings.size() - 1));
         spelling.set(level, normalized);
         spellings.add(spelling);

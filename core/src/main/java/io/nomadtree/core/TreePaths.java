@@ -25,8 +25,7 @@ public final class TreePaths {
     String[] names = new String[nameCount];
     for (int i = 0, start = 1; i < nameCount; i++) {
       int slash = path.indexOf('/', start);
-      names[i] = path.substring(start, slash < 0 ? path.length() : slash);
-      TransactionFormat.checkNodeName(names[i]);
+      names[i] = NodeNames.parseName(path.substring(start, slash < 0 ? path.length() : slash));
       start = slash + 1;
     }
     return List.of(names);

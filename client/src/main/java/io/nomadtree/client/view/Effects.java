@@ -113,6 +113,9 @@ final class Effects {
   }
 
   private void mergeWithChildren(NodeId id, NodeId into, long commitTimestamp) {
+    if (overlay.findNode(id) == null) {
+      markChildrenUnknown(into);
+    }
     if (!tree.isLive(id) || !canAttach(id, into)) {
       return;
     }
@@ -126,6 +129,8 @@ final class Effects {
     for (MergePlan.Pair pair : plan.pairs()) {
       if (pair.isCopy()) {
         copyNode(pair, commitTimestamp);
+      } else if (!tree.getNode(pair.source()).scope.carriesAllChildren()) {
+        markChildrenUnknown(pair.destination());
       }
     }
     for (MergePlan.ChildMove move : plan.moves()) {
@@ -133,6 +138,14 @@ final class Effects {
       overlay.setPosition(child, move.parent(), child.getName());
     }
     endNode(id);
+  }
+
+  /** A child that the view lacks moves to {@code destination}, or is combined with a namesake. */
+  private void markChildrenUnknown(NodeId destination) {
+    ViewNode node = overlay.findLiveNode(destination);
+    if (node != null && node.scope.carriesAnyChild()) {
+      overlay.markChildrenUnknown(node);
+    }
   }
 
   /** The view knows as much of a copy as of its source, unless a namesake can be hidden. */

@@ -188,6 +188,18 @@ final class Overlay {
     putEntry(markChanged(target).fields, field, value);
   }
 
+  /** Records that {@code top} and its descendants can have children that the view lacks. */
+  void markChildrenUnknown(ViewNode top) {
+    List<ViewNode> nodes = new ArrayList<>(List.of(top));
+    for (int index = 0; index < nodes.size(); index++) {
+      ViewNode node = markChanged(nodes.get(index));
+      nodes.addAll(getChildren(node));
+      Scope previous = node.scope;
+      node.scope = previous.carriesFields() ? Scope.ofDepth(0) : Scope.STUB;
+      undoLog.add(() -> node.scope = previous);
+    }
+  }
+
   void endNode(ViewNode target) {
     ViewNode node = markChanged(target);
     node.isEnded = true;

@@ -27,7 +27,7 @@ final class ViewNode {
   final long validFrom;
 
   /** What the device knows about the node. A local move does not change it. */
-  final Scope scope;
+  Scope scope;
 
   /** An absent value marks a field that is known to be absent. */
   final Map<String, Value> fields = new HashMap<>();
