@@ -93,6 +93,10 @@ class Attempt {
         `transaction ${original.id} has an operation with an unknown field; update the SDK`,
       );
     }
+    checkFormat(
+      original.operations.length > 0,
+      `transaction ${original.id} is a placeholder without operations, so it cannot be retried here`,
+    );
     const builder = new TransactionBuilder(draft, (operation) =>
       this.#appendOperation(this.#mapNodes(operation)),
     );

@@ -100,6 +100,7 @@ public final class Replayer {
     }
 
     List<RetryConflict> run() {
+      Placeholders.checkReplayable(original);
       draft.setFirstAttempt(firstAttempt);
       if (!original.hasFirstAttempt()) {
         draft.append(Resolutions.createResolve(firstAttempt, false));

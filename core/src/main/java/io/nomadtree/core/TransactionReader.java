@@ -96,6 +96,7 @@ public final class TransactionReader {
     if (input.acceptDelimited(Transaction.FIRST_ATTEMPT_FIELD_NUMBER)) {
       envelope.setFirstAttempt(readId(input));
     }
+    envelope.setOmissionValue(input.readUint32Field(Transaction.OMISSION_FIELD_NUMBER));
     input.requireEnd();
     return operations.finish(envelope.build(), serialized, array.start);
   }

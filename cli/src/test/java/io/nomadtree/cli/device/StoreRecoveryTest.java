@@ -96,6 +96,29 @@ class StoreRecoveryTest extends TabletTestBase {
     assertThat(tablet.getField("~/west/acme", "total")).isEqualTo("300");
   }
 
+  @Test
+  void uploadsAllOrdersAfterSavesHaveExhaustedTheReserve() throws Exception {
+    mountDisk();
+    syncWest();
+    fillDisk();
+    String request = "{'command':'transact','operations':[%s,%s]}";
+    int savedCount = 0;
+    while (!tablet
+        .send(request.formatted(ORDER, formatRandomInserts("~/west/bolt", 1, 750)[0]))
+        .has("error")) {
+      savedCount++;
+    }
+    assertThat(savedCount).isGreaterThan(2500);
+
+    openTablet(store);
+
+    assertThat(
+            tablet
+                .execute("{'command':'sync','uploadOnly':true,'timeoutMillis':200000}")
+                .get("verdicts"))
+        .hasSize(savedCount);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"sync", "read", "resetCache"})
   void rebuildsReplicaWithDamagedPage(String firstCommand) throws IOException {

@@ -15,7 +15,8 @@ final class ReplicaFiles implements AutoCloseable {
   static final long NO_FILE = 0;
   static final long MAIN_FILE = -1;
 
-  private static final String PREFIX = "replica-";
+  static final SqliteTable TABLE = new SqliteTable("replica", "number INTEGER NOT NULL");
+  static final String PREFIX = "replica-";
 
   private final Path directory;
   private final SqliteDatabase main;
@@ -27,29 +28,29 @@ final class ReplicaFiles implements AutoCloseable {
     this.main = main;
   }
 
-  static void createTable(SqliteDatabase main, long number) {
-    main.update("CREATE TABLE replica (number INTEGER NOT NULL)");
-    main.update("INSERT INTO replica VALUES (?)", number);
-  }
-
-  /** Opens the recorded file, and returns whether there is none, or it is present and readable. */
-  boolean load() {
-    long recordedNumber = main.query("SELECT number FROM replica", row -> row.getLong(1)).get(0);
-    boolean isIntact = true;
+  /**
+   * Opens the recorded file, and returns its copy of the metadata. It returns null, and selects no
+   * file, if there is none or it is unreadable.
+   */
+  @Nullable StateRow load() {
+    Long recordedNumber = main.queryFirst("SELECT number FROM replica", row -> row.getLong(1));
+    StateRow row = null;
     try {
-      isIntact = recordedNumber <= NO_FILE || Files.exists(getFile(recordedNumber));
-      select(isIntact ? recordedNumber : NO_FILE);
-      if (database != null) {
-        StateRow.read(database);
+      if (recordedNumber != null
+          && (recordedNumber == MAIN_FILE || Files.exists(getFile(recordedNumber)))) {
+        select(recordedNumber);
       }
+      row = database == null ? null : StateRow.find(database);
     } catch (StoreException e) {
-      if (e.getKind() != StoreException.Kind.DAMAGED) {
+      // Damage to the header or the schema can cause a generic error, such as an unknown column.
+      if (e.getKind() == StoreException.Kind.NO_SPACE) {
         throw e;
       }
-      select(NO_FILE);
-      isIntact = false;
     }
-    return isIntact;
+    if (row == null) {
+      select(NO_FILE);
+    }
+    return row;
   }
 
   /** Returns null if the replica is empty. */
@@ -65,7 +66,7 @@ final class ReplicaFiles implements AutoCloseable {
       row.commit(
           created,
           () -> {
-            StateRow.createTable(created);
+            StateRow.TABLE.createIfAbsent(created);
             replica.createTable();
             replica.applyChunks(chunks, /* clearsReplica= */ true);
           });
@@ -78,7 +79,7 @@ final class ReplicaFiles implements AutoCloseable {
    * Records the file {@code newNumber}. The caller has begun a transaction in the main database.
    */
   void recordNumber(long newNumber) {
-    main.update("UPDATE replica SET number = ?", newNumber);
+    main.update("INSERT OR REPLACE INTO replica (rowid, number) VALUES (1, ?)", newNumber);
   }
 
   void select(long newNumber) {
@@ -102,21 +103,13 @@ final class ReplicaFiles implements AutoCloseable {
             .isEmpty()) {
       return;
     }
-    // DROP TABLE and DELETE fail on a damaged page. The empty table marks the erasure as
-    // unfinished.
-    main.setPragma("writable_schema = ON");
-    try {
-      main.runTransaction(
-          () -> {
-            main.update(
-                "DELETE FROM sqlite_schema WHERE tbl_name IN "
-                    + "('nodes', 'staged_chunks', 'child_indexes', 'index_changes')");
-            main.setPragma("writable_schema = RESET");
-            main.update("CREATE TABLE staged_chunks (id INTEGER PRIMARY KEY)");
-          });
-    } finally {
-      main.setPragma("writable_schema = RESET");
-    }
+    // The empty table marks the erasure as unfinished.
+    main.replaceTables(
+        List.of("nodes", "staged_chunks", "child_indexes", "index_changes"),
+        () -> {
+          main.update("CREATE TABLE staged_chunks (id INTEGER PRIMARY KEY)");
+          recordNumber(number);
+        });
     main.update("VACUUM");
     main.trimLog();
     main.update("DROP TABLE staged_chunks");

@@ -1,20 +1,21 @@
 package io.nomadtree.client.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A file that holds disk space for the outbox. A download is written only while the file is whole,
- * and a write of the outbox that finds the disk full shortens it. Not thread-safe.
+ * and a write of the outbox that finds the disk full shortens it. It uses no FileChannel, which an
+ * interrupt would fail. Not thread-safe.
  */
 final class SpaceReserve {
-  private static final int BYTE_COUNT = 4 << 20;
+  private static final int BYTE_COUNT = 5 << 20;
+
+  /** The part that saves leave for their verdicts, and for opening the store. */
+  private static final int UPLOAD_BYTES = 1 << 20;
+
   private static final int STEP_BYTES = 128 << 10;
 
   private final Path file;
@@ -28,14 +29,15 @@ final class SpaceReserve {
     if (file.toFile().length() >= BYTE_COUNT) {
       return;
     }
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
       // Zeros would take no space on a compressing file system.
       byte[] content = new byte[STEP_BYTES];
-      while (channel.size() < BYTE_COUNT) {
+      output.seek(output.length());
+      while (output.length() < BYTE_COUNT) {
         ThreadLocalRandom.current().nextBytes(content);
-        channel.write(ByteBuffer.wrap(content), channel.size());
+        output.write(content);
       }
-      channel.force(true);
+      output.getFD().sync();
     } catch (IOException e) {
       throw new StoreException(
           StoreException.Kind.NO_SPACE,
@@ -55,6 +57,10 @@ final class SpaceReserve {
 
   /** Runs {@code write}, and repeats it with more released space while it lacks space. */
   void runWrite(Runnable write) {
+    runWrite(write, 0);
+  }
+
+  private void runWrite(Runnable write, long keptBytes) {
     // A failed write trims its log, so the first repetition can succeed without a release.
     for (long releasedBytes = 0; ; releasedBytes = Math.max(STEP_BYTES, 2 * releasedBytes)) {
       try {
@@ -68,12 +74,17 @@ final class SpaceReserve {
         if (e.getKind() != StoreException.Kind.NO_SPACE) {
           throw e;
         }
-        if (releasedBytes > 0 && !tryRelease(releasedBytes)) {
+        if (releasedBytes > 0 && !tryRelease(releasedBytes, keptBytes)) {
           tryRefill();
           throw e;
         }
       }
     }
+  }
+
+  /** As {@link #runWrite}, for a write that adds transactions. */
+  void runSave(Runnable write) {
+    runWrite(write, UPLOAD_BYTES);
   }
 
   /** As {@link #runWrite}, for a write that only frees space or erases data, and can wait. */
@@ -87,11 +98,15 @@ final class SpaceReserve {
     }
   }
 
-  private boolean tryRelease(long byteCount) {
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      long size = channel.size();
-      channel.truncate(Math.max(0, size - byteCount)).force(true);
-      return size > 0;
+  private boolean tryRelease(long byteCount, long keptBytes) {
+    long size = file.toFile().length();
+    if (size <= keptBytes) {
+      return false;
+    }
+    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+      output.setLength(Math.max(keptBytes, size - byteCount));
+      output.getFD().sync();
+      return true;
     } catch (IOException e) {
       return false;
     }

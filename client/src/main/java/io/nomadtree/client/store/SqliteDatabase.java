@@ -175,6 +175,48 @@ final class SqliteDatabase implements AutoCloseable {
     return results.isEmpty() ? null : results.get(0);
   }
 
+  /** As {@link #queryFirst}, but it returns null if a row or a page on its path is damaged. */
+  <T> @Nullable T queryFirstIntact(String sql, RowParser<T> parser, Object... parameters) {
+    List<T> results = queryIntact(sql, parser, parameters);
+    return results == null || results.isEmpty() ? null : results.get(0);
+  }
+
+  /** As {@link #query}, but it returns null if the query meets damage. */
+  <T> @Nullable List<T> queryIntact(String sql, RowParser<T> parser, Object... parameters) {
+    try {
+      return query(sql, parser, parameters);
+    } catch (StoreException e) {
+      if (e.getKind() != StoreException.Kind.DAMAGED) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** Reads all pages of {@code table} and its indexes, and returns whether they are consistent. */
+  boolean isIntact(String table) {
+    return "ok"
+        .equals(queryFirstIntact("PRAGMA integrity_check(" + table + ")", row -> row.getString(1)));
+  }
+
+  /**
+   * Removes {@code tables} from the schema and runs {@code createTables}, in one transaction. DROP
+   * TABLE and DELETE would fail on a damaged page. Only a VACUUM frees the former pages.
+   */
+  void replaceTables(List<String> tables, Runnable createTables) {
+    setPragma("writable_schema = ON");
+    try {
+      runTransaction(
+          () -> {
+            tables.forEach(table -> update("DELETE FROM sqlite_schema WHERE tbl_name = ?", table));
+            setPragma("writable_schema = RESET");
+            createTables.run();
+          });
+    } finally {
+      setPragma("writable_schema = RESET");
+    }
+  }
+
   @Override
   public void close() {
     try {

@@ -79,8 +79,14 @@ final class SqliteIndexes {
       return buildIndex(database, definition);
     }
     String sql = "SELECT entries FROM child_indexes WHERE name = ?";
-    byte[] entries = database.query(sql, row -> row.getBytes(1), definition.formatName()).get(0);
-    return applyChanges(database, definition, new Loaded(ChildIndex.parse(entries), 0, true));
+    byte[] entries =
+        database.queryFirstIntact(
+            sql,
+            row -> Checksums.decodeValue(Checksums.NO_KEY, row.getBytes(1)),
+            definition.formatName());
+    return entries == null
+        ? buildIndex(database, definition)
+        : applyChanges(database, definition, new Loaded(ChildIndex.parse(entries), 0, true));
   }
 
   private static boolean isStored(SqliteDatabase database, Definition definition) {
@@ -140,7 +146,7 @@ final class SqliteIndexes {
                 "INSERT OR REPLACE INTO child_indexes VALUES (?, ?, ?)",
                 name,
                 definition.parent.toByteArray(),
-                index.serialize());
+                Checksums.encodeValue(Checksums.NO_KEY, index.serialize()));
             database.update(
                 "DELETE FROM child_indexes WHERE rowid NOT IN"
                     + " (SELECT rowid FROM child_indexes ORDER BY 1 DESC LIMIT ?)",

@@ -5,6 +5,7 @@ import io.nomadtree.protocol.Node;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +24,15 @@ final class SqliteReplica implements ReplicaWriter {
     database.update("CREATE INDEX nodes_by_parent ON nodes (parent, name)");
   }
 
-  /** Reads all pages of the table and its index, and returns whether their structure is valid. */
+  /** Reads all pages and rows, and returns whether they are valid. */
   boolean isIntact() {
-    try {
-      return database
-          .query("PRAGMA quick_check(nodes)", row -> row.getString(1))
-          .equals(List.of("ok"));
-    } catch (StoreException e) {
-      if (e.getKind() != StoreException.Kind.DAMAGED) {
-        throw e;
-      }
+    if (!database.isIntact("nodes")) {
       return false;
     }
+    List<Boolean> matches =
+        database.queryIntact(
+            "SELECT node, id, parent, name FROM nodes", SqliteReplica::hasMatchingKeys);
+    return matches != null && !matches.contains(false);
   }
 
   @Override
@@ -86,7 +84,7 @@ final class SqliteReplica implements ReplicaWriter {
               node.getId().toByteArray(),
               node.getParent().toByteArray(),
               node.getNameBytes().toByteArray(),
-              node.toByteArray()
+              encodeNode(node)
             });
   }
 
@@ -95,10 +93,21 @@ final class SqliteReplica implements ReplicaWriter {
     database.updateAll(
         "UPDATE nodes SET node = ? WHERE id = ?",
         nodes,
-        node -> new Object[] {node.toByteArray(), node.getId().toByteArray()});
+        node -> new Object[] {encodeNode(node), node.getId().toByteArray()});
+  }
+
+  private static byte[] encodeNode(Node node) {
+    return Checksums.encodeValue(Checksums.NO_KEY, node.toByteArray());
   }
 
   private static Node parseNode(ResultSet row) throws SQLException, IOException {
-    return Node.parseFrom(row.getBytes(1));
+    return Node.parseFrom(Checksums.decodeValue(Checksums.NO_KEY, row.getBytes(1)));
+  }
+
+  private static boolean hasMatchingKeys(ResultSet row) throws SQLException, IOException {
+    Node node = parseNode(row);
+    return Arrays.equals(row.getBytes(2), node.getId().toByteArray())
+        && Arrays.equals(row.getBytes(3), node.getParent().toByteArray())
+        && Arrays.equals(row.getBytes(4), node.getNameBytes().toByteArray());
   }
 }

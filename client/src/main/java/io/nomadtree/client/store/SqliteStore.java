@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.client.query.ChildIndex;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
-import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
-import java.io.IOException;
+import io.nomadtree.protocol.VerdictStatus;
 import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -22,28 +20,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SqliteStore implements DeviceStore {
   static final String FILE_NAME = "device.sqlite";
-  private static final int FORMAT_VERSION = 2;
+  private static final String SUBJECT_PREFIX = "subject-";
+  private static final String UNKNOWN_SUBJECT = "(unknown)";
 
   private final Path directory;
   private final SpaceReserve reserve;
   private final SqliteDatabase main;
+  private final MainSchema schema;
+  private final SqliteOutbox outbox;
   private final ReplicaFiles replicas;
   private final StagedDownload download;
   private final SqliteIndexes indexes = new SqliteIndexes();
-  private StateRow current;
+  private StateRow current = StateRow.INITIAL;
   private boolean isVerified;
 
   private SqliteStore(Path directory, SpaceReserve reserve) {
     this.directory = directory;
     this.reserve = reserve;
     main = new SqliteDatabase(directory.resolve(FILE_NAME));
+    schema = new MainSchema(directory, main);
+    outbox = new SqliteOutbox(main);
     replicas = new ReplicaFiles(directory, main);
     download = new StagedDownload(directory);
     try {
-      main.runTransaction(this::upgradeFormat);
-      current = StateRow.read(main);
-      loadDownloadedData();
-    } catch (StoreException e) {
+      loadContent();
+    } catch (RuntimeException e) {
       close();
       throw e;
     }
@@ -65,42 +66,77 @@ public final class SqliteStore implements DeviceStore {
     return opened[0];
   }
 
-  private void upgradeFormat() {
-    int version = main.query("PRAGMA user_version", row -> row.getInt(1)).get(0);
-    if (version < 0 || version > FORMAT_VERSION) {
+  private void loadContent() {
+    // SQLite silently drops all commits from a damaged frame of its log on, so none stays there.
+    main.setPragma("wal_autocheckpoint = 1");
+    boolean isDatabaseLost = schema.upgradeFormat(outbox, replicas);
+    schema.rebuildDamagedTables();
+    DeviceState identity = schema.loadIdentity();
+    StateRow mainRow = StateRow.find(main);
+    current = mainRow != null ? mainRow : current;
+    loadDownloadedData();
+    if (mainRow == null || current.outboxEnd().getSequence() == 0) {
+      current = current.advanceOutboxEnd(outbox.readEnd());
+    }
+    boolean hasLostPage = outbox.rebuildDamagedTables(current.outboxEnd().getSequence());
+    if (mainRow == null) {
+      current = current.withState(recoverState(identity));
+    }
+    OutboxRepair repair =
+        OutboxRepair.find(
+            this, current.outboxEnd(), isDatabaseLost || (hasLostPage && mainRow == null));
+    if (repair != null) {
+      commitMain(
+          createNextRow(repair.state(), repair.entries()),
+          () -> outbox.replaceTail(repair.entries()));
+    } else if (mainRow == null || identity == null) {
+      commitMain(current.createNext(readState()), () -> {});
+    }
+    schema.createMarker();
+    if (isDatabaseLost) {
       throw new StoreException(
-          "store "
-              + directory
-              + " has format version "
-              + version
-              + "; this SDK reads versions 1 to "
-              + FORMAT_VERSION,
+          StoreException.Kind.DAMAGED,
+          directory.resolve(FILE_NAME)
+              + " is empty or missing, so its unsent transactions and its subscriptions are lost;"
+              + " open the store again to continue without them",
           null);
     }
-    if (version == 0) {
-      StateRow.createTable(main);
-      main.update(
-          "CREATE TABLE outbox (sequence INTEGER PRIMARY KEY, nonce INTEGER NOT NULL UNIQUE,"
-              + " verdict BLOB, payload BLOB NOT NULL)");
+  }
+
+  /** Derives the metadata from the replica's older copy, {@code identity} and the outbox. */
+  private DeviceState recoverState(@Nullable DeviceState identity) {
+    DeviceState.Builder state = readState().toBuilder().clearUnresolvedSequences();
+    if (identity != null) {
+      state.clearSubscriptions().clearLastSubject().mergeFrom(identity);
+    } else if (state.getSubject().isEmpty() && schema.hasFileWithPrefix(SUBJECT_PREFIX)) {
+      // A subject that adopted this store would no longer open its own.
+      state.setSubject(UNKNOWN_SUBJECT);
     }
-    if (version < FORMAT_VERSION) {
-      ReplicaFiles.createTable(main, version == 0 ? ReplicaFiles.NO_FILE : ReplicaFiles.MAIN_FILE);
-      main.setPragma("user_version = " + FORMAT_VERSION);
+    for (OutboxEntry entry : readEntries(1, Integer.MAX_VALUE)) {
+      Verdict verdict = entry.verdict();
+      state.setHomeKey(entry.transaction().getId().getHomeKey());
+      if (verdict != null && replicas.findDatabase() == null) {
+        state.setCoveredSequence(entry.sequence()).setServerEpoch(verdict.getEpoch());
+      }
+      if (verdict != null && verdict.getStatus() != VerdictStatus.COMMITTED) {
+        // The next sync removes those that are resolved.
+        state.addUnresolvedSequences(entry.sequence());
+      }
     }
+    return state.build();
   }
 
   /** Selects the newest metadata, and drops the downloaded data that does not belong to it. */
   private void loadDownloadedData() {
-    boolean isReplicaValid = replicas.load();
-    SqliteDatabase replica = replicas.findDatabase();
-    StateRow replicaRow = replica == null ? null : StateRow.read(replica);
+    StateRow replicaRow = replicas.load();
     StateRow downloadRow = download.load();
     for (StateRow row : new @Nullable StateRow[] {replicaRow, downloadRow}) {
       current = row != null && row.revision() > current.revision() ? row : current;
     }
     DeviceState.Builder state = current.state().toBuilder();
-    if (!isReplicaValid
-        || (replicaRow != null && replicaRow.state().getWatermark() != state.getWatermark())) {
+    if (replicaRow == null
+        ? !state.getCursor().isEmpty() || state.getScopeCount() > 0
+        : replicaRow.state().getWatermark() != state.getWatermark()) {
       replicas.select(ReplicaFiles.NO_FILE);
       state.clearCursor().clearScope().clearResumeToken();
     }
@@ -109,13 +145,14 @@ public final class SqliteStore implements DeviceStore {
       download.delete();
       state.clearResumeToken();
     }
-    current = new StateRow(current.revision(), state.build());
+    current = current.withState(state.build());
     deleteObsoleteReplicas();
   }
 
   @Override
   public DeviceStore openSubjectStore(String subject) {
-    String name = "subject-" + okio.ByteString.encodeUtf8(subject).sha256().substring(0, 16).hex();
+    String name =
+        SUBJECT_PREFIX + okio.ByteString.encodeUtf8(subject).sha256().substring(0, 16).hex();
     return open(directory.resolve(name), reserve);
   }
 
@@ -157,42 +194,43 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public List<OutboxEntry> readEntries(long firstSequence, int maxCount) {
-    return main.query(
-        "SELECT sequence, payload, verdict FROM outbox WHERE sequence >= ? ORDER BY 1 LIMIT ?",
-        SqliteStore::parseEntry,
-        firstSequence,
-        maxCount);
+    List<OutboxEntry> entries = new ArrayList<>();
+    for (long sequence = firstSequence; entries.size() < maxCount; ) {
+      List<OutboxEntry> page =
+          outbox.readEntries(
+              sequence, current.outboxEnd().getSequence(), maxCount - entries.size());
+      if (page.isEmpty()) {
+        break;
+      }
+      sequence = page.get(page.size() - 1).sequence() + 1;
+      // A covered entry that has lost its verdict must not appear as pending.
+      page.removeIf(
+          entry -> entry.verdict() == null && entry.sequence() <= readState().getCoveredSequence());
+      entries.addAll(page);
+    }
+    return entries;
   }
 
   @Override
   public @Nullable OutboxEntry findEntry(long nonce) {
-    return main.queryFirst(
-        "SELECT sequence, payload, verdict FROM outbox WHERE nonce = ?",
-        SqliteStore::parseEntry,
-        nonce);
+    return outbox.findEntry(nonce);
   }
 
   @Override
   public void writeEntries(DeviceState state, List<OutboxEntry> entries) {
-    writeMain(
-        state,
-        () ->
-            main.updateAll(
-                "INSERT INTO outbox VALUES (?, ?, ?, ?)"
-                    + " ON CONFLICT (sequence) DO UPDATE SET verdict = excluded.verdict",
-                entries,
-                SqliteStore::toRow));
+    StateRow next = createNextRow(state, entries);
+    Runnable write = () -> commitMain(next, () -> outbox.writeEntries(entries));
+    if (next.outboxEnd().equals(current.outboxEnd())) {
+      reserve.runWrite(write);
+    } else {
+      reserve.runSave(write);
+    }
   }
 
   @Override
   public void deleteEntries(List<Long> sequences) {
     writeMain(
-        readState(),
-        () ->
-            main.updateAll(
-                "DELETE FROM outbox WHERE sequence = ?",
-                sequences,
-                sequence -> new Object[] {sequence}));
+        readState(), () -> sequences.forEach(sequence -> outbox.deleteEntries(sequence, sequence)));
   }
 
   @Override
@@ -246,7 +284,7 @@ public final class SqliteStore implements DeviceStore {
     indexes.clear();
     download.delete();
     replicas.select(ReplicaFiles.NO_FILE);
-    current = new StateRow(current.revision(), state);
+    current = current.withState(state);
     replicas.deleteOtherFiles();
     replaceReplica(state, ReplicaFiles.NO_FILE);
   }
@@ -259,9 +297,21 @@ public final class SqliteStore implements DeviceStore {
     }
   }
 
-  private void writeMain(DeviceState state, Runnable changes) {
+  private StateRow createNextRow(DeviceState state, List<OutboxEntry> entries) {
     StateRow next = current.createNext(state);
-    reserve.runWrite(() -> next.commit(main, changes));
+    for (OutboxEntry entry : entries) {
+      long nonce = entry.transaction().getId().getNonce();
+      next = next.advanceOutboxEnd(SqliteOutbox.createEnd(entry.sequence(), nonce));
+    }
+    return next;
+  }
+
+  private void writeMain(DeviceState state, Runnable changes) {
+    reserve.runWrite(() -> commitMain(current.createNext(state), changes));
+  }
+
+  private void commitMain(StateRow next, Runnable changes) {
+    schema.commitState(next, changes);
     current = next;
   }
 
@@ -304,7 +354,7 @@ public final class SqliteStore implements DeviceStore {
   /** Opening a store does the same if the file is missing, so this needs no write. */
   private void deleteStagedChunks() {
     download.delete();
-    current = new StateRow(current.revision(), readState().toBuilder().clearResumeToken().build());
+    current = current.withState(readState().toBuilder().clearResumeToken().build());
   }
 
   /** Returns null if the replica is empty. */
@@ -334,23 +384,5 @@ public final class SqliteStore implements DeviceStore {
     if (!readState().getCursor().isEmpty()) {
       discardStagedChunks(readState().toBuilder().clearCursor().clearResumeToken().build());
     }
-  }
-
-  private static @Nullable Object[] toRow(OutboxEntry entry) {
-    Verdict verdict = entry.verdict();
-    return new @Nullable Object[] {
-      entry.sequence(),
-      entry.transaction().getId().getNonce(),
-      verdict == null ? null : verdict.toByteArray(),
-      entry.transaction().toByteArray()
-    };
-  }
-
-  private static OutboxEntry parseEntry(ResultSet row) throws SQLException, IOException {
-    byte[] verdict = row.getBytes(3);
-    return new OutboxEntry(
-        row.getLong(1),
-        Transaction.parseFrom(row.getBytes(2)),
-        verdict == null ? null : Verdict.parseFrom(verdict));
   }
 }

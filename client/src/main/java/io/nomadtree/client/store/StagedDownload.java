@@ -26,7 +26,7 @@ final class StagedDownload implements AutoCloseable {
     }
     try {
       database = new SqliteDatabase(directory.resolve(FILE_NAME));
-      return StateRow.read(database);
+      return StateRow.find(database);
     } catch (StoreException e) {
       delete();
       return null;
@@ -46,13 +46,13 @@ final class StagedDownload implements AutoCloseable {
         current,
         () -> {
           if (isNew) {
-            StateRow.createTable(current);
+            StateRow.TABLE.createIfAbsent(current);
             current.update("CREATE TABLE chunks (id INTEGER PRIMARY KEY, chunk BLOB NOT NULL)");
           }
           current.updateAll(
               "INSERT INTO chunks (chunk) VALUES (?)",
               chunks,
-              chunk -> new Object[] {chunk.toByteArray()});
+              chunk -> new Object[] {Checksums.encodeValue(Checksums.NO_KEY, chunk.toByteArray())});
         });
   }
 
@@ -63,6 +63,9 @@ final class StagedDownload implements AutoCloseable {
       return lastChunks;
     }
     List<Long> ids = current.query("SELECT id FROM chunks ORDER BY 1", row -> row.getLong(1));
+    if (!current.isIntact("chunks")) {
+      throw new StoreException(StoreException.Kind.DAMAGED, FILE_NAME + " is damaged", null);
+    }
     return new AbstractList<>() {
       @Override
       public ByteString get(int index) {
@@ -94,6 +97,11 @@ final class StagedDownload implements AutoCloseable {
 
   private static ByteString readChunk(SqliteDatabase database, long id) {
     return UnsafeByteOperations.unsafeWrap(
-        database.query("SELECT chunk FROM chunks WHERE id = ?", row -> row.getBytes(1), id).get(0));
+        database
+            .query(
+                "SELECT chunk FROM chunks WHERE id = ?",
+                row -> Checksums.decodeValue(Checksums.NO_KEY, row.getBytes(1)),
+                id)
+            .get(0));
   }
 }

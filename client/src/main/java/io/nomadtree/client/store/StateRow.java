@@ -1,33 +1,62 @@
 package io.nomadtree.client.store;
 
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The copy of the metadata that each database of a {@link SqliteStore} has. A write changes one
  * database together with its copy, so the copy with the highest revision is the store's.
  */
-record StateRow(long revision, DeviceState state) {
-  static void createTable(SqliteDatabase database) {
-    database.update("CREATE TABLE state (id INTEGER PRIMARY KEY, state BLOB NOT NULL)");
-  }
+record StateRow(long revision, DeviceState state, OutboxEnd outboxEnd) {
+  static final SqliteTable TABLE =
+      new SqliteTable("state", "id INTEGER PRIMARY KEY, state BLOB NOT NULL");
+  static final StateRow INITIAL =
+      new StateRow(0, DeviceState.getDefaultInstance(), OutboxEnd.getDefaultInstance());
 
-  static StateRow read(SqliteDatabase database) {
-    StateRow row =
-        database.queryFirst(
-            "SELECT id, state FROM state",
-            result -> new StateRow(result.getLong(1), DeviceState.parseFrom(result.getBytes(2))));
-    return row != null ? row : new StateRow(0, DeviceState.getDefaultInstance());
+  /** Returns null if the row is missing or damaged. */
+  static @Nullable StateRow find(SqliteDatabase database) {
+    return TABLE.exists(database)
+        ? database.queryFirstIntact("SELECT id, state FROM state", StateRow::parseRow)
+        : null;
   }
 
   StateRow createNext(DeviceState newState) {
-    return new StateRow(revision + 1, newState);
+    return new StateRow(revision + 1, newState, outboxEnd);
+  }
+
+  StateRow withState(DeviceState newState) {
+    return new StateRow(revision, newState, outboxEnd);
+  }
+
+  /** Returns this row with the later one of its outbox end and {@code end}. */
+  StateRow advanceOutboxEnd(OutboxEnd end) {
+    return end.getSequence() < outboxEnd.getSequence() ? this : new StateRow(revision, state, end);
   }
 
   /** Runs {@code changes} and stores this row, in one transaction. */
   void commit(SqliteDatabase database, Runnable changes) {
+    StoredState stored = StoredState.newBuilder().setDevice(state).setOutboxEnd(outboxEnd).build();
     database.runTransaction(
         () -> {
           changes.run();
           database.update("DELETE FROM state WHERE id >= 0");
-          database.update("INSERT INTO state VALUES (?, ?)", revision, state.toByteArray());
+          database.update(
+              "INSERT INTO state VALUES (?, ?)",
+              revision,
+              Checksums.encodeValue(revision, stored.toByteArray()));
         });
+  }
+
+  private static StateRow parseRow(ResultSet row) throws SQLException, IOException {
+    long revision = row.getLong(1);
+    byte[] value = row.getBytes(2);
+    byte[] content = Checksums.decodeValue(revision, value);
+    if (!Checksums.hasChecksum(value)) {
+      return new StateRow(revision, DeviceState.parseFrom(content), INITIAL.outboxEnd);
+    }
+    StoredState stored = StoredState.parseFrom(content);
+    return new StateRow(revision, stored.getDevice(), stored.getOutboxEnd());
   }
 }

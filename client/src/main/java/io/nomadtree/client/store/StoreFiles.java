@@ -1,7 +1,7 @@
 package io.nomadtree.client.store;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +39,8 @@ final class StoreFiles {
 
   static void syncDirectory(Path directory) {
     if (isPosix(directory)) {
-      try (FileChannel channel = FileChannel.open(directory)) {
+      // An interrupt would close a FileChannel.
+      try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(directory)) {
         channel.force(true);
       } catch (IOException e) {
         throw createException("sync", directory, e);

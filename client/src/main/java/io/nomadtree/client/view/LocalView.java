@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.client.query.ChildPage;
 import io.nomadtree.client.query.ChildQuery;
 import io.nomadtree.client.store.Replica;
+import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
@@ -54,9 +55,12 @@ public final class LocalView implements TreeReader {
   public void applyCommitted(Transaction transaction, Verdict verdict) {
     for (AppliedOperation applied : AppliedOperation.listOperations(transaction, verdict)) {
       if (applied.isFallback()) {
-        effects.applyFallback(applied.operation());
+        applyUnlessDamaged(() -> effects.applyFallback(applied.operation()));
       } else {
-        effects.applyOperation(applied.operation(), applied.createdNode(), verdict.getTimestamp());
+        applyUnlessDamaged(
+            () ->
+                effects.applyOperation(
+                    applied.operation(), applied.createdNode(), verdict.getTimestamp()));
       }
     }
   }
@@ -66,7 +70,7 @@ public final class LocalView implements TreeReader {
     for (int index = 0; index < transaction.getOperationsCount(); index++) {
       Operation operation = transaction.getOperations(index);
       NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
-      applyPending(operation, createdNode);
+      applyUnlessDamaged(() -> applyPending(operation, createdNode));
     }
   }
 
@@ -153,6 +157,19 @@ public final class LocalView implements TreeReader {
     }
     effects.applyOperation(operation, createdNode, 0);
     return false;
+  }
+
+  /** Omits an effect on unreadable nodes, so that the others stay usable until the next sync. */
+  private void applyUnlessDamaged(Runnable effect) {
+    int savepoint = overlay.getSavepoint();
+    try {
+      effect.run();
+    } catch (StoreException e) {
+      if (e.getKind() != StoreException.Kind.REPLICA_DAMAGED) {
+        throw e;
+      }
+      overlay.rollBack(savepoint);
+    }
   }
 
   /** An operation that version 0.1 queued has no prediction, and the server assumes none. */

@@ -51,6 +51,19 @@ class SqliteStoreTest {
   }
 
   @Test
+  void appliesAFirstDownloadOnAnInterruptedThread() {
+    DeviceState state = DeviceState.newBuilder().setWatermark(7).build();
+    Thread.currentThread().interrupt();
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      store.applyDownload(state, List.of(), /* clearsReplica= */ true);
+
+      assertThat(store.readState()).isEqualTo(state);
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+  }
+
+  @Test
   void refusesASecondInstance() {
     SqliteStore.open(directory).close();
     try (SqliteStore store = SqliteStore.open(directory)) {
@@ -62,10 +75,10 @@ class SqliteStoreTest {
   @Test
   void refusesANewerFormat() {
     try (SqliteDatabase database = new SqliteDatabase(directory.resolve(SqliteStore.FILE_NAME))) {
-      database.setPragma("user_version = 3");
+      database.setPragma("user_version = 4");
     }
 
-    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 4");
   }
 
   @Test

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.FormatDefect;
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.validation.Failure;
 import java.util.List;
@@ -66,6 +68,17 @@ record QueuedTransaction(
     if (context.isRevoked()) {
       return Failure.createInvalid(
           ErrorCode.DEVICE_REVOKED, "the device is revoked; the transaction is kept for review");
+    }
+    if (transaction.envelope().getOmission() == Omission.TOO_LARGE) {
+      return Failure.createInvalid(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the transaction exceeds the size limit of a proxy; only its device has its operations");
+    }
+    if (Placeholders.isPlaceholder(transaction.envelope())) {
+      return Failure.createInvalid(
+          ErrorCode.MALFORMED,
+          "the device's store was damaged, and a transaction may be lost; check its author's work"
+              + " before entering it again");
     }
     if (base > context.request().getKnownPast()) {
       return Failure.createInvalid(

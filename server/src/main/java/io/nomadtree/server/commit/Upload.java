@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedTransaction;
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
@@ -87,8 +88,8 @@ record Upload(
     if (stored == null) {
       return null;
     }
-    if (!TransactionStore.hasContent(
-        stored, Messages.parse(Transaction.parser(), transaction.serialized()))) {
+    Transaction sent = Messages.parse(Transaction.parser(), transaction.serialized());
+    if (!TransactionStore.hasContent(stored, sent) && !isPlaceholderMatch(stored, sent, context)) {
       return createUnstoredVerdict(
           context,
           id,
@@ -96,6 +97,15 @@ record Upload(
           "transaction " + TransactionIds.format(id) + " was uploaded before with other content");
     }
     return getAuthorVerdict(stored.getVerdict(), stored.getConflictHidden());
+  }
+
+  /** Returns whether one of the two is the placeholder of the other, from the same store. */
+  private static boolean isPlaceholderMatch(
+      StoredTransaction stored, Transaction sent, UploadContext context) {
+    Transaction original = TransactionStore.parseTransaction(stored);
+    return (Placeholders.isPlaceholder(sent) || Placeholders.isPlaceholder(original))
+        && (stored.getAuthor().equals(context.request().getSubject())
+            || (sent.getStoreSecret() != 0 && sent.getStoreSecret() == original.getStoreSecret()));
   }
 
   private static Verdict createUnstoredVerdict(

@@ -1,0 +1,225 @@
+package io.nomadtree.cli.device;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nomadtree.client.Retry;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.VerdictStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A device whose files have changed uploads what is intact, and reports the rest. */
+class DamagedStoreTest extends TabletTestBase {
+  private static final int PAGE_BYTES = 4096;
+  private static final String ORDERS = "~/west/orders";
+
+  private Path store;
+
+  @BeforeEach
+  void syncTablet() {
+    store = directory.resolve("tablet");
+    office.commit(formatInsert("~/west", "orders", "{'terms':'net-thirty'}"));
+    signIn("ana", "~");
+    openTablet(store);
+    tablet.execute("{'command':'subscribe','paths':['~']}");
+    tablet.sync();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void reportsTheChangedOrderAndUploadsTheOthers(int damagedIndex) throws IOException {
+    TransactionId id = saveOrders(3).get(damagedIndex);
+    closeTablet();
+    flipBit(store.resolve("device.sqlite"), formatName(damagedIndex));
+
+    openTablet(store);
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(2).doesNotContain(formatName(damagedIndex));
+    List<TransactionRecord> refusals = tablet.device().getRefusals();
+    assertThat(refusals).extracting(record -> record.getTransaction().getId()).containsExactly(id);
+    assertThat(refusals.getFirst().getVerdict().getError().getMessage()).contains("damaged");
+    assertThatThrownBy(() -> tablet.device().retry(Retry.of(id, refusals)))
+        .hasMessageContaining("placeholder");
+    tablet.device().dismiss(id);
+    tablet.syncCommit();
+  }
+
+  @Test
+  void learnsThatTheDamagedOrderHadCommitted() throws IOException {
+    TransactionId id = saveOrders(3).get(1);
+    Path copy = copyStore();
+    tablet.sync();
+    openTablet(copy);
+    closeTablet();
+    flipBit(copy.resolve("device.sqlite"), formatName(1));
+
+    openTablet(copy);
+    tablet.sync();
+
+    assertThat(tablet.device().findVerdict(id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    assertThat(tablet.device().getRefusals()).isEmpty();
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(3);
+  }
+
+  @Test
+  void uploadsTheOrdersOutsideAZeroedPage() throws IOException {
+    saveOrders(30);
+    closeTablet();
+    zeroPages(store.resolve("device.sqlite"), formatName(15));
+
+    openTablet(store);
+    tablet.sync();
+
+    int lostCount = tablet.device().getRefusals().size();
+    assertThat(lostCount).isBetween(1, 6);
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(30 - lostCount);
+  }
+
+  @Test
+  void keepsAllOrdersIfTheLogOfAKilledProcessIsDamaged() throws IOException {
+    saveOrders(10);
+    Path copy = copyStore();
+    Path log = copy.resolve("device.sqlite-wal");
+    byte[] content = Files.readAllBytes(log);
+    content[PAGE_BYTES / 2] ^= 1;
+    Files.write(log, content);
+
+    openTablet(copy);
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(10);
+  }
+
+  @Test
+  void recoversADamagedState() throws IOException {
+    saveOrders(2);
+    tablet.execute("{'command':'resetCache'}");
+    closeTablet();
+    byte[] content = Files.readAllBytes(store.resolve("device.sqlite"));
+    // The state is the first table.
+    Arrays.fill(content, PAGE_BYTES, 2 * PAGE_BYTES, (byte) 0);
+    Files.write(store.resolve("device.sqlite"), content);
+
+    signIn("ben", "~");
+    openTablet(store);
+    assertThat(tablet.sync()).isEmpty();
+    signIn("ana", "~");
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(2);
+    assertThat(tablet.device().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void reportsAnEmptiedOutboxFileAndKeepsTheWorkOfOtherSubjects() throws IOException {
+    signIn("ben", "~");
+    tablet.sync();
+    saveOrders(1);
+    closeTablet();
+    Files.write(store.resolve("device.sqlite"), new byte[0]);
+
+    assertThatThrownBy(() -> openTablet(store)).hasMessageContaining("unsent transactions");
+
+    openTablet(store);
+    tablet.syncCommit();
+  }
+
+  @Test
+  void uploadsTheOutboxBesideAnEmptiedReplicaFile() throws IOException {
+    saveOrders(1);
+    closeTablet();
+    Files.write(listFilesWithText(store, "net-thirty").getFirst(), new byte[0]);
+
+    openTablet(store);
+    tablet.syncCommit();
+
+    assertThat(tablet.getField(ORDERS, "terms")).isEqualTo("\"net-thirty\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverShowsAChangedValue(boolean readsFirst) throws IOException {
+    closeTablet();
+    flipBit(listFilesWithText(store, "net-thirty").getFirst(), "net-thirty");
+    openTablet(store);
+
+    if (readsFirst) {
+      assertThat(tablet.send("{'command':'read','node':'~/west/orders'}").has("error")).isTrue();
+    }
+    tablet.sync();
+
+    assertThat(tablet.getField(ORDERS, "terms")).isEqualTo("\"net-thirty\"");
+  }
+
+  @Test
+  void savesWhilePendingWorkNeedsADamagedNode() throws IOException {
+    tablet.transact("{'op':'add','node':'~/west/orders','field':'count','delta':1}");
+    closeTablet();
+    flipBit(listFilesWithText(store, "net-thirty").getFirst(), "net-thirty");
+    openTablet(store);
+
+    tablet.transact(formatInsert("~/east", "new", "{}"));
+
+    assertThat(tablet.getChildNames("~/east")).contains("new");
+    tablet.sync();
+    assertThat(tablet.getField(ORDERS, "count")).isEqualTo("1");
+    assertThat(tablet.getField(ORDERS, "terms")).isEqualTo("\"net-thirty\"");
+  }
+
+  private List<TransactionId> saveOrders(int count) {
+    String path = ORDERS.replace("~", "/" + testName);
+    Map<String, String> fields = Map.of("note", "x".repeat(1000));
+    List<TransactionId> ids = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      String name = formatName(index);
+      ids.add(tablet.device().transact(tx -> tx.insert(tx.resolve(path), name, fields)).id());
+    }
+    return ids;
+  }
+
+  private static String formatName(int index) {
+    return "order-%03d".formatted(index);
+  }
+
+  /** Returns the files as a killed process leaves them. */
+  private Path copyStore() throws IOException {
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    try (Stream<Path> files = Files.list(store)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    return copy;
+  }
+
+  private static void flipBit(Path file, String text) throws IOException {
+    String content = Files.readString(file, ISO_8859_1);
+    assertThat(content.contains(text)).isTrue();
+    String changed = (char) (text.charAt(0) ^ 1) + text.substring(1);
+    Files.writeString(file, content.replace(text, changed), ISO_8859_1);
+  }
+
+  private static void zeroPages(Path file, String text) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    for (int start = 0; start < content.length; start += PAGE_BYTES) {
+      if (new String(content, start, PAGE_BYTES, ISO_8859_1).contains(text)) {
+        Arrays.fill(content, start, start + PAGE_BYTES, (byte) 0);
+      }
+    }
+    Files.write(file, content);
+  }
+}

@@ -1,0 +1,145 @@
+package io.nomadtree.client.store;
+
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outbox tables of a {@link SqliteStore}. Verdicts have their own table, so that storing one on
+ * a full disk rewrites no transaction. Formats 1 and 2 stored them in a column. A read omits a
+ * damaged entry, and a damaged verdict. The caller of a write has begun a transaction.
+ */
+final class SqliteOutbox {
+  private static final SqliteTable ENTRIES =
+      new SqliteTable(
+          "outbox",
+          "sequence INTEGER PRIMARY KEY, nonce INTEGER NOT NULL UNIQUE, verdict BLOB,"
+              + " payload BLOB NOT NULL");
+  private static final SqliteTable VERDICTS =
+      new SqliteTable("verdicts", "sequence INTEGER PRIMARY KEY, verdict BLOB NOT NULL");
+  private static final String SELECT_ENTRIES =
+      "SELECT sequence, payload, coalesce(verdicts.verdict, outbox.verdict)"
+          + " FROM outbox LEFT JOIN verdicts USING (sequence) WHERE ";
+
+  private final SqliteDatabase database;
+
+  SqliteOutbox(SqliteDatabase database) {
+    this.database = database;
+  }
+
+  void createTables() {
+    ENTRIES.createIfAbsent(database);
+    VERDICTS.createIfAbsent(database);
+  }
+
+  /** Returns whether a page of entries was damaged. */
+  boolean rebuildDamagedTables(long lastSequence) {
+    VERDICTS.rebuildIfDamaged(database, lastSequence);
+    return ENTRIES.rebuildIfDamaged(database, lastSequence);
+  }
+
+  /** Returns the position of the last row, even if its content is damaged. */
+  OutboxEnd readEnd() {
+    OutboxEnd end =
+        database.queryFirst(
+            "SELECT sequence, nonce FROM outbox ORDER BY 1 DESC LIMIT 1",
+            row -> createEnd(row.getLong(1), row.getLong(2)));
+    return end != null ? end : OutboxEnd.getDefaultInstance();
+  }
+
+  static OutboxEnd createEnd(long sequence, long nonce) {
+    return OutboxEnd.newBuilder().setSequence(sequence).setNonce(nonce).build();
+  }
+
+  List<OutboxEntry> readEntries(long firstSequence, long lastSequence, int maxCount) {
+    List<OutboxEntry> entries =
+        database.queryIntact(
+            SELECT_ENTRIES + "sequence >= ? ORDER BY 1 LIMIT ?",
+            SqliteOutbox::parseEntry,
+            firstSequence,
+            maxCount);
+    if (entries != null) {
+      return entries;
+    }
+    entries = new ArrayList<>();
+    for (long sequence = firstSequence;
+        sequence <= lastSequence && entries.size() < maxCount;
+        sequence++) {
+      OutboxEntry entry =
+          database.queryFirstIntact(
+              SELECT_ENTRIES + "sequence = ?", SqliteOutbox::parseEntry, sequence);
+      if (entry != null) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
+  @Nullable OutboxEntry findEntry(long nonce) {
+    return database.queryFirstIntact(SELECT_ENTRIES + "nonce = ?", SqliteOutbox::parseEntry, nonce);
+  }
+
+  /** Adds {@code entries}. Of one that exists, it replaces only the verdict. */
+  void writeEntries(List<OutboxEntry> entries) {
+    database.updateAll(
+        "INSERT INTO outbox VALUES (?, ?, NULL, ?) ON CONFLICT (sequence) DO NOTHING",
+        entries,
+        entry ->
+            new Object[] {
+              entry.sequence(),
+              entry.transaction().getId().getNonce(),
+              Checksums.encodeValue(entry.sequence(), entry.transaction().toByteArray())
+            });
+    for (OutboxEntry entry : entries) {
+      Verdict verdict = entry.verdict();
+      if (verdict != null) {
+        database.update(
+            "INSERT OR REPLACE INTO verdicts VALUES (?, ?)",
+            entry.sequence(),
+            Checksums.encodeValue(entry.sequence(), verdict.toByteArray()));
+      }
+    }
+  }
+
+  void deleteEntries(long firstSequence, long lastSequence) {
+    for (SqliteTable table : List.of(ENTRIES, VERDICTS)) {
+      database.update(
+          "DELETE FROM " + table.name() + " WHERE sequence BETWEEN ? AND ?",
+          firstSequence,
+          lastSequence);
+    }
+  }
+
+  /** Replaces all entries from the first of {@code entries} on. */
+  void replaceTail(List<OutboxEntry> entries) {
+    deleteEntries(entries.get(0).sequence(), Long.MAX_VALUE);
+    // A row with a damaged sequence number still holds its unique nonce.
+    database.updateAll(
+        "DELETE FROM outbox WHERE nonce = ?",
+        entries,
+        entry -> new Object[] {entry.transaction().getId().getNonce()});
+    writeEntries(entries);
+  }
+
+  private static OutboxEntry parseEntry(ResultSet row) throws SQLException, IOException {
+    long sequence = row.getLong(1);
+    return new OutboxEntry(
+        sequence,
+        Transaction.parseFrom(Checksums.decodeValue(sequence, row.getBytes(2))),
+        parseVerdict(sequence, row.getBytes(3)));
+  }
+
+  private static @Nullable Verdict parseVerdict(long sequence, byte @Nullable [] value) {
+    try {
+      return value == null ? null : Verdict.parseFrom(Checksums.decodeValue(sequence, value));
+    } catch (IOException e) {
+      // The server repeats a verdict.
+      return null;
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.nomadtree.client.store;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A table with integer keys, which can be rebuilt from the rows that damage has left readable. */
+record SqliteTable(String name, String columnDefinitions) {
+  boolean exists(SqliteDatabase database) {
+    return !database.query("SELECT 1 FROM sqlite_schema WHERE name = ?", row -> 1, name).isEmpty();
+  }
+
+  void createIfAbsent(SqliteDatabase database) {
+    database.update("CREATE TABLE IF NOT EXISTS " + name + " (" + columnDefinitions + ")");
+  }
+
+  /**
+   * If a page is damaged, keeps only the readable rows with keys from 1 to {@code lastKey}, and
+   * returns true.
+   */
+  boolean rebuildIfDamaged(SqliteDatabase database, long lastKey) {
+    if (database.isIntact(name)) {
+      return false;
+    }
+    // SQLite rejects further writes in a transaction that has read a damaged page.
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (long key = 1; key <= lastKey; key++) {
+      @Nullable Object[] row =
+          database.queryFirstIntact(
+              "SELECT * FROM " + name + " WHERE rowid = ?", SqliteTable::readColumns, key);
+      if (row != null) {
+        rows.add(row);
+      }
+    }
+    database.replaceTables(
+        List.of(name),
+        () -> {
+          createIfAbsent(database);
+          for (@Nullable Object[] row : rows) {
+            String parameters = String.join(", ", Collections.nCopies(row.length, "?"));
+            database.update("INSERT OR IGNORE INTO " + name + " VALUES (" + parameters + ")", row);
+          }
+        });
+    return true;
+  }
+
+  private static @Nullable Object[] readColumns(ResultSet row) throws SQLException {
+    @Nullable Object[] columns = new Object[row.getMetaData().getColumnCount()];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = row.getObject(index + 1);
+    }
+    return columns;
+  }
+}

@@ -1,0 +1,30 @@
+package io.nomadtree.core;
+
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Omission;
+import io.nomadtree.protocol.Transaction;
+
+/** A placeholder takes the position, in its store's chain, of a transaction that cannot be sent. */
+public final class Placeholders {
+  private Placeholders() {}
+
+  public static boolean isPlaceholder(Transaction transaction) {
+    return transaction.getOmission() != Omission.OMISSION_UNSPECIFIED;
+  }
+
+  /** Returns the placeholder of {@code transaction}, whose size a proxy rejects. */
+  public static Transaction createTooLarge(Transaction transaction) {
+    return transaction.toBuilder().clearOperations().setOmission(Omission.TOO_LARGE).build();
+  }
+
+  /** The retry of a placeholder would resolve the work without doing it. */
+  static void checkReplayable(Transaction transaction) {
+    if (isPlaceholder(transaction)) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "transaction "
+              + TransactionIds.format(transaction.getId())
+              + " is a placeholder without operations, so it cannot be retried here");
+    }
+  }
+}
