@@ -128,8 +128,7 @@ public final class Device implements AutoCloseable {
       Function<TreeReader, T> query,
       Consumer<T> resultListener,
       Consumer<RuntimeException> errorListener) {
-    return new LiveQuery<>(local.changeListeners, () -> read(query), resultListener, errorListener)
-        ::close;
+    return new LiveQuery<>(local, query, resultListener, errorListener)::close;
   }
 
   /**
@@ -156,7 +155,7 @@ public final class Device implements AutoCloseable {
    *     token. It is not called again until a sync has completed
    */
   public LiveSync startLiveSync(Consumer<RuntimeException> failureListener) {
-    return LiveSync.start(this, options, failureListener);
+    return LiveSync.start(this, local, options, failureListener);
   }
 
   /** Starts a sync that the caller drives step by step. No other sync may run meanwhile. */

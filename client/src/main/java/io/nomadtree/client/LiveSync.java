@@ -5,6 +5,8 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.client.connection.WatchCall;
 import io.nomadtree.client.state.ChangeCause;
+import io.nomadtree.client.state.LocalState;
+import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Subscription;
@@ -31,14 +33,21 @@ public final class LiveSync implements AutoCloseable {
   /** A watermark that no device has. */
   private static final long UNCONDITIONAL = Long.MAX_VALUE;
 
+  /**
+   * A stream keeps the grants of its token, so it is obsolete once the downloaded scope differs.
+   */
+  private record Target(
+      String subject, List<Subscription> subscriptions, List<Subscription> scope) {}
+
   private final Device device;
+  private final LocalState local;
   private final ClientOptions options;
   private final Consumer<RuntimeException> failureListener;
   private final Thread watchThread = createThread("nomadtree-watch", this::runStreams);
   private final Thread syncThread = createThread("nomadtree-live-sync", this::runSyncs);
   private final Object lock = new Object();
   private Runnable listenerRemover = () -> {};
-  private List<Subscription> watchedSubscriptions = List.of();
+  private @Nullable Target watchedTarget;
   private @Nullable WatchCall stream;
 
   /** A sync is due while the device's watermark is below it. */
@@ -48,15 +57,22 @@ public final class LiveSync implements AutoCloseable {
   private boolean isClosed;
 
   private LiveSync(
-      Device device, ClientOptions options, Consumer<RuntimeException> failureListener) {
+      Device device,
+      LocalState local,
+      ClientOptions options,
+      Consumer<RuntimeException> failureListener) {
     this.device = device;
+    this.local = local;
     this.options = options;
     this.failureListener = failureListener;
   }
 
   static LiveSync start(
-      Device device, ClientOptions options, Consumer<RuntimeException> failureListener) {
-    LiveSync live = new LiveSync(device, options, failureListener);
+      Device device,
+      LocalState local,
+      ClientOptions options,
+      Consumer<RuntimeException> failureListener) {
+    LiveSync live = new LiveSync(device, local, options, failureListener);
     live.listenerRemover = device.addChangeListener(live::handleLocalChange);
     live.watchThread.start();
     live.syncThread.start();
@@ -86,18 +102,30 @@ public final class LiveSync implements AutoCloseable {
   }
 
   private void handleLocalChange(ChangeCause cause) {
-    boolean hasSubjectChanged = cause == ChangeCause.SUBJECT_CHANGED;
-    if (hasSubjectChanged
-        || cause == ChangeCause.TRANSACTION_SAVED
-        || cause == ChangeCause.REPLICA_DAMAGED) {
-      requireWatermark(UNCONDITIONAL);
+    switch (cause) {
+      case SUBJECT_CHANGED,
+          SUBSCRIPTIONS_CHANGED,
+          CACHE_RESET,
+          TRANSACTION_SAVED,
+          REPLICA_DAMAGED ->
+          requireWatermark(UNCONDITIONAL);
+      case VERDICTS_RECEIVED, DOWNLOAD_APPLIED, RETRY_QUEUED -> {}
     }
-    List<Subscription> subscriptions = device.getSubscriptions();
+    cancelObsoleteStream();
+  }
+
+  private void cancelObsoleteStream() {
+    Target target = getTarget();
     synchronized (lock) {
-      if (stream != null && (hasSubjectChanged || !subscriptions.equals(watchedSubscriptions))) {
+      if (stream != null && !target.equals(watchedTarget)) {
         stream.cancel();
       }
     }
+  }
+
+  private Target getTarget() {
+    DeviceState state = local.getState();
+    return new Target(state.getSubject(), state.getSubscriptionsList(), state.getScopeList());
   }
 
   private void requireWatermark(long timestamp) {
@@ -136,19 +164,25 @@ public final class LiveSync implements AutoCloseable {
     while (true) {
       Failover failover = device.getServer().createFailover(RETRY_PERIOD);
       for (Call call = failover.createCall(); call != null; call = failover.createCall()) {
-        List<Subscription> subscriptions = device.getSubscriptions();
+        Target target = getTarget();
         WatchCall opened =
             options
                 .connection()
-                .watch(call, WatchRequest.newBuilder().addAllSubscriptions(subscriptions).build());
+                .watch(
+                    call,
+                    WatchRequest.newBuilder().addAllSubscriptions(target.subscriptions).build());
         synchronized (lock) {
           if (isClosed) {
             return;
           }
           stream = opened;
-          watchedSubscriptions = subscriptions;
+          watchedTarget = target;
         }
-        options.clock().sleep(failover.recordFailure(readStream(opened, failover)));
+        cancelObsoleteStream();
+        Exception failure = readStream(opened, failover);
+        if (target.equals(getTarget())) {
+          options.clock().sleep(failover.recordFailure(failure));
+        }
       }
     }
   }

@@ -12,10 +12,26 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverOrderTest {
+  @Test
+  void leavesANodeOnWhichConcurrentOperationsFail() {
+    ClientOptions options = ClientOptions.of(DeviceTestBase.URLS, "token");
+    AtomicInteger urlIndex = new AtomicInteger();
+    List<Failover> operations =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Failover(options, urlIndex, Duration.ofHours(1)))
+            .toList();
+    List<String> urls = operations.stream().map(operation -> operation.createCall().url()).toList();
+
+    operations.forEach(operation -> operation.recordFailure(new IOException("no reply")));
+
+    assertThat(operations.get(0).createCall().url()).isNotIn(urls);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 9, 12, 24, 48})
   void triesEveryNodeAndNeverTwoOfOneZoneInSuccession(int nodeCount) {

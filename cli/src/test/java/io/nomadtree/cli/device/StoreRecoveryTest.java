@@ -101,10 +101,11 @@ class StoreRecoveryTest extends TabletTestBase {
     mountDisk();
     syncWest();
     fillDisk();
-    String request = "{'command':'transact','operations':[%s,%s]}";
     int savedCount = 0;
     while (!tablet
-        .send(request.formatted(ORDER, formatRandomInserts("~/west/bolt", 1, 750)[0]))
+        .send(
+            "{'command':'transact','operations':[%s,%s]}"
+                .formatted(ORDER, formatRandomInserts("~/west/bolt", 1, 750)[0]))
         .has("error")) {
       savedCount++;
     }

@@ -45,6 +45,7 @@ public final class Failover {
   private final Set<String> rejectingUrls = new HashSet<>();
   private @Nullable Call call;
   private @Nullable String lastFailure;
+  private int calledUrlIndex;
   private int urlCount = 1;
   private int distinctUrlCount = 1;
   private int failureCount;
@@ -94,6 +95,7 @@ public final class Failover {
     int doublingCount = Math.min(timeoutCount / urlCount, MAX_IDLE_TIMEOUT_DOUBLINGS);
     long idleTimeoutMillis = MIN_IDLE_TIMEOUT_MILLIS << doublingCount;
     int index = urlIndex.get();
+    calledUrlIndex = index;
     call =
         new Call(
             urls.get(Math.floorMod(index, urlCount)),
@@ -169,7 +171,8 @@ public final class Failover {
     if (lastFailure == null || nowMillis < deadlineMillis) {
       lastFailure = (call == null ? "" : call.url() + ": ") + failure.getMessage();
     }
-    urlIndex.addAndGet(computeStride(urlCount));
+    // Concurrent operations that fail on one node advance the shared index only once.
+    urlIndex.compareAndSet(calledUrlIndex, calledUrlIndex + computeStride(urlCount));
     boolean hasUntriedUrl = failure instanceof IOException && failureCount < urlCount;
     if (hasUntriedUrl && failureCount == 1 && failure instanceof ConnectException) {
       return 0;

@@ -14,5 +14,7 @@ public enum ChangeCause {
   /** The token has another subject, whose outbox and replica the device now shows. */
   SUBJECT_CHANGED,
   /** A sync queued retries of work that failed with {@code BASE_LOST}, and uploads them next. */
-  RETRY_QUEUED
+  RETRY_QUEUED,
+  /** The next sync requests other subscriptions. */
+  SUBSCRIPTIONS_CHANGED
 }

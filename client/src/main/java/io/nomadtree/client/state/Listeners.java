@@ -26,7 +26,8 @@ public final class Listeners<T> {
   static <E extends @Nullable Object> void callListener(Consumer<E> listener, E event) {
     try {
       listener.accept(event);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
+      // Kotlin code throws checked exceptions without declaring them.
       Thread thread = Thread.currentThread();
       thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
     }

@@ -1,9 +1,13 @@
 package io.nomadtree.client.state;
 
+import io.nomadtree.client.view.TreeReader;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * listener can transact without waiting for another thread. Internal to the SDK; thread-safe.
  */
 public final class LiveQuery<T extends @Nullable Object> {
-  private final Supplier<T> query;
+  private final LocalState local;
+  private final Function<TreeReader, T> query;
   private final Consumer<T> resultListener;
   private final Consumer<RuntimeException> errorListener;
   private final Runnable removeListener;
@@ -26,14 +31,15 @@ public final class LiveQuery<T extends @Nullable Object> {
 
   /** Reports the first result. */
   public LiveQuery(
-      Listeners<ChangeCause> changes,
-      Supplier<T> query,
+      LocalState local,
+      Function<TreeReader, T> query,
       Consumer<T> resultListener,
       Consumer<RuntimeException> errorListener) {
+    this.local = local;
     this.query = query;
     this.resultListener = resultListener;
     this.errorListener = errorListener;
-    removeListener = changes.add(cause -> processChange());
+    removeListener = local.changeListeners.add(cause -> processChange());
     processChange();
   }
 
@@ -48,23 +54,33 @@ public final class LiveQuery<T extends @Nullable Object> {
       return;
     }
     for (int count = 1; count > 0 && !isClosed; count = changeCount.addAndGet(-count)) {
-      runQuery();
+      Listeners.callListener(LiveQuery::runQuery, this);
     }
   }
 
   private void runQuery() {
-    T result;
+    List<T> results;
     try {
-      result = query.get();
-    } catch (RuntimeException e) {
+      results = local.read(this::listChangedResult);
+    } catch (Exception e) {
       hasResult = false;
-      Listeners.callListener(errorListener, e);
+      errorListener.accept(
+          e instanceof RuntimeException unchecked
+              ? unchecked
+              : new UndeclaredThrowableException(e));
       return;
     }
-    if (!hasResult || !Objects.equals(result, lastResult)) {
-      hasResult = true;
-      lastResult = result;
-      Listeners.callListener(resultListener, result);
+    results.forEach(resultListener);
+  }
+
+  /** Returns nothing if the result is unchanged. The listener may modify the instance it gets. */
+  private List<T> listChangedResult(TreeReader reader) {
+    T result = query.apply(reader);
+    if (hasResult && Objects.equals(result, lastResult)) {
+      return Collections.emptyList();
     }
+    hasResult = true;
+    lastResult = result;
+    return Collections.singletonList(query.apply(reader));
   }
 }

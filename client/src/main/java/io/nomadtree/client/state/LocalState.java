@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ public final class LocalState implements AutoCloseable {
   final ClientOptions options;
   private final SubjectStores stores;
   private final ReentrantLock lock = new ReentrantLock();
+  private final AtomicLong lastTokenNumber = new AtomicLong();
 
   /** Built on first use, so that a sync with many verdict frames replays the outbox once. */
   private @Nullable LocalView view;
@@ -51,6 +53,7 @@ public final class LocalState implements AutoCloseable {
   /** A listener that reads the damaged nodes again must not cause another report. */
   private boolean isDamageReported;
 
+  private long selectedTokenNumber;
   private boolean isClosed;
 
   public LocalState(DeviceStore store, ClientOptions options) {
@@ -58,21 +61,36 @@ public final class LocalState implements AutoCloseable {
     stores = new SubjectStores(store, findSubject());
   }
 
-  /** Returns the store of {@code subject}, or the current one if {@code subject} is empty. */
-  SubjectStore selectSubject(String subject) {
+  /** Call it before asking for a token. The result orders that token among those of all threads. */
+  long drawTokenNumber() {
+    return lastTokenNumber.incrementAndGet();
+  }
+
+  /**
+   * Returns the store of {@code subject}, or the current one if {@code subject} is empty. The
+   * device shows that store, unless a later token has been seen.
+   */
+  SubjectStore selectSubject(long tokenNumber, String subject) {
     SubjectStore former = getCurrentStore();
-    SubjectStore selected = runExclusive(() -> switchStore(subject));
-    if (!selected.equals(former)) {
+    SubjectStore selected =
+        runExclusive(
+            () -> {
+              if (!subject.isEmpty() && tokenNumber > selectedTokenNumber) {
+                selectedTokenNumber = tokenNumber;
+                if (stores.trySwitch(subject)) {
+                  invalidateView();
+                }
+              }
+              return stores.getStore(subject);
+            });
+    if (!selected.equals(former) && selected.equals(getCurrentStore())) {
       changeListeners.publish(ChangeCause.SUBJECT_CHANGED);
     }
     return selected;
   }
 
-  private SubjectStore switchStore(String subject) {
-    if (stores.trySwitch(subject)) {
-      invalidateView();
-    }
-    return stores.getCurrent();
+  private SubjectStore selectTokenSubject() {
+    return selectSubject(drawTokenNumber(), findSubject());
   }
 
   private String findSubject() {
@@ -106,16 +124,14 @@ public final class LocalState implements AutoCloseable {
 
   /** Saves the transactions that {@code body} adds, or none if it throws. */
   public List<SavedTransaction> saveTransactions(Consumer<TransactionBatch> body) {
-    String subject = findSubject();
-    selectSubject(subject);
-    return saveTransactions(subject, body, ChangeCause.TRANSACTION_SAVED);
+    return saveTransactions(selectTokenSubject(), body, ChangeCause.TRANSACTION_SAVED);
   }
 
   List<SavedTransaction> saveTransactions(
-      String subject, Consumer<TransactionBatch> body, ChangeCause cause) {
+      SubjectStore target, Consumer<TransactionBatch> body, ChangeCause cause) {
     List<SavedTransaction> saved =
         runBatch(
-            subject,
+            target,
             batch -> {
               body.accept(batch);
               return batch.save();
@@ -128,18 +144,19 @@ public final class LocalState implements AutoCloseable {
 
   /** Runs {@code action}, and removes from the view whatever it has added and not saved. */
   public <T> T runBatch(Function<TransactionBatch, T> action) {
-    return runBatch("", action);
+    return runBatch(getCurrentStore(), action);
   }
 
-  private <T> T runBatch(String subject, Function<TransactionBatch, T> action) {
+  private <T> T runBatch(SubjectStore target, Function<TransactionBatch, T> action) {
     return runExclusive(
         () -> {
           // Another thread can have selected another subject meanwhile.
-          switchStore(subject);
-          LocalView currentView = getView();
+          LocalView currentView =
+              target.equals(stores.getCurrent()) ? getView() : buildView(target);
           try {
             return action.apply(
-                new TransactionBatch(getStore().readState(), getOutbox(), currentView, options));
+                new TransactionBatch(
+                    target.store().readState(), target.outbox(), currentView, options));
           } finally {
             currentView.discardChanges();
           }
@@ -148,15 +165,16 @@ public final class LocalState implements AutoCloseable {
 
   public void setSubscriptions(List<Subscription> subscriptions) {
     Scope.of(subscriptions);
-    SubjectStore selected = selectSubject(findSubject());
+    SubjectStore selected = selectTokenSubject();
     runExclusive(
         () ->
             selected.updateState(
                 state -> state.clearSubscriptions().addAllSubscriptions(subscriptions)));
+    changeListeners.publish(ChangeCause.SUBSCRIPTIONS_CHANGED);
   }
 
   public void resetCache() {
-    eraseReplica(selectSubject(findSubject()).store());
+    eraseReplica(selectTokenSubject().store());
   }
 
   void eraseReplica(DeviceStore store) {
@@ -260,20 +278,20 @@ public final class LocalState implements AutoCloseable {
 
   private LocalView getView() {
     if (view == null) {
-      view = buildView();
+      view = buildView(stores.getCurrent());
     }
     return view;
   }
 
-  private LocalView buildView() {
-    DeviceStore store = getStore();
+  private LocalView buildView(SubjectStore target) {
+    DeviceStore store = target.store();
     DeviceState state = store.readState();
     if (rules.getSource().getDigest() != state.getRules().getDigest()) {
       rules = new CompiledRules(state.getRules());
     }
     LocalView newView =
         new LocalView(store, Scope.of(state.getScopeList()), state.getWatermark(), rules);
-    for (OutboxEntry entry : getOutbox().getUncovered()) {
+    for (OutboxEntry entry : target.outbox().getUncovered()) {
       Verdict verdict = Outbox.getVerdict(entry);
       // A copy of the store can have uploaded it, so that a download covered it before its verdict.
       boolean isInReplica =
@@ -282,7 +300,7 @@ public final class LocalState implements AutoCloseable {
         newView.applyCommitted(entry.transaction(), verdict);
       }
     }
-    getOutbox().getPending().forEach(entry -> newView.applyPending(entry.transaction()));
+    target.outbox().getPending().forEach(entry -> newView.applyPending(entry.transaction()));
     newView.keepChanges();
     return newView;
   }

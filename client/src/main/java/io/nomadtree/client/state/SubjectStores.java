@@ -49,6 +49,16 @@ final class SubjectStores implements AutoCloseable {
     return current;
   }
 
+  /** Returns the store of {@code subject}, or the current one if {@code subject} is empty. */
+  SubjectStore getStore(String subject) {
+    if (subject.isEmpty()) {
+      return current;
+    }
+    return subject.equals(first.getSubject())
+        ? first
+        : othersBySubject.computeIfAbsent(subject, this::openStore);
+  }
+
   /**
    * Selects the store of {@code subject} unless that is empty, and returns whether it is another.
    */
@@ -61,7 +71,7 @@ final class SubjectStores implements AutoCloseable {
       return false;
     }
     boolean isFirst = subject.equals(first.getSubject());
-    SubjectStore next = isFirst ? first : othersBySubject.computeIfAbsent(subject, this::openStore);
+    SubjectStore next = getStore(subject);
     first.updateState(state -> state.setLastSubject(isFirst ? "" : subject));
     current = next;
     return true;

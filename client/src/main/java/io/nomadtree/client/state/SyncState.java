@@ -46,13 +46,18 @@ public final class SyncState {
     outbox = selected.outbox();
   }
 
+  /** Call it before asking for the token of {@link #selectSubject}. */
+  public long drawTokenNumber() {
+    return local.drawTokenNumber();
+  }
+
   /**
    * Selects the store of the subject of {@code token} until the next call, whatever other threads
    * select. Returns whether it is another store than before.
    */
-  public boolean selectSubject(String token) {
+  public boolean selectSubject(long tokenNumber, String token) {
     SubjectStore former = selected;
-    selected = local.selectSubject(TokenSubjects.parseSubject(token));
+    selected = local.selectSubject(tokenNumber, TokenSubjects.parseSubject(token));
     store = selected.store();
     outbox = selected.outbox();
     return !selected.equals(former);
@@ -180,7 +185,7 @@ public final class SyncState {
     }
     return !local
         .saveTransactions(
-            getState().getSubject(),
+            selected,
             batch ->
                 retries
                     .listCandidates(outbox)

@@ -2,6 +2,7 @@ package io.nomadtree.client.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a {@link SqliteStore}'s main database, and what outlasts damage to its state. */
@@ -89,7 +90,7 @@ final class MainSchema {
         main,
         () -> {
           changes.run();
-          if (!identity.equals(storedIdentity)) {
+          if (!Objects.equals(identity, storedIdentity)) {
             main.update(
                 "INSERT OR REPLACE INTO identity (rowid, state) VALUES (1, ?)",
                 (Object) Checksums.encodeValue(Checksums.NO_KEY, identity.toByteArray()));

@@ -88,13 +88,17 @@ final class LinkEstimator {
     }
   }
 
-  void recordDownloadDrop() {
-    if (isRepeatedDrop()) {
-      pageBytes =
-          pageBytes == 0
-              ? MAX_REDUCED_PAGE_BYTES
-              : Math.max(MIN_BYTES, pageBytes / REDUCTION_FACTOR);
+  /**
+   * Returns whether to start the download again, because the link cannot carry a resume token that
+   * was made with larger pages. That happens at most once until a sync completes.
+   */
+  boolean recordDownloadDrop(int resumeTokenBytes) {
+    if (!isRepeatedDrop() || pageBytes == MIN_BYTES) {
+      return false;
     }
+    pageBytes =
+        pageBytes == 0 ? MAX_REDUCED_PAGE_BYTES : Math.max(MIN_BYTES, pageBytes / REDUCTION_FACTOR);
+    return pageBytes == MIN_BYTES && resumeTokenBytes > REDUCTION_FACTOR * MIN_BYTES;
   }
 
   void recordProgress() {

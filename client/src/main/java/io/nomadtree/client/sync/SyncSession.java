@@ -9,11 +9,14 @@ import io.nomadtree.client.store.LinkEstimate;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.RegisterRequest;
 import io.nomadtree.protocol.RegisterResponse;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import java.io.EOFException;
 import java.io.IOException;
@@ -47,6 +50,9 @@ public final class SyncSession {
     UPLOAD_ONLY
   }
 
+  /** A limit below it is more probably a proxy's fault, so the transaction stays pending. */
+  private static final int MIN_OMITTED_BYTES = 16 << 10;
+
   private final Mode mode;
   private final SyncState state;
   private final Failover failover;
@@ -57,6 +63,9 @@ public final class SyncSession {
 
   /** The last entry that was queued at the first request or uploaded since; -1 before that. */
   private long requiredSequence = -1;
+
+  /** The transaction whose size was rejected. The session sends a placeholder for it. */
+  private @Nullable TransactionId oversizedId;
 
   private boolean isLastUpload;
   private boolean hasStartedResend;
@@ -73,11 +82,12 @@ public final class SyncSession {
   public @Nullable Request createNextRequest() {
     stream = null;
     synchronizeEstimate();
+    long tokenNumber = state.drawTokenNumber();
     Call call = isComplete ? null : failover.createCall();
     if (call == null) {
       return null;
     }
-    if (state.selectSubject(call.token())) {
+    if (state.selectSubject(tokenNumber, call.token())) {
       requiredSequence = -1;
     }
     if (mode == Mode.UPLOAD_AND_DOWNLOAD) {
@@ -102,12 +112,16 @@ public final class SyncSession {
     requiredSequence = Math.max(requiredSequence, lastSequence);
     // The server may have committed any required entry already. A download that contained the
     // effect of a pending transaction would show it twice.
-    SyncRequest request =
-        upload
-            .request()
-            .setPageBytes(link.getPageBytes())
-            .setSkipDownload(!isLastUpload || mode == Mode.UPLOAD_ONLY)
-            .build();
+    SyncRequest.Builder builder = upload.request().setPageBytes(link.getPageBytes());
+    if (!isLastUpload
+        || mode == Mode.UPLOAD_ONLY
+        || (!entries.isEmpty() && builder.getResumeToken().size() > link.getUploadBytes())) {
+      builder.setSkipDownload(true).clearResumeToken();
+    }
+    if (!entries.isEmpty() && Objects.equals(builder.getTransactions(0).getId(), oversizedId)) {
+      builder.setTransactions(0, Placeholders.createTooLarge(builder.getTransactions(0)));
+    }
+    SyncRequest request = builder.build();
     stream = new SyncStream(request, entries, state, verdicts::addAll);
     return new Request(
         call.withUploadMillis(link.getUploadMillis(request.getSerializedSize())), request);
@@ -209,19 +223,27 @@ public final class SyncSession {
     if (current.isQueued()) {
       return;
     }
-    if (current.hasAllVerdicts()) {
-      link.recordDownloadDrop();
-    } else {
+    if (!current.hasAllVerdicts()) {
       link.recordUploadDrop(sentBytes);
+    } else if (!current.request.getSkipDownload()
+        && link.recordDownloadDrop(current.request.getResumeToken().size())) {
+      state.restartDownload(/* keepsCursor= */ true);
     }
   }
 
   /** Returns whether {@code error} rejects the request's size, and the next one is smaller. */
   private boolean tryDivideUpload(NomadtreeException error, SyncStream current) {
-    return error.getCode() == ErrorCode.LIMIT_EXCEEDED
-        && !current.hasFrame()
-        && current.request.getTransactionsCount() > 1
-        && link.tryHalveUpload(current.request.getSerializedSize());
+    if (error.getCode() != ErrorCode.LIMIT_EXCEEDED || current.hasFrame()) {
+      return false;
+    }
+    int requestBytes = current.request.getSerializedSize();
+    List<Transaction> sent = current.request.getTransactionsList();
+    if (sent.size() == 1
+        && sent.get(0).getSerializedSize() > Math.max(MIN_OMITTED_BYTES, requestBytes / 2)) {
+      oversizedId = sent.get(0).getId();
+      return true;
+    }
+    return sent.size() > 1 && link.tryHalveUpload(requestBytes);
   }
 
   /**
@@ -251,7 +273,9 @@ public final class SyncSession {
 
   /** A resumed download can have a watermark from before this session. */
   private boolean isReplicaCurrent(SyncRequest request) {
-    return request.getResumeToken().isEmpty() && state.areVerdictsCovered();
+    return !request.getSkipDownload()
+        && request.getResumeToken().isEmpty()
+        && state.areVerdictsCovered();
   }
 
   /** Returns whether a different request can succeed, and prepares it. */

@@ -253,7 +253,9 @@ public final class Download {
     if (tasks.isEmpty()) {
       return logWatermark().thenCompose(_ -> sendEnd(end, sink)).thenApply(_ -> false);
     }
-    if (unsentByteCount >= request.pageBytes) {
+    // On a weak link, the resume tokens of empty pages would keep a download from ever ending.
+    if (unsentByteCount
+        >= (unsentFrames.isEmpty() ? DownloadRequest.MAX_PAGE_BYTES : request.pageBytes)) {
       // Before the first page, everything that could cause a restart has to be known.
       if (canRestart && probes == null) {
         return probeExpectedShards().thenApplyAsync(_ -> true, services.executor());

@@ -216,13 +216,14 @@ final class Sync {
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getEpochOriginsList())
             .addAllFailedNonces(request.getFailedNoncesList())
+            // The verdict of a superseded retry must not precede the resolution.
+            .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
             .setMinimumWatermark(start.minimumWatermark())
             .addAllTransactions(getNextChunk());
     if (decidedCount + upload.getTransactionsCount() == transactions.size()) {
       upload
           .setOldestBase(Math.clamp(request.getOldestBase(), 0, knownPast))
           .setNeedsPin(!request.getSkipDownload())
-          .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
           .addAllUnresolvedNonces(request.getFailedNoncesList())
           .setListenerId(addPrefetchListener(upload.getTransactionsCount()));
       if (request.hasRulesDigest()) {

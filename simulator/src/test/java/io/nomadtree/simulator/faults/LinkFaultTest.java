@@ -26,6 +26,9 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.auth.OidcConfiguration;
 import io.nomadtree.server.cluster.ClusterDirectory;
@@ -183,8 +186,14 @@ final class LinkFaultTest {
       assertAllCommitted(device.sync(TIMEOUT).verdicts(), 40);
 
       insertRandomText(device, 2 * PROXY_LIMIT_BYTES);
-      assertFailsWith(ErrorCode.LIMIT_EXCEEDED, () -> device.sync(TIMEOUT));
-      assertThat(device.getPendingTransactions()).hasSize(1);
+      insertRandomText(device, 10);
+
+      assertThat(device.sync(TIMEOUT).verdicts())
+          .extracting(Verdict::getStatus)
+          .containsExactly(VerdictStatus.INVALID, VerdictStatus.COMMITTED);
+      TransactionRecord refusal = device.getRefusals().getFirst();
+      assertThat(refusal.getVerdict().getError().getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+      assertThat(refusal.getTransaction().getOperationsCount()).isEqualTo(1);
     }
   }
 
