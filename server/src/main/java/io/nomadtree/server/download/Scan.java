@@ -38,6 +38,7 @@ final class Scan {
   private final ScanRequest request;
   private final ShardState state;
   private final StepCache cache;
+  private final long leadershipId;
   private final PartitionLimiter limiter;
   private final LongPredicate isOnThisShard;
   private final Deque<ScanTask> tasks;
@@ -62,11 +63,13 @@ final class Scan {
       ScanRequest request,
       ShardState state,
       StepCache cache,
+      long leadershipId,
       PartitionLimiter limiter,
       LongPredicate isOnThisShard) {
     this.request = request;
     this.state = state;
     this.cache = cache;
+    this.leadershipId = leadershipId;
     this.limiter = limiter;
     this.isOnThisShard = isOnThisShard;
     tasks = new ArrayDeque<>(ScanTask.decode(request.getTasks()));
@@ -140,7 +143,7 @@ final class Scan {
     List<ScanTask> deferredTasks = new ArrayList<>(0);
     Outcome interruption = null;
     ChangeFilter filter = state.getTree().getChangeFilter();
-    StepRunner runner = new StepRunner(request, state, reader, cache, changes);
+    StepRunner runner = new StepRunner(request, state, reader, cache, leadershipId, changes);
     while (!tasks.isEmpty()
         && interruption == null
         && !isFull()

@@ -34,12 +34,14 @@ public final class ScanService {
   private final Leadership leadership;
   private final ReadGate gate;
   private final StepCache cache;
+  private final long leadershipId;
   private final PartitionLimiter limiter;
 
   public ScanService(Leadership leadership, ReadGate gate, StepCache cache) {
     this.leadership = leadership;
     this.gate = gate;
     this.cache = cache;
+    leadershipId = cache.createLeadershipId();
     // One thread of the pool always remains for the other partitions.
     limiter = new PartitionLimiter(leadership.getEnvironment().getBulkThreadCount() - 1);
   }
@@ -58,7 +60,13 @@ public final class ScanService {
 
   private CompletableFuture<ScanResponse> startScan(ScanRequest request) {
     Scan scan =
-        new Scan(request, leadership.getState(), cache, limiter, leadership.getRange()::contains);
+        new Scan(
+            request,
+            leadership.getState(),
+            cache,
+            leadershipId,
+            limiter,
+            leadership.getRange()::contains);
     // The scan has read the shard's clock, which is current if the leadership is confirmed later.
     return request.getNeedsClock()
         ? leadership

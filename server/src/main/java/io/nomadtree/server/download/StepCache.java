@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,13 @@ public final class StepCache {
   /**
    * Identifies a step.
    *
+   * @param leadershipId from {@link #createLeadershipId}. A scan can outlive its term, and then
+   *     read a partition that a later leader has split off, so no other term may use its results
    * @param from 0 if the result does not depend on it
    * @param to any timestamp with the same state of the partition as the watermark, or {@link
    *     #ANY_WATERMARK}
    */
-  record Key(ScanTask task, long from, long to, int pageBytes) {
+  record Key(long leadershipId, ScanTask task, long from, long to, int pageBytes) {
     static final long ANY_WATERMARK = -1;
   }
 
@@ -55,6 +58,7 @@ public final class StepCache {
   private final LruCache<Key, List<FieldPage>> fieldPages;
   private final LruCache<Key, List<DeltaPlan>> deltaPlans;
   private final Map<Key, Object> computationLocks = new ConcurrentHashMap<>();
+  private final AtomicLong leadershipCount = new AtomicLong();
   private final AtomicLongArray recentFingerprints = new AtomicLongArray(1 << FINGERPRINT_BITS);
 
   public StepCache(long maxBytes, PageCache pages) {
@@ -63,6 +67,11 @@ public final class StepCache {
     walkPages = new LruCache<>(maxBytes / 4);
     fieldPages = new LruCache<>(maxBytes / 16 * 3);
     deltaPlans = new LruCache<>(maxBytes / 16);
+  }
+
+  /** Returns a new ID for one term of one shard's leader. */
+  long createLeadershipId() {
+    return leadershipCount.incrementAndGet();
   }
 
   /** The scopes of an entry's next tasks are parts of those in its key. */

@@ -32,6 +32,7 @@ final class StepRunner {
   private final ShardState state;
   private final TreeReader reader;
   private final StepCache cache;
+  private final long leadershipId;
   private final WireWriter changes;
   private final int pageBytes;
 
@@ -41,12 +42,14 @@ final class StepRunner {
       ShardState state,
       TreeReader reader,
       StepCache cache,
+      long leadershipId,
       WireWriter changes) {
     this.changes = changes;
     this.request = request;
     this.state = state;
     this.reader = reader;
     this.cache = cache;
+    this.leadershipId = leadershipId;
     pageBytes = request.getPageBytes();
   }
 
@@ -95,16 +98,17 @@ final class StepRunner {
   }
 
   private StepCache.Key createPlanKey(ScanTask task) {
-    return new StepCache.Key(task, 0, findLastChangeBound(task), pageBytes);
+    return new StepCache.Key(leadershipId, task, 0, findLastChangeBound(task), pageBytes);
   }
 
   private StepCache.@Nullable Key getCacheKey(ScanTask task, long equivalentWatermark) {
     return switch (task.kind()) {
       case WALK -> {
         long from = task.previous() == null ? 0 : request.getFrom();
-        yield new StepCache.Key(task, from, equivalentWatermark, pageBytes);
+        yield new StepCache.Key(leadershipId, task, from, equivalentWatermark, pageBytes);
       }
-      case LOG, STRUCTURE, FIELDS -> new StepCache.Key(task, 0, equivalentWatermark, pageBytes);
+      case LOG, STRUCTURE, FIELDS ->
+          new StepCache.Key(leadershipId, task, 0, equivalentWatermark, pageBytes);
       case INSERTS -> createKeyForAnyWatermark(task);
       case DELTA, LINKS, HEADER_CHECK, EDGE_CHECK, CHECKED_DELTA, NODE_FIELDS -> null;
     };
@@ -118,7 +122,7 @@ final class StepRunner {
   }
 
   private StepCache.Key createKeyForAnyWatermark(ScanTask task) {
-    return new StepCache.Key(task, 0, StepCache.Key.ANY_WATERMARK, pageBytes);
+    return new StepCache.Key(leadershipId, task, 0, StepCache.Key.ANY_WATERMARK, pageBytes);
   }
 
   /** Returns a timestamp at which the task's partition is as at the request's watermark. */

@@ -29,7 +29,9 @@ class StepCacheTest {
     StepCache cache = new StepCache(1 << 20, new PageCache(0));
     ScanTask task = ScanTask.createFullWalk(NodeId.ROOT, scope);
     List<StepCache.Key> keys =
-        LongStream.range(0, KEY_COUNT).mapToObj(to -> new StepCache.Key(task, 0, to, 1)).toList();
+        LongStream.range(0, KEY_COUNT)
+            .mapToObj(to -> new StepCache.Key(1, task, 0, to, 1))
+            .toList();
     keys.forEach(key -> cache.put(key, new StepCache.Entry(List.of(), 0, List.of(), List.of())));
     return keys.stream().filter(key -> cache.find(key, 0) != null).count();
   }

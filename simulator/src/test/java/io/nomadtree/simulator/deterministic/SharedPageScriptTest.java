@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.download.PageCache;
+import io.nomadtree.server.topology.ClusterMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,26 @@ class SharedPageScriptTest extends ScriptedTestBase {
     }
 
     assertThat(countEvents(PageCache.Event.REVALIDATED)).isGreaterThanOrEqualTo(DEVICE_COUNT);
+  }
+
+  /** A scan that outlives its term can cache a page of a partition that its shard has lost. */
+  @Test
+  void usesNoPageOfAnEarlierTermOfTheSameLeader() {
+    addReader();
+    addReader();
+    ReplicaStatus before = getPriceLeader();
+    simulation.getNode(before.getLeaderNodeId()).pause();
+    simulation.runFor(5000);
+    simulation.getNode(before.getLeaderNodeId()).resume();
+    simulation.runFor(60_000);
+    assertThat(getPriceLeader().getLeaderNodeId()).isEqualTo(before.getLeaderNodeId());
+    assertThat(getPriceLeader().getTerm()).isGreaterThan(before.getTerm());
+    commit(office, tx -> repriceRandomProducts(tx, 1));
+    long revalidatedCount = countEvents(PageCache.Event.REVALIDATED);
+
+    addReader();
+
+    assertThat(countEvents(PageCache.Event.REVALIDATED)).isEqualTo(revalidatedCount);
   }
 
   @Test
@@ -134,6 +156,14 @@ class SharedPageScriptTest extends ScriptedTestBase {
 
   private void repriceRandomProducts(TransactionBuilder tx, int count) {
     IntStream.range(0, count).forEach(_ -> tx.set(pickProduct(), "price", random.nextInt()));
+  }
+
+  private ReplicaStatus getPriceLeader() {
+    int shardId = ClusterMaps.toShardMap(cluster.getMap()).getShardId(prices.placementKey());
+    return cluster.getReplicas().stream()
+        .filter(replica -> replica.getShardId() == shardId && replica.getServing())
+        .findFirst()
+        .orElseThrow();
   }
 
   private NodeId pickProduct() {
