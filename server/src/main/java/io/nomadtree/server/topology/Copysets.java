@@ -4,6 +4,7 @@ import io.nomadtree.protocol.ClusterMapOrBuilder;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ClusterShard;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
 
 /**
  * Divides nodes into copysets: disjoint sets that hold all replicas of their shards. A node then
@@ -78,6 +80,21 @@ public final class Copysets {
             replicaCount,
             (first, second) -> shardCountsByPair.getOrDefault(Set.of(first, second), 0)));
     return copysets;
+  }
+
+  /** Returns a label for each node ID. Nodes have the same one if shared shards connect them. */
+  static int[] labelConnectedNodes(ClusterMapOrBuilder map) {
+    int[] labels = IntStream.rangeClosed(0, map.getNodesCount()).toArray();
+    for (ClusterShard shard : ClusterMaps.listDataShards(map)) {
+      int label = labels[shard.getTargetNodeIds(0)];
+      for (int nodeId : shard.getTargetNodeIdsList()) {
+        int replaced = labels[nodeId];
+        if (replaced != label) {
+          Arrays.setAll(labels, id -> labels[id] == replaced ? label : labels[id]);
+        }
+      }
+    }
+    return labels;
   }
 
   private static NavigableMap<Integer, String> listZones(List<ClusterNode> nodes) {

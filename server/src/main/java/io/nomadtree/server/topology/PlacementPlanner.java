@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -37,6 +39,7 @@ final class PlacementPlanner {
   private final int[] replicaCounts;
 
   private final int[] incomingMoveCounts;
+  private final int[] copysetLabels;
 
   PlacementPlanner(
       ClusterMap.Builder map, Set<Integer> responsiveNodeIds, IntPredicate isWarmingUp) {
@@ -50,8 +53,10 @@ final class PlacementPlanner {
             .filter(responsiveNodeIds::contains)
             .toList();
     replicaCounts = new int[map.getNodesCount() + 1];
+    copysetLabels = Copysets.labelConnectedNodes(map);
     incomingMoveCounts = new int[map.getNodesCount() + 1];
     map.getShardsBuilderList().forEach(shard -> count(shard, 1));
+    Arrays.setAll(copysetLabels, nodeId -> replicaCounts[nodeId] == 0 ? 0 : copysetLabels[nodeId]);
   }
 
   void plan(boolean evensLeaderCounts) {
@@ -230,12 +235,16 @@ final class PlacementPlanner {
 
   /** Prefers a follower, so that no leadership is transferred before the new node has warmed up. */
   private void takeReplica(List<ClusterShard.Builder> shards, int destination) {
+    Set<Integer> unevenLabels = listUnevenCopysets();
     ClusterShard.Builder bestShard = null;
     int bestSource = 0;
     int bestRank = 2 * (replicaCounts[destination] + 2) - 1;
     for (ClusterShard.Builder shard : shards) {
       if (shard.getId() == ClusterMaps.METADATA_GROUP_ID
-          || shard.getTargetNodeIdsList().contains(destination)) {
+          || shard.getTargetNodeIdsList().contains(destination)
+          || (mixesCopysets(shard, destination)
+              && (unevenLabels.contains(copysetLabels[destination])
+                  || unevenLabels.contains(copysetLabels[shard.getTargetNodeIds(0)])))) {
         continue;
       }
       for (int source : shard.getTargetNodeIdsList()) {
@@ -263,6 +272,7 @@ final class PlacementPlanner {
         .min(
             Comparator.comparingLong((Integer nodeId) -> countInZone(shard, nodeId, source))
                 .thenComparing(nodeId -> !shard.getVoterNodeIdsList().contains(nodeId))
+                .thenComparing(nodeId -> mixesCopysets(shard, nodeId))
                 .thenComparing(nodeId -> !canReceive(nodeId))
                 .thenComparingInt(nodeId -> replicaCounts[nodeId]))
         .filter(nodeId -> canReceive(nodeId) || shard.getVoterNodeIdsList().contains(nodeId));
@@ -279,6 +289,27 @@ final class PlacementPlanner {
                     target != ignoredNodeId
                         && ClusterMaps.getNode(map, target).getZone().equals(zone))
             .count();
+  }
+
+  /**
+   * Returns the labels of the sets with more nodes in one zone than in another. Their nodes differ
+   * in their replica counts for good, and evening that out would dissolve the sets.
+   */
+  private Set<Integer> listUnevenCopysets() {
+    Map<Integer, Map<String, Integer>> zoneSizesByLabel = new HashMap<>();
+    for (int nodeId : usableNodeIds) {
+      zoneSizesByLabel
+          .computeIfAbsent(copysetLabels[nodeId], _ -> new HashMap<>())
+          .merge(ClusterMaps.getNode(map, nodeId).getZone(), 1, Integer::sum);
+    }
+    zoneSizesByLabel.values().removeIf(sizes -> Set.copyOf(sizes.values()).size() == 1);
+    return zoneSizesByLabel.keySet();
+  }
+
+  /** A node without replicas can join any copyset. */
+  private boolean mixesCopysets(ClusterShard.Builder shard, int destination) {
+    return copysetLabels[destination] != 0
+        && copysetLabels[destination] != copysetLabels[shard.getTargetNodeIds(0)];
   }
 
   private boolean hasResponsiveMajority(ClusterShard.Builder shard) {

@@ -74,6 +74,23 @@ class PlacementPlannerTest {
     assertThat(moveCount).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 14", "8, 16", "8, 64", "11, 44", "50, 200"})
+  void keepsEachShardInItsFoundingCopysetWhileItSpreadsThemOverZones(
+      int nodeCount, int shardCount) {
+    foundInCopysets(nodeCount, shardCount, nodeId -> "zone-" + nodeId % 3);
+    List<List<Integer>> copysets = Copysets.divideNodes(map.getNodesList(), 3);
+
+    runToRest();
+
+    assertThat(listVoterSets())
+        .allSatisfy(
+            voters -> {
+              assertThat(copysets).anyMatch(copyset -> copyset.containsAll(voters));
+              assertThat(voters).map(nodeId -> nodeId % 3).doesNotHaveDuplicates();
+            });
+  }
+
   @Test
   void refillsACopysetWithTheNodeThatReplacesADeadOne() {
     foundInCopysets(12, 48, _ -> "");
