@@ -162,6 +162,11 @@ final class ActiveReplica {
   }
 
   void handleDisconnect(int peerNodeId) {
+    if (driver != null) {
+      driver.getFollowers().stream()
+          .filter(follower -> follower.getNodeId() == peerNodeId)
+          .forEach(FollowerTracker::onDisconnect);
+    }
     if (driver != null && peerNodeId == driver.getLeaderNodeId()) {
       endIdlePeriod();
       driver.getElections().suspectLeader(peerNodeId);

@@ -28,6 +28,13 @@ final class FollowerTracker {
   private static final int STANDBY_BATCH_BYTES = 256 << 10;
   private static final int MAX_STREAMED_ENTRY_COUNT = 128;
 
+  /**
+   * An oversized entry counts as lost after this time, and its transfer time at the lowest rate.
+   */
+  private static final long OVERSIZED_TIMEOUT_MILLIS = 1000;
+
+  private static final long MIN_BYTES_PER_MILLISECOND = 1000;
+
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final RaftNodeImpl node;
@@ -37,6 +44,9 @@ final class FollowerTracker {
 
   /** The flow sequence number of the message with entries that awaits a response, or 0. */
   private long unansweredSequence;
+
+  /** Until then, that message has an oversized entry, and later ones can overtake it. */
+  private long transitEndMillis = Long.MIN_VALUE;
 
   /** The last entry that was streamed since the last rejection, or 0. */
   private long streamedIndex;
@@ -230,6 +240,12 @@ final class FollowerTracker {
       send(append, unansweredSequence == 0 ? entries : Collections.emptyIterator());
       if (append.getEntriesCount() > 0) {
         unansweredSequence = append.getFlowSequence();
+        transitEndMillis =
+            context.isOversized(append)
+                ? context.getMonotonicMillis()
+                    + OVERSIZED_TIMEOUT_MILLIS
+                    + append.getEntries(0).getSerializedSize() / MIN_BYTES_PER_MILLISECOND
+                : Long.MIN_VALUE;
       }
     }
   }
@@ -272,6 +288,7 @@ final class FollowerTracker {
     needsSnapshot &= state.matchIndex() < log.getBase().getIndex();
     // After an ack without progress, MicroRaft would leave new entries to the next heartbeat.
     if (!needsSnapshot
+        && !isOversizedEntryInTransit()
         && Math.max(state.nextIndex() - 1, streamedIndex) < log.getLast().getIndex()) {
       node.sendAppendEntriesRequest(endpoint);
     }
@@ -295,9 +312,19 @@ final class FollowerTracker {
   }
 
   private void recordResponse(long flowSequence) {
-    if (flowSequence >= unansweredSequence) {
+    if (flowSequence == unansweredSequence
+        || (flowSequence > unansweredSequence && !isOversizedEntryInTransit())) {
       unansweredSequence = 0;
     }
+  }
+
+  private boolean isOversizedEntryInTransit() {
+    return unansweredSequence != 0 && context.getMonotonicMillis() < transitEndMillis;
+  }
+
+  /** A message in transit can be lost. */
+  void onDisconnect() {
+    transitEndMillis = Long.MIN_VALUE;
   }
 
   /** Forgets the match index too: the log of a follower with an old disk has gone backwards. */

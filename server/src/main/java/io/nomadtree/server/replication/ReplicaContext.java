@@ -1,5 +1,6 @@
 package io.nomadtree.server.replication;
 
+import io.nomadtree.server.replication.proto.AppendOrBuilder;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Transport;
@@ -24,9 +25,15 @@ record ReplicaContext(
     return environment.getMonotonicMillis();
   }
 
+  /** Such a message takes the link of the snapshots, because it would delay all heartbeats. */
+  boolean isOversized(AppendOrBuilder append) {
+    return append.getEntriesCount() == 1
+        && append.getEntries(0).getSerializedSize() > options.maxAppendBytes();
+  }
+
   void send(int targetNodeId, ReplicaMessage.Builder message) {
     Transport.Channel channel =
-        message.hasSnapshotChunk() || message.hasSnapshotAck()
+        message.hasSnapshotChunk() || message.hasSnapshotAck() || isOversized(message.getAppend())
             ? Transport.Channel.SNAPSHOT
             : Transport.Channel.RAFT;
     stamps.sendMessage(targetNodeId, channel, message.setGroupId(groupId));

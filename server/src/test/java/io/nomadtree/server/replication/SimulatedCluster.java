@@ -3,6 +3,7 @@ package io.nomadtree.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.SimulatedProcess;
 import io.nomadtree.server.simulation.Simulation;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Groups of {@link CheckedReplica}s on every node of a simulation. Group N prefers node N. */
@@ -28,12 +30,23 @@ final class SimulatedCluster {
 
   private final Simulation simulation;
   private final ReplicationOptions options;
+  private final Function<SimulatedProcess, Transport> transportFactory;
   private final List<HistoryChecker> checkers = new ArrayList<>();
   private final Map<Integer, Program> programsByNodeId = new TreeMap<>();
 
   /** Starts all nodes. */
   SimulatedCluster(
       Simulation simulation, int nodeCount, int groupCount, ReplicationOptions options) {
+    this(simulation, nodeCount, groupCount, options, process -> process);
+  }
+
+  SimulatedCluster(
+      Simulation simulation,
+      int nodeCount,
+      int groupCount,
+      ReplicationOptions options,
+      Function<SimulatedProcess, Transport> transportFactory) {
+    this.transportFactory = transportFactory;
     this.simulation = simulation;
     this.options = options;
     IntStream.range(0, groupCount).forEach(_ -> checkers.add(new HistoryChecker()));
@@ -45,7 +58,12 @@ final class SimulatedCluster {
     int nodeId = process.getNodeId();
     RaftReplication replication =
         new RaftReplication(
-            nodeId, process, process, process.getStorage(), process.getMarker(), options);
+            nodeId,
+            process,
+            transportFactory.apply(process),
+            process.getStorage(),
+            process.getMarker(),
+            options);
     List<CheckedReplica> replicas = new ArrayList<>();
     for (int groupId = 1; groupId <= checkers.size(); groupId++) {
       List<Integer> members =
