@@ -34,9 +34,11 @@ final class StopCommand implements Callable<Integer> {
     LocalCluster cluster = LocalCluster.open(directory);
     if (nodeId == null) {
       cluster.stop();
+      cluster.checkStopped(_ -> true);
       spec.commandLine().getOut().println("All nodes are stopped.");
     } else if (cluster.getNodeIds().contains(nodeId)) {
       cluster.stopNode(nodeId);
+      cluster.checkStopped(nodeId::equals);
       spec.commandLine().getOut().println("Node " + nodeId + " is stopped.");
     } else {
       throw new ParameterException(

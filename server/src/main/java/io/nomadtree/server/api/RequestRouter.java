@@ -99,6 +99,15 @@ final class RequestRouter {
         && status.getReplicasList().stream().noneMatch(ReplicaStatus::getServing)) {
       return false;
     }
+    // The founding map does not say which replicas a node with an empty disk has had since.
+    if (status.getReplicasCount() == 0 && status.getMap().getVersion() == 0) {
+      return false;
+    }
+    // Requests do not need a leader of the metadata group.
+    ReplicaStatus metadata = status.getMetadataReplica();
+    if (!metadata.getIsTransitional() && !metadata.getWaitingFor().isEmpty()) {
+      return false;
+    }
     return status.getReplicasList().stream()
         .filter(replica -> !replica.getIsTransitional())
         .allMatch(

@@ -1,7 +1,7 @@
 package io.nomadtree.server.cluster;
 
-import io.nomadtree.protocol.AddNodeRequest;
 import io.nomadtree.protocol.ChangeClusterResponse;
+import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.OidcConfiguration;
@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -143,13 +144,9 @@ public record ClusterDirectory(Path path) {
       throw new IOException("the cluster has no TLS, so it cannot have a node on host " + host);
     }
     CertificateAuthority authority = usesTls ? createAuthority(path) : null;
-    AdminClient client = new AdminClient(readEndpoint());
-    AddNodeRequest.Builder request =
-        Ports.assignNextPorts(
-            client.getClusterStatus().checkHasMap(),
-            host,
-            basePort != 0 ? basePort : first.cluster().findMember(1).apiPort());
-    ChangeClusterResponse response = client.addNode(request.setZone(zone).build());
+    ChangeClusterResponse response =
+        registerNode(
+            host, zone, basePort != 0 ? basePort : first.cluster().findMember(1).apiPort());
     Member member = Member.of(ClusterMaps.getNode(response.getMap(), response.getNewId()));
     Path file = Objects.requireNonNullElse(configurationFile, getConfigurationFile(member.id()));
     writeNodeFiles(
@@ -169,6 +166,27 @@ public record ClusterDirectory(Path path) {
       editManifest(manifest -> manifest.putEntry(NodeEntry.create(written, 0)));
     }
     return written;
+  }
+
+  /** Chooses the ports again if another registration has taken them since the map was read. */
+  private ChangeClusterResponse registerNode(String host, String zone, int basePort)
+      throws IOException {
+    AdminClient client = new AdminClient(readEndpoint());
+    ClusterMap map = client.getClusterStatus().checkHasMap();
+    String registrationId = UUID.randomUUID().toString();
+    while (true) {
+      ChangeClusterResponse response =
+          client.addNode(
+              Ports.assignNextPorts(map, host, basePort)
+                  .setZone(zone)
+                  .setRegistrationId(registrationId)
+                  .build());
+      map = response.getMap();
+      String owner = ClusterMaps.getNode(map, response.getNewId()).getRegistrationId();
+      if (owner.isEmpty() || owner.equals(registrationId)) {
+        return response;
+      }
+    }
   }
 
   public Path getKeyFile() {
@@ -229,6 +247,7 @@ public record ClusterDirectory(Path path) {
         member.id(),
         layout,
         member.id() > layout.nodes().size() ? member : null,
+        null,
         null,
         Path.of("data"),
         Path.of("node.log"),

@@ -32,10 +32,12 @@ record ClusterManifest(List<NodeEntry> nodes) {
     }
   }
 
-  /** Adds {@code entry}, or replaces the one with its ID. */
+  /** Adds {@code entry}, or replaces the one with its ID. A removed node can have had its URL. */
   ClusterManifest putEntry(NodeEntry entry) {
     return new ClusterManifest(
-        Stream.concat(nodes.stream().filter(old -> old.id != entry.id), Stream.of(entry))
+        Stream.concat(
+                nodes.stream().filter(old -> old.id != entry.id && !old.url.equals(entry.url)),
+                Stream.of(entry))
             .sorted(Comparator.comparingInt(NodeEntry::id))
             .toList());
   }

@@ -5,11 +5,13 @@ import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.cluster.NodeLauncher.StartedNode;
 import io.nomadtree.server.node.ClusterLayout;
+import io.nomadtree.server.node.NodeMarker;
 import io.nomadtree.server.node.NodeTuning;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.storage.SharedMemoryMarker;
 import io.nomadtree.server.topology.ClusterMaps;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -73,8 +76,15 @@ public final class LocalCluster implements AutoCloseable {
     try {
       cluster.awaitAnswers(startedNodes);
       // A new cluster tolerates the loss of a node only when all of its replicas vote.
-      cluster.awaitStatus(
-          isNew ? ClusterStatus::isHealthy : ClusterStatus::hasAllLeaders, startedNodes);
+      ClusterStatus status =
+          cluster.awaitStatus(
+              isNew ? ClusterStatus::isHealthy : ClusterStatus::hasAllLeaders, startedNodes);
+      // A drain that nobody has waited for leaves its node in cluster.json.
+      for (int nodeId : cluster.getNodeIds()) {
+        if (status.hasNodeIn(nodeId, ClusterNode.State.REMOVED)) {
+          cluster.forgetNode(nodeId);
+        }
+      }
       return cluster;
     } catch (IOException e) {
       if (!options.launch().detached()) {
@@ -199,6 +209,11 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void forgetNode(int nodeId) throws IOException {
     stopNode(nodeId);
+    // A deployed node has run from a copy of this directory, which can be deployed again.
+    if (Files.exists(directory.getConfigurationFile(nodeId))) {
+      NodeMarker.recordUse(
+          directory.getConfigurationFile(nodeId), directory.readConfiguration(nodeId));
+    }
     SharedMemoryMarker.delete(layout.formatMarkerName(nodeId));
     directory.editManifest(
         manifest -> manifest.nodes().size() > 1 ? manifest.removeEntry(nodeId) : manifest);
@@ -228,6 +243,17 @@ public final class LocalCluster implements AutoCloseable {
   /** Lets the node hand over its leaderships and exit, if it is running. */
   public void stopNode(int nodeId) throws IOException {
     processes.stopProcesses(List.of(nodeId));
+  }
+
+  /** Throws if a selected node answers, as one does that was started by other means. */
+  public void checkStopped(IntPredicate isSelected) throws IOException {
+    for (ClusterStatus.Node node : getStatus().nodes()) {
+      if (node.id() != null && isSelected.test(node.id())) {
+        throw new IOException(
+            "node %d still answers at %s, because 'cluster start' did not start it; stop its process on its host"
+                .formatted(node.id(), node.url()));
+      }
+    }
   }
 
   /** Freezes the node with SIGSTOP. Its connections stay open. */

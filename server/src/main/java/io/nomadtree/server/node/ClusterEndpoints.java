@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** The administrator's requests that change the cluster map. Any node accepts them. */
 record ClusterEndpoints(Topology topology) {
+  private static final int MAX_REGISTRATION_ID_LENGTH = 64;
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterEndpoints.class);
 
   List<Endpoint<?>> listEndpoints() {
@@ -68,6 +69,11 @@ record ClusterEndpoints(Topology topology) {
     if (request.getApiPort() == request.getPeerPort()) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED, "api_port and peer_port are both " + request.getApiPort());
+    }
+    if (request.getRegistrationId().length() > MAX_REGISTRATION_ID_LENGTH) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "registration_id has over " + MAX_REGISTRATION_ID_LENGTH + " characters");
     }
     return request;
   }

@@ -195,7 +195,7 @@ final class Node implements AutoCloseable {
         .forEach(
             peer ->
                 transport.setPeerAddress(
-                    peer.getId(), ClusterLayout.Member.of(peer).getPeerAddress()));
+                    peer.getId(), configuration.resolveAddedNode(peer).getPeerAddress()));
   }
 
   private <T extends AutoCloseable> T closeAtShutdown(T component) {

@@ -1,6 +1,7 @@
 package io.nomadtree.server.node;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.auth.OidcConfiguration;
 import io.nomadtree.server.network.TlsFiles;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The content of node.json. Relative paths in the file are relative to its directory.
  *
  * @param member the address of a node that was added later, or null for one in {@code cluster}
+ * @param addedNodes addresses that replace those of added nodes in the cluster map, or null
  * @param listenHost the address to bind, or null for this node's {@code host}
  * @param dataDirectory holds all durable state, and no logs or configuration
  * @param logFile null for standard error
@@ -31,6 +33,7 @@ public record NodeConfiguration(
     int nodeId,
     ClusterLayout cluster,
     ClusterLayout.@Nullable Member member,
+    @Nullable List<ClusterLayout.Member> addedNodes,
     @Nullable String listenHost,
     Path dataDirectory,
     @Nullable Path logFile,
@@ -53,6 +56,12 @@ public record NodeConfiguration(
           "member.id=%d must equal nodeId=%d, and exceed the IDs in cluster.nodes"
               .formatted(member.id(), nodeId));
     }
+    if (addedNodes != null
+        && addedNodes.stream()
+            .anyMatch(added -> added == null || added.id() <= cluster.nodes().size())) {
+      throw new IllegalArgumentException(
+          "each id in addedNodes must exceed the IDs in cluster.nodes");
+    }
     if (logFile != null && logFile.normalize().startsWith(dataDirectory.normalize())) {
       throw new IllegalArgumentException(
           "logFile " + logFile + " must be outside dataDirectory " + dataDirectory);
@@ -67,6 +76,7 @@ public record NodeConfiguration(
         raw.nodeId,
         raw.cluster,
         raw.member,
+        raw.addedNodes,
         raw.listenHost,
         directory.resolve(raw.dataDirectory),
         raw.logFile == null ? null : directory.resolve(raw.logFile),
@@ -81,6 +91,14 @@ public record NodeConfiguration(
 
   public ClusterLayout.Member resolveMember() {
     return member != null ? member : cluster.findMember(nodeId);
+  }
+
+  /** Returns the address of an added node that the cluster map lists as {@code listed}. */
+  ClusterLayout.Member resolveAddedNode(ClusterNode listed) {
+    return Objects.requireNonNullElse(addedNodes, List.<ClusterLayout.Member>of()).stream()
+        .filter(added -> added.id() == listed.getId())
+        .findFirst()
+        .orElseGet(() -> ClusterLayout.Member.of(listed));
   }
 
   public String formatUrl() {

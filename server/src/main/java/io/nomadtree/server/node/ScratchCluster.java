@@ -63,6 +63,7 @@ final class ScratchCluster implements AutoCloseable {
               layout,
               null,
               null,
+              null,
               dataDirectory,
               null,
               keyFile,

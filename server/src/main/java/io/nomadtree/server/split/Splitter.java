@@ -33,10 +33,14 @@ public final class Splitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Splitter.class);
   private static final long POLL_MILLIS = 2;
 
-  /** If work is still in progress after this long, the requests go on and the split waits. */
-  private static final long DRAIN_TIMEOUT_MILLIS = 500;
+  /**
+   * If work is still in progress after the timeout, the requests go on and the split waits. The
+   * timeout then doubles, so that it comes to exceed the backlog of an overloaded shard.
+   */
+  private static final long MIN_DRAIN_TIMEOUT_MILLIS = 500;
 
-  private static final long RETRY_DELAY_MILLIS = 5000;
+  private static final long MAX_DRAIN_TIMEOUT_MILLIS = 16_000;
+  private static final long MIN_RETRY_DELAY_MILLIS = 5000;
 
   /** What is held back. Each step lets through what the work of the earlier ones can need. */
   private enum Hold {
@@ -57,6 +61,7 @@ public final class Splitter {
   private Hold hold = Hold.NOTHING;
   private boolean isSplitting;
   private long holdStartMillis;
+  private long drainTimeoutMillis = MIN_DRAIN_TIMEOUT_MILLIS;
 
   /** Whether this node's map has the shard's range. The coordinator routes with that map. */
   private boolean isMapCurrent;
@@ -157,7 +162,7 @@ public final class Splitter {
         return;
       }
     }
-    if (getHoldMillis() < DRAIN_TIMEOUT_MILLIS) {
+    if (getHoldMillis() < drainTimeoutMillis) {
       leadership.schedule(() -> drain(split), POLL_MILLIS);
     } else {
       LOGGER.warn(
@@ -166,6 +171,7 @@ public final class Splitter {
           getHoldMillis());
       release();
       retryLater();
+      drainTimeoutMillis = Math.min(2 * drainTimeoutMillis, MAX_DRAIN_TIMEOUT_MILLIS);
     }
   }
 
@@ -207,8 +213,10 @@ public final class Splitter {
     released.forEach(Runnable::run);
   }
 
+  /** Requests are held for at most a fifth of the time, also while locks stay in doubt. */
   private void retryLater() {
-    leadership.schedule(() -> isSplitting = false, RETRY_DELAY_MILLIS);
+    leadership.schedule(
+        () -> isSplitting = false, Math.max(MIN_RETRY_DELAY_MILLIS, 4 * drainTimeoutMillis));
   }
 
   private long getHoldMillis() {

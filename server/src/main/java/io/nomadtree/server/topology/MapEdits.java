@@ -90,6 +90,7 @@ public final class MapEdits {
             .setApiPort(request.getApiPort())
             .setPeerPort(request.getPeerPort())
             .setZone(request.getZone())
+            .setRegistrationId(request.getRegistrationId())
             .setState(ClusterNode.State.JOINING));
     return map.getNodesCount();
   }
@@ -152,7 +153,7 @@ public final class MapEdits {
       throw createUnknownShardError(map, shardId);
     }
     for (ClusterShard shard : ClusterMaps.listDataShards(map)) {
-      if (shard.getFirstKey() == splitKey && shard.getId() > shardId) {
+      if (shard.getFirstKey() == splitKey && shard.getSourceShardId() == shardId) {
         return shard.getId();
       }
     }
@@ -179,6 +180,7 @@ public final class MapEdits {
             .setId(newShardId)
             .setFirstKey(splitKey)
             .setParentShardId(shardId)
+            .setSourceShardId(shardId)
             .clearHasHadLeader()
             .setConfigurationVersion(parent.getConfigurationVersion() + 1));
     return newShardId;
@@ -220,7 +222,9 @@ public final class MapEdits {
     ClusterNode.Builder node = map.getNodesBuilder(report.getNode().getId() - 1);
     ClusterNode.State state = node.getState();
     boolean becomesActive = state == ClusterNode.State.JOINING || state == ClusterNode.State.DEAD;
+    String registrationId = node.getRegistrationId();
     node.clear()
+        .setRegistrationId(registrationId)
         .mergeFrom(report.getNode())
         .setState(becomesActive ? ClusterNode.State.ACTIVE : state);
     for (LeaderReport leader : report.getLeadersList()) {
@@ -271,7 +275,12 @@ public final class MapEdits {
     setTargets(shard, targets);
   }
 
+  /** For a shard that has no key range, or none yet. */
   static NomadtreeException createUnknownShardError(ClusterMapOrBuilder map, int shardId) {
+    if (shardId >= 1 && shardId < map.getShardsCount()) {
+      return Futures.createUnavailable(
+          "shard " + shardId + " cannot split now: it is still being split off");
+    }
     return createError(
         "shard_id=%s must be from 1 to %d",
         Integer.toUnsignedString(shardId), map.getShardsCount() - 1);

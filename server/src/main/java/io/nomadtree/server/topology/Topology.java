@@ -46,6 +46,9 @@ public final class Topology {
   private volatile boolean isStopped;
   private long tickCount;
 
+  /** The map with the addresses that nodes have reported since. */
+  private ClusterMap announcedMap = ClusterMap.getDefaultInstance();
+
   /** Reads the node's copy of the map. */
   public Topology(NodeResources node) {
     this.node = node;
@@ -182,6 +185,7 @@ public final class Topology {
   }
 
   private void announce(ClusterMap latest) {
+    announcedMap = latest;
     node.mapListener().accept(latest);
     router.setMembers(
         ClusterMaps.METADATA_GROUP_ID,
@@ -240,11 +244,31 @@ public final class Topology {
   }
 
   private void handleReport(int senderNodeId, NodeReport report) {
+    announceAddress(report.getNode());
     if (report.getMapVersion() < map.getVersion()) {
       sendMap(senderNodeId, map);
     }
     if (replicas.join().get(ClusterMaps.METADATA_GROUP_ID) instanceof MetadataReplica metadata) {
       metadata.addReport(report);
+    }
+  }
+
+  /** The map cannot record a new address while the metadata group needs it for an election. */
+  private void announceAddress(ClusterNode reported) {
+    if (reported.getId() <= announcedMap.getNodesCount()) {
+      ClusterNode known = ClusterMaps.getNode(announcedMap, reported.getId());
+      if (!known.getHost().equals(reported.getHost())
+          || known.getPeerPort() != reported.getPeerPort()) {
+        announcedMap =
+            announcedMap.toBuilder()
+                .setNodes(
+                    reported.getId() - 1,
+                    known.toBuilder()
+                        .setHost(reported.getHost())
+                        .setPeerPort(reported.getPeerPort()))
+                .build();
+        node.mapListener().accept(announcedMap);
+      }
     }
   }
 

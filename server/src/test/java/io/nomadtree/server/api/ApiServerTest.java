@@ -158,6 +158,20 @@ class ApiServerTest {
   }
 
   @Test
+  void isNotReadyWithoutAMapOrWhileItsMetadataReplicaWaits() throws Exception {
+    assertThat(getProbeStatus("/ready")).isEqualTo(503);
+
+    StatusResponse.Builder status = StatusResponse.newBuilder();
+    status.getMapBuilder().setVersion(1);
+    api.service.status = status.build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(200);
+
+    status.getMetadataReplicaBuilder().setWaitingFor("node 3");
+    api.service.status = status.build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(503);
+  }
+
+  @Test
   void answersProbesWithoutToken() throws Exception {
     ReplicaStatus.Builder replica = ReplicaStatus.newBuilder().setLeaderNodeId(2);
     api.service.status = StatusResponse.newBuilder().addReplicas(replica).build();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ClusterSettings;
@@ -25,6 +26,7 @@ import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.topology.ClusterMaps;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +102,63 @@ class ScalingScriptTest extends ScriptedTestBase {
     ShardMap shardMap = ClusterMaps.toShardMap(cluster.getMap());
     assertThat(shardMap.getShardId(getHomeKey(first))).isEqualTo(2);
     assertThat(shardMap.getShardId(getHomeKey(second))).isEqualTo(4);
+  }
+
+  @Test
+  void splitsAShardWhoseUploadsAlwaysTakeLong() {
+    List<SimulatedDevice> devices = Stream.generate(() -> addDeviceOnShard(2)).limit(20).toList();
+    NodeId stock = insertOnShard(3, west);
+    devices.forEach(device -> device.getDevice().subscribe("/"));
+    fleet.drain(devices);
+    simulation.runFor(1000);
+    simulation.getNodes().forEach(node -> node.setSchedulerDelay("raft-log", 250));
+
+    for (int step = 0;
+        step < 600 && (step <= 30 || !ClusterMaps.isSettled(cluster.getMap()));
+        step++) {
+      SimulatedDevice device = devices.get(step % devices.size());
+      if (!device.isSyncing()) {
+        device.getDevice().transact(tx -> tx.add(stock, "available", 1));
+        device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+      }
+      if (step == 20) {
+        var _ =
+            requestSplit(SplitShardRequest.newBuilder().setShardId(2).setSplitKey(createKey(2)));
+      }
+      simulation.runFor(100);
+    }
+
+    assertThat(ClusterMaps.toShardMap(cluster.getMap()).shards()).hasSize(4);
+  }
+
+  @Test
+  void saysWhyAShardCannotSplit() {
+    simulation.runFor(1000);
+    long foreignKey = cluster.getMap().getShards(2).getFirstKey();
+    assertThatThrownBy(
+            () ->
+                simulation.await(
+                    requestSplit(
+                        SplitShardRequest.newBuilder().setShardId(1).setSplitKey(foreignKey)),
+                    10_000))
+        .hasMessageContaining("must be above");
+
+    simulation.await(
+        requestSplit(SplitShardRequest.newBuilder().setShardId(2).setSplitKey(createKey(2))),
+        10_000);
+
+    assertThatThrownBy(
+            () ->
+                simulation.await(
+                    requestSplit(SplitShardRequest.newBuilder().setShardId(4)), 10_000))
+        .hasMessageContaining("shard 4 cannot split now");
+  }
+
+  private CompletableFuture<?> requestSplit(SplitShardRequest.Builder request) {
+    return cluster
+        .findNode(cluster.getUrls().getFirst())
+        .getTopology()
+        .changeCluster(ClusterChange.newBuilder().setSplitShard(request).build());
   }
 
   @Test

@@ -1,0 +1,148 @@
+package io.nomadtree.cli;
+
+import static io.nomadtree.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.protocol.ClusterNode;
+import io.nomadtree.server.cluster.ClusterDirectory;
+import io.nomadtree.server.cluster.LocalCluster;
+import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.node.NodeConfiguration;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Adds, removes and readdresses real node processes. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MembershipCommandsTest {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    LocalCluster.open(directory).close();
+  }
+
+  @Test
+  void givesConcurrentRegistrationsTheirOwnIdsAndPorts() throws Exception {
+    startCluster(1);
+    Callable<NodeConfiguration> registration =
+        () ->
+            ClusterDirectory.open(directory)
+                .addNode(
+                    Ports.LOOPBACK_HOST,
+                    "",
+                    0,
+                    Files.createTempDirectory(directory, "joined").resolve("node.json"));
+
+    try (ExecutorService pool = Executors.newCachedThreadPool()) {
+      assertThat(pool.invokeAll(Collections.nCopies(4, registration)))
+          .extracting(result -> result.get().nodeId())
+          .containsExactlyInAnyOrder(2, 3, 4, 5);
+    }
+  }
+
+  @Test
+  void forgetsNodesWhoseDrainNobodyHasAwaited() throws IOException {
+    startCluster(2);
+    drainWithoutWaiting(2);
+    runOnCluster("stop", "--node=2").assertSuccess();
+
+    runOnCluster("add-node").assertSuccess();
+    assertThat(LocalCluster.open(directory).getUrls()).doesNotHaveDuplicates();
+
+    drainWithoutWaiting(3);
+    runOnCluster("start").assertSuccess();
+    assertThat(LocalCluster.open(directory).getNodeIds()).containsExactly(1);
+  }
+
+  @Test
+  void reportsANodeThatItCannotStop() throws IOException {
+    startCluster(1);
+    Path manifestFile = directory.resolve("cluster.json");
+    String manifest = Files.readString(manifestFile);
+    Files.writeString(manifestFile, manifest.replaceAll("\"pid\" : \\d+", "\"pid\" : 0"));
+    try {
+      runOnCluster("stop").assertFailure(1, "node 1 still answers");
+      runOnCluster("stop", "--node=1").assertFailure(1, "node 1 still answers");
+    } finally {
+      Files.writeString(manifestFile, manifest);
+    }
+  }
+
+  @Test
+  void electsLeadersAfterThePeerPortsOfAddedNodesHaveChanged() throws IOException {
+    runOnCluster("start", "--nodes=2", "--replicas=2", "--shards=1", "--base-port=0")
+        .assertSuccess();
+    replaceNode(2);
+    runOnCluster("stop").assertSuccess();
+    changePeerPort(3, Ports.findFreeBasePort(1));
+    runOnCluster("start").assertSuccess();
+
+    // Without a founding node, no address is known unless the configuration has it.
+    replaceNode(1);
+    runOnCluster("stop").assertSuccess();
+    int port = Ports.findFreeBasePort(2);
+    JsonNode third = changePeerPort(3, port);
+    changePeerPort(4, port + 1);
+    ObjectNode fourth = (ObjectNode) MAPPER.readTree(getConfigurationFile(4));
+    fourth.putArray("addedNodes").add(third);
+    MAPPER.writeValue(getConfigurationFile(4), fourth);
+    assertThat(runOnCluster("start").assertSuccess()).contains("All shards serve");
+  }
+
+  private void startCluster(int nodeCount) {
+    runOnCluster("start", "--nodes=" + nodeCount, "--replicas=1", "--shards=1", "--base-port=0")
+        .assertSuccess();
+  }
+
+  private void replaceNode(int nodeId) throws IOException {
+    LocalCluster.open(directory).awaitHealthy();
+    runOnCluster("add-node").assertSuccess();
+    runOnCluster("drain", "--node=" + nodeId).assertSuccess();
+  }
+
+  private void drainWithoutWaiting(int nodeId) throws IOException {
+    awaitState(1, ClusterNode.State.ACTIVE);
+    runOnCluster("drain", "--node=" + nodeId, "--no-wait").assertSuccess();
+    awaitState(nodeId, ClusterNode.State.REMOVED);
+  }
+
+  private void awaitState(int nodeId, ClusterNode.State state) throws IOException {
+    LocalCluster.open(directory).getClient().awaitStatus(status -> status.hasNodeIn(nodeId, state));
+  }
+
+  /** Returns the node's new entry. */
+  private JsonNode changePeerPort(int nodeId, int peerPort) throws IOException {
+    JsonNode configuration = MAPPER.readTree(getConfigurationFile(nodeId));
+    ((ObjectNode) configuration.get("member")).put("peerPort", peerPort);
+    MAPPER.writeValue(getConfigurationFile(nodeId), configuration);
+    return configuration.get("member");
+  }
+
+  private File getConfigurationFile(int nodeId) throws IOException {
+    return ClusterDirectory.open(directory).getConfigurationFile(nodeId).toFile();
+  }
+
+  private CommandResult runOnCluster(String command, String... options) {
+    List<String> arguments =
+        new ArrayList<>(List.of("cluster", command, "--data-dir=" + directory));
+    arguments.addAll(List.of(options));
+    return runCommand(arguments.toArray());
+  }
+}
