@@ -81,6 +81,7 @@ export interface Verdict {
   operationIndex?: number;
   guardFailure?: string;
   dependsOn?: string | null;
+  foundValue?: Value;
   error?: { code: string; message: string };
   conflict?: {
     transaction: string;

@@ -193,6 +193,7 @@ test("shows what a retry would overwrite, and keeps one card for all attempts", 
   const card = page.getByRole("article").filter({ hasText: "consent-rep" });
   const retryButton = card.getByRole("button", { name: "Retry" });
   await expectText(card.getByLabel("Conflicting operation"), "phone = first");
+  await expectText(card, "A retry overwrites first");
 
   await setPhone("second");
   await retryButton.click();

@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { SubscriptionSchema } from "./generated/nomadtree/v1/tree_pb.js";
-import { checkFormat } from "./model/errors.js";
+import { checkSynchronous } from "./model/errors.js";
 import {
   parseTransactionId,
   toDate,
@@ -197,7 +197,7 @@ export class Device {
   /**
    * Queues a replay of refused work, and then of each dependent that holds on the local view. It
    * overwrites or discards only what its author observed. Anything else needs `amendments.consent`,
-   * except for an edit that the refusal named. Inserted nodes keep their IDs.
+   * except for the `foundValue` of the refusal. Inserted nodes keep their IDs.
    *
    * It rejects with a `RetryConflictError` if `previewRetry` is not empty.
    *
@@ -262,12 +262,4 @@ export class Device {
   #runAsSubject<T>(action: () => Promise<T>): Promise<T> {
     return this.#local.runExclusive(action, findSubject(this.#options));
   }
-}
-
-function checkSynchronous(result: unknown): void {
-  if (result instanceof Promise) {
-    // It fails at its next operation, for the reason that is reported below.
-    result.catch(() => undefined);
-  }
-  checkFormat(!(result instanceof Promise), "the callback of a transaction must not be async");
 }

@@ -2,7 +2,7 @@ import { useState } from "preact/hooks";
 import { isAdministrator } from "../api.js";
 import { explainFailure } from "../explanations.js";
 import type { Operation, Refusal, ResolutionReply, Verdict } from "../replies.js";
-import { Badge, NodeLink, Timestamp } from "./controls.js";
+import { Badge, FieldValue, NodeLink, Timestamp } from "./controls.js";
 import { OperationText } from "./operation-text.js";
 import { RetryConflicts } from "./retry-conflicts.js";
 
@@ -53,6 +53,11 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
         <span>{explainFailure(verdict)}</span>
       </header>
       <FailureSides refusal={refusal} />
+      {verdict.foundValue !== undefined && (
+        <p>
+          A retry overwrites <FieldValue value={verdict.foundValue} />
+        </p>
+      )}
       {operations.length > 1 && <OperationList refusal={refusal} skip={skip} onSkip={changeSkip} />}
       {conflicts.length > 0 && (
         <RetryConflicts
@@ -169,7 +174,8 @@ function OperationList(props: {
     ({ operationIndex }) => operationIndex < visibleCount || operationIndex === failedIndex,
   );
   return (
-    <details>
+    // The retry of an invalid transaction can run all operations with the administrator's grants.
+    <details open={refusal.verdict.status === "invalid"}>
       <summary>All {refusal.operations.length.toLocaleString("en")} operations</summary>
       {visible.map((operation) => {
         const index = operation.operationIndex;

@@ -57,3 +57,12 @@ export function checkLimit(description: string, actual: number, limit: number): 
     );
   }
 }
+
+/** Throws `MALFORMED` if `result`, of a callback that adds operations, is a promise. */
+export function checkSynchronous(result: unknown): void {
+  if (result instanceof Promise) {
+    // It fails at its next operation, for the reason that is reported below.
+    result.catch(() => undefined);
+  }
+  checkFormat(!(result instanceof Promise), "the callback of a transaction must not be async");
+}

@@ -1,6 +1,7 @@
 import type { ErrorCode, GuardFailure } from "./errors.js";
 import type { NodeId, Timestamp, TransactionId } from "./ids.js";
 import type { Operation } from "./operation.js";
+import type { Value } from "./values.js";
 
 export interface Metadata {
   readonly label: string;
@@ -58,12 +59,25 @@ interface FailedVerdict {
 export interface RefusedVerdict extends FailedVerdict {
   readonly status: "refused";
   readonly conflict: CommittedOperation;
+  /**
+   * What a refused edit would have overwritten. A parent is a live reference, and a name a string.
+   * It is missing above 1 KiB, or if the token may no longer read it.
+   */
+  readonly foundValue?: Value;
 }
 
 /** The transaction is malformed or not authorized, or a guard was false at its base. */
 export interface InvalidVerdict extends FailedVerdict {
   readonly status: "invalid";
   readonly error: { readonly code: ErrorCode; readonly message: string };
+  /** If a renamed field is the cause: the renamed fields that the transaction uses. */
+  readonly renamedFields?: readonly RenamedField[];
+}
+
+export interface RenamedField {
+  readonly node: NodeId;
+  readonly name: string;
+  readonly newName: string;
 }
 
 export type Verdict = CommittedVerdict | RefusedVerdict | InvalidVerdict;
@@ -72,7 +86,11 @@ export type Verdict = CommittedVerdict | RefusedVerdict | InvalidVerdict;
 export interface Refusal {
   readonly transaction: Transaction;
   readonly verdict: RefusedVerdict | InvalidVerdict;
+  /** The attempts before this one, oldest first. A retry finds the dependents by them. */
+  readonly earlierAttempts?: readonly EarlierAttempt[];
 }
+
+export type EarlierAttempt = Pick<FailedVerdict, "transaction" | "timestamp" | "dependsOn">;
 
 /** The committed retry or dismissal of a refused or invalid transaction. */
 export interface Resolution {

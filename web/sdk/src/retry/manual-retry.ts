@@ -1,9 +1,16 @@
+import { NomadtreeError, type ErrorCode } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import type { Refusal } from "../model/transaction.js";
 import type { TransactionBatch } from "../state/transaction-batch.js";
 import { RetryConflictError } from "./conflict.js";
 import { getRefusal, listDependents } from "./refusals.js";
 import { Replayer, type Amendments } from "./replayer.js";
+
+const UNREPLAYABLE_CODES = new Set<ErrorCode>([
+  "MALFORMED",
+  "LIMIT_EXCEEDED",
+  "UNSUPPORTED_VERSION",
+]);
 
 /**
  * Adds a person's retry of the work `id` to `batch`, or throws `RetryConflictError`. Then it adds
@@ -25,6 +32,13 @@ export function addRetry(
     return true;
   });
   for (const dependent of listDependents(refusal.transaction, refusals)) {
-    batch.addTransaction((draft) => replayer.replayUnchanged(dependent, draft).length === 0);
+    try {
+      batch.addTransaction((draft) => replayer.replayUnchanged(dependent, draft).length === 0);
+    } catch (error) {
+      // An amendment can make a dependent malformed. It then stays a refusal.
+      if (!(error instanceof NomadtreeError && UNREPLAYABLE_CODES.has(error.code))) {
+        throw error;
+      }
+    }
   }
 }

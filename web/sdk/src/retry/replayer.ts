@@ -1,6 +1,6 @@
 /** Makes a failed transaction again, as the Java SDK's `Replayer`. */
 import { dequal } from "dequal";
-import { checkFormat, GuardError, NomadtreeError } from "../model/errors.js";
+import { checkFormat, checkSynchronous, GuardError, NomadtreeError } from "../model/errors.js";
 import { drawAddedId, isEnsured, type NodeId } from "../model/ids.js";
 import { hashValue } from "../model/observed-hash.js";
 import { checkOperationFormat } from "../model/operation-format.js";
@@ -11,17 +11,18 @@ import {
   type Refusal,
   type Transaction,
 } from "../model/transaction.js";
+import { areEqual, createLiveReference } from "../model/values.js";
 import { TransactionBuilder } from "../transaction-builder.js";
 import { observeOperation } from "../view/observations.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
-import type { RetryConflict } from "./conflict.js";
+import type { CurrentFacts, RetryConflict } from "./conflict.js";
 import { ReplayTrial, type Comparison } from "./replay-trial.js";
 
-type Body = (transaction: TransactionBuilder) => void;
+type Body = (transaction: TransactionBuilder) => unknown;
 
 /**
  * What a person changes in a retry, and consents to. Operation indexes refer to the latest attempt.
- * The callbacks run in each preview and in the retry.
+ * The callbacks are synchronous, and run in each preview and in the retry.
  */
 export interface Amendments {
   /** Uses the value wherever the transaction or a dependent names the key. */
@@ -58,7 +59,7 @@ export class Replayer {
     this.#newIds = new Map(redirects);
   }
 
-  /** Makes a person's retry, which is consent for an edit that the refusal named. */
+  /** Makes a person's retry, which is consent to overwrite the refusal's `foundValue`. */
   replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
     amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
     return new Attempt({ ...amendments, ...refusal }, this.#newIds, draft).run();
@@ -108,7 +109,7 @@ class Attempt {
     original.operations.forEach((operation, index) => {
       this.#formerId = findCreatedNode(original.id, index, operation);
       if (replacements?.has(index)) {
-        replacements.get(index)?.(builder);
+        checkSynchronous(replacements.get(index)?.(builder));
       } else {
         const mapped = this.#mapNodes(operation);
         this.#replayOperation(index, {
@@ -118,7 +119,7 @@ class Attempt {
       }
     });
     this.#formerId = undefined;
-    append?.(builder);
+    checkSynchronous(append?.(builder));
     return this.#conflicts;
   }
 
@@ -139,13 +140,13 @@ class Attempt {
       const isNamed = this.#isNamed(operationIndex, comparison);
       const original = this.plan.transaction.operations[operationIndex];
       // A redirected edit is another one than the refusal named.
-      const isNamedEdit =
+      const overwritesFoundValue =
         isNamed &&
-        dequal(original && listNodes(original), listNodes(operation)) &&
-        this.plan.verdict?.status === "refused" &&
-        (comparison.failure === "VALUE_CHANGED" || comparison.failure === "POSITION_CHANGED");
-      if (isNamedEdit || this.plan.consent?.includes(consentToken)) {
-        this.#appendOperation({ ...operation, isReplayed: false });
+        isFoundValue(comparison.current, this.plan.verdict) &&
+        dequal(original && listNodes(original), listNodes(operation));
+      if (overwritesFoundValue || this.plan.consent?.includes(consentToken)) {
+        this.draft.appendConsented({ ...operation, isReplayed: false });
+        this.#trial.recordOperation(operation);
         return;
       }
       // A replay that the server has failed depends on more than the view displays.
@@ -213,6 +214,12 @@ class Attempt {
   #mapNodes(operation: Operation): Operation {
     return mapNodes(operation, (node) => this.newIds.get(node) ?? node);
   }
+}
+
+function isFoundValue({ value, parent, name }: CurrentFacts, verdict: Plan["verdict"]): boolean {
+  const current = parent ? createLiveReference(parent) : (name ?? value);
+  const found = verdict?.status === "refused" ? verdict.foundValue : undefined;
+  return current !== undefined && found !== undefined && areEqual(current, found);
 }
 
 function checkAmendable({ operations }: Transaction, index: number): void {

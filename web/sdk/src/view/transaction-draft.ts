@@ -40,19 +40,17 @@ export class TransactionDraft {
    * throws, nothing changes.
    */
   append(requested: Operation): NodeId | undefined {
-    this.reader.checkOpen();
-    const { overlay, guards, watermark } = this.view;
-    checkOperationFormat(requested, this.insertedIds);
-    guards.checkOperation(requested);
-    this.#restriction.checkOperation(requested);
-    this.rules?.checkOperation(
-      requested,
-      findCreatedNode(this.id, this.#operations.length, requested),
-    );
+    this.#checkOperation(requested);
     const pinned = mapReferences(requested, (reference) =>
-      reference.pinned ? { ...reference, pinnedTimestamp: watermark } : reference,
+      reference.pinned ? { ...reference, pinnedTimestamp: this.view.watermark } : reference,
     );
-    return this.#addOperation(observeOperation(overlay, pinned));
+    return this.#addOperation(observeOperation(this.view.overlay, pinned));
+  }
+
+  /** As `append`, but the operation keeps its pinned timestamps. */
+  appendConsented(operation: Operation): void {
+    this.#checkOperation(operation);
+    this.#addOperation(observeOperation(this.view.overlay, operation));
   }
 
   /** Adds a well-formed operation of an earlier attempt as it is, whatever its guard. */
@@ -66,6 +64,17 @@ export class TransactionDraft {
     checkOperationCounts(operations);
     const metadata = { ...this.metadata, deviceTimeMillis: Date.now() };
     return { id, base: this.view.watermark, operations, metadata, firstAttempt };
+  }
+
+  #checkOperation(operation: Operation): void {
+    this.reader.checkOpen();
+    checkOperationFormat(operation, this.insertedIds);
+    this.view.guards.checkOperation(operation);
+    this.#restriction.checkOperation(operation);
+    this.rules?.checkOperation(
+      operation,
+      findCreatedNode(this.id, this.#operations.length, operation),
+    );
   }
 
   #addOperation(operation: Operation): NodeId | undefined {

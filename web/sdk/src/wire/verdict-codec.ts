@@ -5,7 +5,7 @@ import * as wire from "../generated/nomadtree/v1/transaction_pb.js";
 import { NomadtreeError, type ErrorCode, type GuardFailure } from "../model/errors.js";
 import { toTimestamp } from "../model/ids.js";
 import type { CommittedOperation, Verdict } from "../model/transaction.js";
-import { decodeNodeId, decodeTransactionId } from "./value-codec.js";
+import { decodeNodeId, decodeTransactionId, decodeValue } from "./value-codec.js";
 
 /** A code that a newer server added becomes `ERROR_CODE_UNSPECIFIED`. */
 export function decodeErrorCode(detail: ErrorDetail | undefined): ErrorCode {
@@ -38,10 +38,25 @@ export function decodeVerdict(message: wire.Verdict): Verdict {
         })),
       };
     case wire.VerdictStatus.REFUSED:
-      return { status: "refused", ...failure, conflict: decodeCommitted(message.conflict) };
+      return {
+        status: "refused",
+        ...failure,
+        conflict: decodeCommitted(message.conflict),
+        ...(message.foundValue && { foundValue: decodeValue(message.foundValue) }),
+      };
     case wire.VerdictStatus.INVALID: {
       const error = { code: decodeErrorCode(message.error), message: message.error?.message ?? "" };
-      return { status: "invalid", ...failure, error };
+      const renamedFields = message.renamedFields.map(({ node, name, newName }) => ({
+        node: decodeNodeId(node),
+        name,
+        newName,
+      }));
+      return {
+        status: "invalid",
+        ...failure,
+        error,
+        ...(renamedFields.length > 0 && { renamedFields }),
+      };
     }
     default:
       throw new NomadtreeError(

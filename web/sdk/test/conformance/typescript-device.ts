@@ -174,7 +174,12 @@ function formatValue(value: Value) {
 
 function formatVerdict(verdict: Verdict) {
   if (verdict.status !== "committed") {
-    return { ...verdict, dependsOn: verdict.dependsOn ?? null };
+    const found = verdict.status === "refused" ? verdict.foundValue : undefined;
+    return {
+      ...verdict,
+      dependsOn: verdict.dependsOn ?? null,
+      ...(found !== undefined && { foundValue: formatValue(found) }),
+    };
   }
   const { status, transaction, timestamp, fallbackIndexes, redirects } = verdict;
   const lists = { fallbacks: omitEmpty(fallbackIndexes), redirects: omitEmpty(redirects) };

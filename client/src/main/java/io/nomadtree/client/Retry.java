@@ -4,6 +4,7 @@ import io.nomadtree.client.state.TransactionBatch;
 import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.core.Amendments;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
@@ -24,9 +25,9 @@ import java.util.function.Function;
  * {@link Device#previewRetry} tries it, and {@link Device#retry} queues it.
  *
  * <p>A replayed operation overwrites or discards only what its author observed. Anything else needs
- * {@link #consent}, except for an edit that the refusal named. Inserted nodes keep their IDs. Each
- * attempt resolves the first one, so at most one commits, whoever retries it. Operation indexes
- * refer to the first of {@link #getOriginals}. Not thread-safe.
+ * {@link #consent}, except for the {@code found_value} that the refusal reports. Inserted nodes
+ * keep their IDs. Each attempt resolves the first one, so at most one commits, whoever retries it.
+ * Operation indexes refer to the first of {@link #getOriginals}. Not thread-safe.
  */
 public final class Retry {
   /** A change to the amendments, given the means to run a callback of the application. */
@@ -134,11 +135,18 @@ public final class Retry {
           return true;
         });
     for (Transaction dependent : originals.subList(1, originals.size())) {
-      batch.addTransaction(
-          draft -> {
-            draft.copyMetadata(dependent);
-            return replayer.replayUnchanged(dependent, draft).isEmpty();
-          });
+      try {
+        batch.addTransaction(
+            draft -> {
+              draft.copyMetadata(dependent);
+              return replayer.replayUnchanged(dependent, draft).isEmpty();
+            });
+      } catch (NomadtreeException e) {
+        // An amendment can make a dependent malformed. It then stays a refusal.
+        if (!Resolutions.isUnreplayable(e)) {
+          throw e;
+        }
+      }
     }
   }
 

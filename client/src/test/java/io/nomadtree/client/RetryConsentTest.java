@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.RetryConflict;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
@@ -59,16 +60,31 @@ class RetryConsentTest extends DeviceTestBase {
   }
 
   @Test
+  void consentKeepsThePinnedTimestamp() {
+    Retry retry =
+        createRetry(
+            tx -> tx.set(ACME, "source", NodeReference.pinned(STOCK)),
+            GuardFailure.VALUE_CHANGED,
+            createNode(ACME, WEST, "acme", Map.of("source", "theirs")));
+
+    Transaction copy = device.retry(retry).get(0).transaction();
+
+    assertThat(copy.getOperations(1).getSet().getValue().getReference().getPinnedTimestamp())
+        .isEqualTo(retry.getOriginals().get(0).getBase())
+        .isLessThan(copy.getBase());
+  }
+
+  @Test
   void retryIsNoConsentForARedirectedEdit() {
     Retry retry =
         createRetry(
             tx -> tx.set(ACME, "phone", "mine"),
             GuardFailure.VALUE_CHANGED,
-            createNode(EAST, NodeId.ROOT, "east", Map.of("phone", "other")));
+            createNode(EAST, NodeId.ROOT, "east", Map.of("phone", "theirs")));
 
     assertThat(device.previewRetry(retry.redirect(ACME, EAST)))
         .map(conflict -> conflict.current().value().getText())
-        .containsExactly("other");
+        .containsExactly("theirs");
   }
 
   @Test
@@ -143,7 +159,8 @@ class RetryConsentTest extends DeviceTestBase {
       Consumer<TransactionBuilder> body, GuardFailure failure, Node... changes) {
     TransactionId id = device.transact(body).id();
     syncWith(
-        createVerdicts(createRefusal(id, 110).setGuardFailure(failure)),
+        createVerdicts(
+            createRefusal(id, 110).setGuardFailure(failure).setFoundValue(Values.ofText("theirs"))),
         createChunk(changes),
         createEnd(110));
     return Retry.of(id, device.getRefusals());

@@ -24,7 +24,6 @@ public final class Amendments {
 
   final Map<Integer, Consumer<Appender>> replacements = new HashMap<>();
   final List<Consumer<Appender>> additions = new ArrayList<>();
-  final Set<Integer> consentedIndexes = new HashSet<>();
   final Set<String> consentTokens = new HashSet<>();
   private final Transaction original;
 
@@ -40,12 +39,6 @@ public final class Amendments {
 
   public void appendOperations(Consumer<Appender> operations) {
     additions.add(operations);
-  }
-
-  /** Makes an operation again. The draft's view must be the snapshot that the person was shown. */
-  public void addConsent(int index) {
-    checkIndex(original, index);
-    consentedIndexes.add(index);
   }
 
   /** Makes the operation of a {@link RetryConflict} again, if the view still displays the same. */

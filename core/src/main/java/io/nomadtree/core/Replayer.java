@@ -6,8 +6,8 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +35,9 @@ public final class Replayer {
      */
     @Override
     @Nullable NodeId append(Operation operation);
+
+    /** Adds an operation that is observed and checked anew, and keeps its pinned timestamps. */
+    void appendConsented(Operation operation);
 
     /**
      * Returns why {@code operation} fails whatever its author observed, such as a taken name. The
@@ -66,7 +69,7 @@ public final class Replayer {
     this.random = random;
   }
 
-  /** Makes a person's retry, which is consent for an edit that the refusal named. */
+  /** Makes a person's retry, which is consent to overwrite the refusal's {@code found_value}. */
   public List<RetryConflict> replayAmended(
       TransactionRecord refusal, Amendments amendments, Draft draft) {
     return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
@@ -137,10 +140,9 @@ public final class Replayer {
                 null));
       } else if (comparison != null) {
         String token = createConsentToken(index, operation);
-        if (amendments.consentedIndexes.contains(index)
-            || amendments.consentTokens.contains(token)
-            || isNamedEdit(index, comparison)) {
-          appendOperation(operation.toBuilder().clearIsReplayed().build());
+        if (amendments.consentTokens.contains(token) || overwritesFoundValue(index, comparison)) {
+          draft.appendConsented(operation.toBuilder().clearIsReplayed().build());
+          trial.recordOperation(operation, null);
           return;
         }
         // A replay that the server has failed depends on more than the view displays.
@@ -167,14 +169,15 @@ public final class Replayer {
           && !Resolutions.isBaseLost(verdict);
     }
 
-    /** A redirected edit is another one than the refusal named. */
-    private boolean isNamedEdit(int index, ReplayTrial.Comparison comparison) {
+    /** Returns whether an edit overwrites what its refusal reported. A redirected one does not. */
+    private boolean overwritesFoundValue(int index, ReplayTrial.Comparison comparison) {
       Operation operation = original.getOperations(index);
+      Value current = comparison.current().findOverwrittenValue();
       return isNamed(index, comparison)
-          && mapNodes(operation).equals(operation)
-          && verdict.getStatus() == VerdictStatus.REFUSED
-          && (comparison.failure() == GuardFailure.VALUE_CHANGED
-              || comparison.failure() == GuardFailure.POSITION_CHANGED);
+          && verdict.hasFoundValue()
+          && current != null
+          && Values.areEqual(current, verdict.getFoundValue())
+          && mapNodes(operation).equals(operation);
     }
 
     private String createConsentToken(int index, Operation operation) {

@@ -1,6 +1,8 @@
 package io.nomadtree.core;
 
+import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
@@ -16,6 +18,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 
 /** The rules for retrying and dismissing failed transactions, shared by devices and the server. */
@@ -33,6 +37,17 @@ public final class Resolutions {
   /** Returns the newest attempt of an entry of the server's inbox. */
   public static TransactionRecord getLatestAttempt(TransactionRecord entry) {
     return entry.hasLatestAttempt() ? entry.getLatestAttempt() : entry;
+  }
+
+  /** Returns whether {@code verdict} tells its reader that the author may not do this work. */
+  public static boolean reportsProhibition(Verdict verdict) {
+    return !verdict.hasDependsOn()
+        && switch (verdict.getError().getCode()) {
+          case NOT_AUTHORIZED, DEVICE_REVOKED -> true;
+          case RULE_VIOLATED -> verdict.getRenamedFieldsCount() == 0;
+          case BASE_LOST -> verdict.getGuardFailure() == GuardFailure.GUARD_FAILURE_UNSPECIFIED;
+          default -> false;
+        };
   }
 
   /** Returns whether a restore lost the state that the failed transaction was made on. */
@@ -77,23 +92,67 @@ public final class Resolutions {
         "transaction " + TransactionIds.format(id) + " is not an unresolved refusal");
   }
 
-  /** Returns {@link #getRefusal} and then its unresolved dependents, in queue order. */
+  /**
+   * Returns {@link #getRefusal} and then its unresolved dependents, in queue order. Work is a
+   * dependent if any of its attempts has failed with any attempt of the other work.
+   */
   public static List<Transaction> listOriginals(
       TransactionId id, Collection<TransactionRecord> refusals) {
     Map<TransactionId, TransactionId> firstAttempts = mapFirstAttempts(refusals);
-    Transaction refusal = getRefusal(id, refusals).getTransaction();
-    List<Transaction> originals = new ArrayList<>(List.of(refusal));
-    Set<TransactionId> includedIds = new HashSet<>(Set.of(getFirstAttempt(refusal)));
-    List<TransactionRecord> candidates = listLatestAttempts(refusals);
-    candidates.sort(Comparator.comparingLong(record -> record.getVerdict().getTimestamp()));
-    for (TransactionRecord record : candidates) {
-      TransactionId dependency = record.getVerdict().getDependsOn();
-      if (includedIds.contains(firstAttempts.getOrDefault(dependency, dependency))
-          && includedIds.add(getFirstAttempt(record.getTransaction()))) {
-        originals.add(record.getTransaction());
+    Map<TransactionId, Long> timestamps = new HashMap<>();
+    Map<TransactionId, List<TransactionId>> dependents = new HashMap<>();
+    for (TransactionRecord record : listAttempts(refusals)) {
+      TransactionId work = getFirstAttempt(record.getTransaction());
+      for (EarlierAttempt attempt : summarizeAttempts(record)) {
+        timestamps.merge(work, attempt.getTimestamp(), Math::min);
+        TransactionId dependency = attempt.getDependsOn();
+        dependents
+            .computeIfAbsent(
+                firstAttempts.getOrDefault(dependency, dependency), key -> new ArrayList<>())
+            .add(work);
+      }
+    }
+
+    Map<TransactionId, Transaction> unlisted = new HashMap<>();
+    for (TransactionRecord record : listLatestAttempts(refusals)) {
+      unlisted.put(getFirstAttempt(record.getTransaction()), record.getTransaction());
+    }
+    List<Transaction> originals = new ArrayList<>();
+    Queue<TransactionId> reached =
+        new PriorityQueue<>(Comparator.comparingLong(work -> timestamps.getOrDefault(work, 0L)));
+    reached.add(getFirstAttempt(getRefusal(id, refusals).getTransaction()));
+    while (!reached.isEmpty()) {
+      TransactionId work = reached.remove();
+      Transaction original = unlisted.remove(work);
+      if (original != null) {
+        originals.add(original);
+        reached.addAll(dependents.getOrDefault(work, List.of()));
       }
     }
     return originals;
+  }
+
+  /** Returns the {@code earlier_attempts} of the attempt that follows {@code record}. */
+  public static List<EarlierAttempt> summarizeAttempts(TransactionRecord record) {
+    List<EarlierAttempt> attempts = new ArrayList<>(record.getEarlierAttemptsList());
+    attempts.add(summarizeAttempt(record.getVerdict()));
+    return attempts;
+  }
+
+  public static EarlierAttempt summarizeAttempt(Verdict verdict) {
+    EarlierAttempt.Builder attempt =
+        EarlierAttempt.newBuilder()
+            .setTransaction(verdict.getTransaction())
+            .setTimestamp(verdict.getTimestamp());
+    return (verdict.hasDependsOn() ? attempt.setDependsOn(verdict.getDependsOn()) : attempt)
+        .build();
+  }
+
+  /** Returns whether {@code error}, thrown by a replay, concerns only the replayed transaction. */
+  public static boolean isUnreplayable(NomadtreeException error) {
+    return error.getCode() == ErrorCode.MALFORMED
+        || error.getCode() == ErrorCode.LIMIT_EXCEEDED
+        || error.getCode() == ErrorCode.UNSUPPORTED_VERSION;
   }
 
   /** Returns the only operation of the dismissal of all attempts of {@code attempt}'s work. */
@@ -122,7 +181,11 @@ public final class Resolutions {
       Collection<TransactionRecord> records) {
     Map<TransactionId, TransactionId> firstAttempts = new HashMap<>();
     for (TransactionRecord record : listAttempts(records)) {
-      firstAttempts.put(record.getTransaction().getId(), getFirstAttempt(record.getTransaction()));
+      TransactionId firstAttempt = getFirstAttempt(record.getTransaction());
+      firstAttempts.put(record.getTransaction().getId(), firstAttempt);
+      for (EarlierAttempt attempt : record.getEarlierAttemptsList()) {
+        firstAttempts.put(attempt.getTransaction(), firstAttempt);
+      }
     }
     return firstAttempts;
   }

@@ -39,6 +39,14 @@ public record RetryConflict(
       @Nullable List<NodeId> children,
       @Nullable List<DiscardedFacts.Loss> discarded) {
 
-    static final Current NONE = new Current(null, null, null, null, null);
+    public static final Current NONE = new Current(null, null, null, null, null);
+
+    /** Returns what an edit overwrites, in the form of {@code Verdict.found_value}, or null. */
+    @Nullable Value findOverwrittenValue() {
+      if (parent != null) {
+        return Values.ofLiveReference(parent);
+      }
+      return name != null ? Values.ofText(name) : value;
+    }
   }
 }

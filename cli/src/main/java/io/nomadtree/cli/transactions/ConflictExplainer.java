@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Explains the conflicts in a reply of {@code /v1/inbox/retry}, and how to resolve them. */
 final class ConflictExplainer {
   private ConflictExplainer() {}
 
   /** Returns the lines to print. Control characters in users' text are replaced. */
-  static List<String> explainConflicts(JsonNode reply) {
+  static List<String> explainConflicts(JsonNode request, JsonNode reply) {
     List<String> lines = new ArrayList<>();
     reply
         .get("conflicts")
@@ -26,7 +27,10 @@ final class ConflictExplainer {
             (id, conflicts) -> {
               lines.add("Transaction " + id + " was not retried.");
               conflicts.forEach(conflict -> explainConflict(conflict, lines));
-              suggestOptions(conflicts, reply.get("base").textValue(), lines);
+              lines.add(
+                  id.equalsIgnoreCase(request.get("transaction").textValue())
+                      ? suggestOptions(request, conflicts, reply.get("base").textValue())
+                      : "  This dependent stays in the inbox. Retry it by its own ID.");
             });
     return lines.stream().map(line -> line.replaceAll("\\p{Cc}", "?")).toList();
   }
@@ -59,16 +63,19 @@ final class ConflictExplainer {
     }
   }
 
-  private static void suggestOptions(List<JsonNode> conflicts, String base, List<String> lines) {
-    String consentable = formatIndexes(conflicts, true);
-    if (!consentable.isEmpty()) {
-      lines.add(
-          "  To accept this, retry it with: --consent %s --base %s".formatted(consentable, base));
-    }
+  /** An amendment changes what the other operations discard, so it comes before any consent. */
+  private static String suggestOptions(JsonNode request, List<JsonNode> conflicts, String base) {
     String blocked = formatIndexes(conflicts, false);
     if (!blocked.isEmpty()) {
-      lines.add("  Consent cannot help. Use --redirect, or: --skip " + blocked);
+      return "  Consent cannot help. Use --redirect, or: --skip " + blocked;
     }
+    boolean hasOptions =
+        Stream.of("skip", "redirects", "consent").anyMatch(key -> !request.get(key).isEmpty());
+    return "  To accept this, retry it with%s: --consent %s --base %s"
+        .formatted(
+            hasOptions ? " the same --skip, --redirect and --consent, and with" : "",
+            formatIndexes(conflicts, true),
+            base);
   }
 
   private static String formatIndexes(List<JsonNode> conflicts, boolean allowsConsent) {

@@ -46,8 +46,8 @@ final class RetryCommand extends ResolvingCommand {
 
   @Option(
       names = "--base",
-      paramLabel = "TIMESTAMP",
-      description = "The snapshot for which the command listed the conflicts.")
+      paramLabel = "BASE",
+      description = "As printed with the conflicts. It identifies that listing.")
   private @Nullable String base;
 
   @Option(names = "--dry-run", description = "Only list the conflicts.")
@@ -66,7 +66,7 @@ final class RetryCommand extends ResolvingCommand {
     consentedIndexes.forEach(request.putArray("consent")::add);
     JsonNode reply = postAction("retry", request);
 
-    ConflictExplainer.explainConflicts(reply).forEach(getOutput()::println);
+    ConflictExplainer.explainConflicts(request, reply).forEach(getOutput()::println);
     if (isDryRun && reply.get("conflicts").isEmpty()) {
       getOutput().println("The retry has no conflict.");
     }

@@ -5,18 +5,22 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.FieldRules.FieldOperation;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
+import io.nomadtree.server.json.ValueJson;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +29,8 @@ import java.util.stream.Collectors;
 
 /** Explains a verdict in sentences, for support staff. */
 final class VerdictExplainer {
+  private static final int MAX_LISTED_OPERATIONS = 20;
+
   private final NodeNames names;
   private final Timeline timeline;
 
@@ -48,6 +54,9 @@ final class VerdictExplainer {
     } else {
       explainFailure(record, lines);
       lines.add(explainResolution(record));
+      if (!record.hasResolution() && Resolutions.reportsProhibition(record.getVerdict())) {
+        listProhibitedWork(record, lines);
+      }
     }
     return lines.stream()
         .map(line -> line.replaceAll("\\p{Cc}", "?"))
@@ -103,6 +112,9 @@ final class VerdictExplainer {
     } else if (verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED) {
       lines.add("%s failed: %s.".formatted(operation, describeFailure(verdict.getGuardFailure())));
     }
+    if (verdict.hasFoundValue()) {
+      lines.add(describeOverwrite(record));
+    }
     if (verdict.hasError()) {
       lines.add(
           "The error is %s: %s."
@@ -120,6 +132,31 @@ final class VerdictExplainer {
                       ? ""
                       : " of " + describeNode(record, conflict.getNode()),
                   describeCommit(conflict)));
+    }
+  }
+
+  private String describeOverwrite(TransactionRecord record) {
+    Value found = record.getVerdict().getFoundValue();
+    Operation edit = record.getTransaction().getOperations(record.getVerdict().getOperationIndex());
+    if (edit.hasMove()) {
+      return "A retry moves it out of %s."
+          .formatted(describeNode(record, found.getReference().getNode()));
+    }
+    FieldOperation field = FieldRules.getFieldOperation(edit);
+    Value value = field != null ? field.operand() : Values.ofText(edit.getRename().getName());
+    return "A retry overwrites %s with %s."
+        .formatted(
+            Json.format(ValueJson.formatValue(found)), Json.format(ValueJson.formatValue(value)));
+  }
+
+  private void listProhibitedWork(TransactionRecord record, List<String> lines) {
+    lines.add("A retry by this ID has your grants and rules for all of its operations:");
+    int count = record.getTransaction().getOperationsCount();
+    for (int index = 0; index < Math.min(count, MAX_LISTED_OPERATIONS); index++) {
+      lines.add("  " + describeOperation(record, index));
+    }
+    if (count > MAX_LISTED_OPERATIONS) {
+      lines.add("  %d more, which --json prints".formatted(count - MAX_LISTED_OPERATIONS));
     }
   }
 

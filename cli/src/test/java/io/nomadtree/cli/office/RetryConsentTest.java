@@ -9,6 +9,8 @@ import io.nomadtree.client.Device;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -79,6 +81,86 @@ class RetryConsentTest extends OfficeTestBase {
   }
 
   @Test
+  void voidsConsentIfAnOperationIsSkippedAfterTheListing() {
+    admin.commit(formatInsert("~/west/duplicate", "contact", "{}"));
+    rep.sync(SYNC_TIMEOUT);
+    String work =
+        queue(
+            tx -> {
+              tx.move(tx.resolve(topPath + "/west/duplicate/contact"), acme);
+              tx.delete(duplicate);
+            });
+    admin.commit(
+        formatInsert("~/west/duplicate/contact", "4711", "{}"),
+        formatInsert("~/west/acme", "contact", "{}"),
+        formatSet("~/west/duplicate", "balance", 1));
+    rep.sync(SYNC_TIMEOUT);
+    assertThat(runRetry(work).output()).contains("--skip 0").doesNotContain("--consent");
+    String request = "{'transaction':'%s','skip':[0],'consent':[1],'base':'%s'}";
+
+    JsonNode relisted = admin.post("/v1/inbox/retry", request, work, getBase(retry(work)));
+
+    assertThat(relisted.get("verdicts")).isEmpty();
+    assertThat(admin.summarize(relisted.at("/conflicts/0/discards"), "/path"))
+        .contains("~/west/duplicate/contact/4711");
+    JsonNode result = admin.post("/v1/inbox/retry", request, work, getBase(relisted));
+    assertThat(admin.summarize(result.get("verdicts"), "/status")).containsExactly("committed");
+  }
+
+  @Test
+  void voidsConsentIfARedirectIsAddedAfterTheListing() {
+    String delete = queue(tx -> tx.delete(duplicate));
+    admin.commit(formatSet("~/west/duplicate", "balance", 1));
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode relisted =
+        admin.post(
+            "/v1/inbox/retry",
+            "{'transaction':'%s','redirects':{'%s':'%s'},'consent':[0],'base':'%s'}",
+            delete,
+            duplicate,
+            acme,
+            getBase(retry(delete)));
+
+    assertThat(relisted.get("verdicts")).isEmpty();
+    assertThat(admin.summarize(relisted.at("/conflicts/0/discards"), "/path"))
+        .containsExactly("~/west/acme");
+  }
+
+  @Test
+  void listsTheSumThatARetryOverwrites() {
+    String edit = queue(tx -> tx.set(acme, "stock", 5000));
+    admin.commit("{'op':'add','node':'~/west/acme','field':'stock','delta':-2}");
+    admin.commit("{'op':'add','node':'~/west/acme','field':'stock','delta':-0.5}");
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(admin.summarize(listInbox(), "/verdict/foundValue")).containsExactly("7.5");
+    assertThat(
+            CommandResult.runCommand(
+                    "transactions",
+                    "inbox",
+                    "--key",
+                    testName,
+                    "--cluster",
+                    ClusterTestBase.getSharedDirectory())
+                .assertSuccess())
+        .contains("A retry overwrites 7.5 with 5000.");
+    runRetry(edit).assertSuccess();
+  }
+
+  @Test
+  void reportsNoFoundValueToATokenThatMayNoLongerReadIt() {
+    queue(tx -> tx.set(acme, "phone", "rep"));
+    admin.commit(formatMove("~/west/acme", "~/east"));
+    admin.commit(formatSet("~/east/acme", "phone", "'secret'"));
+
+    Verdict verdict = rep.sync(SYNC_TIMEOUT).verdicts().getFirst();
+
+    assertThat(verdict.getGuardFailure()).isEqualTo(GuardFailure.VALUE_CHANGED);
+    assertThat(verdict.toString()).doesNotContain("secret");
+  }
+
+  @Test
   void overwritesOnlyTheValueThatRefusedTheEdit() {
     String edit = refuseEdit();
     JsonNode preview = admin.post("/v1/inbox/retry", "{'transaction':'%s','dryRun':true}", edit);
@@ -130,9 +212,12 @@ class RetryConsentTest extends OfficeTestBase {
   @Test
   void dismissesAllAttemptsThroughAnyOfThem() {
     String edit = refuseEdit();
+    String base =
+        getBase(admin.post("/v1/inbox/retry", "{'transaction':'%s','dryRun':true}", edit));
+    admin.commit(formatSet("~/west/acme", "phone", "'newer'"));
     String failedRetry =
         admin
-            .post("/v1/inbox/retry", CONSENT, edit, 0, start)
+            .post("/v1/inbox/retry", CONSENT, edit, 0, base)
             .at("/verdicts/0/transaction")
             .textValue();
 
@@ -182,6 +267,7 @@ class RetryConsentTest extends OfficeTestBase {
         "MALFORMED",
         "base");
     assertFails(() -> admin.post("/v1/inbox/retry", CONSENT, edit, 0, "latest"), "MALFORMED");
+    assertFails(() -> admin.post("/v1/inbox/retry", CONSENT, edit, 0, start), "MALFORMED");
   }
 
   private String queue(Consumer<TransactionBuilder> body) {

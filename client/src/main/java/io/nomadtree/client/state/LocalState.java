@@ -207,12 +207,16 @@ public final class LocalState implements AutoCloseable {
           Set<TransactionId> resolvedIds = getOutbox().getPendingResolutions();
           Map<TransactionId, TransactionRecord> latestAttempts = new LinkedHashMap<>();
           for (OutboxEntry entry : getOutbox().getUnresolved()) {
-            latestAttempts.put(
+            latestAttempts.merge(
                 Resolutions.getFirstAttempt(entry.transaction()),
                 TransactionRecord.newBuilder()
                     .setTransaction(entry.transaction())
                     .setVerdict(Outbox.getVerdict(entry))
-                    .build());
+                    .build(),
+                (earlier, later) ->
+                    later.toBuilder()
+                        .addAllEarlierAttempts(Resolutions.summarizeAttempts(earlier))
+                        .build());
           }
           latestAttempts.keySet().removeAll(resolvedIds);
           return new ArrayList<>(latestAttempts.values());

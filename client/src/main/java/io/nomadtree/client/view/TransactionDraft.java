@@ -92,6 +92,15 @@ public final class TransactionDraft implements Replayer.Draft {
    */
   @Override
   public @Nullable NodeId append(Operation requested) {
+    return appendOperation(requested, /* pinsReferences= */ true);
+  }
+
+  @Override
+  public void appendConsented(Operation operation) {
+    appendOperation(operation, /* pinsReferences= */ false);
+  }
+
+  private @Nullable NodeId appendOperation(Operation requested, boolean pinsReferences) {
     checkOpen();
     checkFormat(requested);
     int index = operations.size();
@@ -102,7 +111,9 @@ public final class TransactionDraft implements Replayer.Draft {
       restriction.checkOperation(requested, view.tree);
       rules.checkOperation(requested, createdNode);
       operation =
-          Observations.observe(Operations.pinReferences(requested, view.watermark), view.tree);
+          Observations.observe(
+              pinsReferences ? Operations.pinReferences(requested, view.watermark) : requested,
+              view.tree);
     }
     operations.add(operation);
     restriction.recordOperation(operation);

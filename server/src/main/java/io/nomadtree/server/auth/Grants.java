@@ -57,6 +57,7 @@ public final class Grants {
         .addAllAddPaths(principal.addPaths())
         .addAllWritePaths(principal.writePaths())
         .addAllRoles(principal.roles())
+        .setIsDelegate(principal.isDelegate())
         .build();
   }
 

@@ -14,6 +14,8 @@ import java.util.List;
  * @param writePaths allow every operation, and reading
  * @param addPaths allow {@code add}, and reading
  * @param roles select the rules that apply to its transactions
+ * @param isDelegate an administrator who resolves another subject's work with that subject's grants
+ *     and roles. No token has this claim
  */
 public record Principal(
     String subject,
@@ -22,9 +24,22 @@ public record Principal(
     List<String> readPaths,
     List<String> writePaths,
     List<String> addPaths,
-    List<String> roles) {
+    List<String> roles,
+    boolean isDelegate) {
   public Principal {
     readPaths = isSupport ? List.of("/") : readPaths;
+  }
+
+  /** Creates the principal of a token. */
+  public Principal(
+      String subject,
+      boolean isAdministrator,
+      boolean isSupport,
+      List<String> readPaths,
+      List<String> writePaths,
+      List<String> addPaths,
+      List<String> roles) {
+    this(subject, isAdministrator, isSupport, readPaths, writePaths, addPaths, roles, false);
   }
 
   /** Creates a principal without the support role, and without roles for rules. */
@@ -39,7 +54,7 @@ public record Principal(
 
   public Principal withRoles(List<String> newRoles) {
     return new Principal(
-        subject, isAdministrator, isSupport, readPaths, writePaths, addPaths, newRoles);
+        subject, isAdministrator, isSupport, readPaths, writePaths, addPaths, newRoles, isDelegate);
   }
 
   /** Throws {@code NOT_AUTHORIZED} without the support role and the administrator role. */

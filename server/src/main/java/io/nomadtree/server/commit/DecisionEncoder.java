@@ -1,6 +1,8 @@
 package io.nomadtree.server.commit;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.DeviceRecord;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the log entry that makes the verdicts of a chunk final. */
 final class DecisionEncoder {
+  /** For the copies of the token's grants in one chunk, which must fit in a log entry. */
+  private static final int MAX_GRANT_BYTES = 256 << 10;
+
   private final UploadContext context;
   private final ShardMap shardMap;
   private final Map<Integer, ShardWrites.Builder> writesByShard = new TreeMap<>();
@@ -102,9 +107,11 @@ final class DecisionEncoder {
   private void addTransactions(List<Evaluator.Outcome> outcomes) {
     StoredChunk.Builder chunk = StoredChunk.newBuilder();
     List<Transaction> transactions = new ArrayList<>(outcomes.size());
+    ByteString grants = context.request().getGrants();
+    int grantByteCount = 0;
     for (Evaluator.Outcome outcome : outcomes) {
       transactions.add(outcome.queued().getEnvelope());
-      chunk.addTransactions(
+      StoredTransaction.Builder stored =
           StoredTransaction.newBuilder()
               .setTransaction(outcome.queued().transaction().serialized())
               .setVerdict(outcome.verdict())
@@ -112,7 +119,14 @@ final class DecisionEncoder {
               .setFirstAuthor(
                   outcome.author().equals(context.request().getSubject()) ? "" : outcome.author())
               .setUsedRecordedGrants(outcome.usedRecordedGrants())
-              .setConflictHidden(outcome.isConflictHidden()));
+              .setConflictHidden(outcome.isConflictHidden());
+      if (outcome.verdict().getStatus() != VerdictStatus.COMMITTED
+          && !outcome.queued().getEnvelope().hasFirstAttempt()
+          && grantByteCount < MAX_GRANT_BYTES) {
+        stored.setGrants(grants);
+        grantByteCount += grants.size();
+      }
+      chunk.addTransactions(stored);
     }
     TransactionIndexer.addDecided(homeWrites, chunk.build(), transactions);
   }

@@ -164,6 +164,9 @@ final class Evaluator {
     if (chain.getEffectiveBase() < transaction.getBase()) {
       verdict.setEffectiveBase(chain.getEffectiveBase());
     }
+    if (authorizer.hasUsedRecordedGrants()) {
+      verdict.clearFoundValue();
+    }
     tree.rollBack();
     currentResolutions
         .keySet()
@@ -238,7 +241,9 @@ final class Evaluator {
     TransactionId id = resolve.getTransaction();
     TransactionFact original = tree.getTransaction(id);
     boolean isVisible =
-        upload.isAdministrator() || original.getAuthor().equals(upload.request().getSubject());
+        upload.isAdministrator()
+            || upload.claims().getIsDelegate()
+            || original.getAuthor().equals(upload.request().getSubject());
     if (isVisible
         && original.getVerdict().getStatus() == VerdictStatus.COMMITTED
         && upload.epochs().getSharedThrough(chain.getCurrent().envelope.getEpoch())

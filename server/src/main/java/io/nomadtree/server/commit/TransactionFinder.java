@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.GuardFailure;
@@ -209,14 +210,15 @@ public final class TransactionFinder {
     TransactionId id = entry.getTransaction().getId();
     byte[] prefix = ShardKeys.TransactionIndex.FAILED_RETRIES.getPrefix(TransactionIds.format(id));
     StoredTransaction latest = null;
+    List<EarlierAttempt> earlierAttempts = new ArrayList<>();
     try (var cursor = new VerdictCursor(store, prefix, entry.getVerdict().getTimestamp())) {
       for (StoredTransaction retry; (retry = cursor.readNext()) != null; ) {
         Verdict verdict = retry.getVerdict();
-        boolean isPastResolve =
-            verdict.getOperationIndex() > 0
-                && verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED;
         if (verdict.getTransaction().getHomeKey() == id.getHomeKey()
-            && (isPastResolve || retry.getAuthor().equals(entry.getAuthor()))) {
+            && (isPastResolve(verdict) || retry.getAuthor().equals(entry.getAuthor()))) {
+          earlierAttempts.add(
+              Resolutions.summarizeAttempt(
+                  latest == null ? entry.getVerdict() : latest.getVerdict()));
           latest = retry;
         }
       }
@@ -224,8 +226,18 @@ public final class TransactionFinder {
     if (latest != null) {
       entry.setLatestAttempt(
           createRecord(latest)
+              .addAllEarlierAttempts(earlierAttempts)
               .setFirstAuthor(
                   latest.getAuthor().equals(entry.getAuthor()) ? "" : entry.getAuthor()));
     }
+  }
+
+  /** A defect of the format fails a transaction before its first operation is evaluated. */
+  private static boolean isPastResolve(Verdict verdict) {
+    return verdict.getOperationIndex() > 0
+        && switch (verdict.getError().getCode()) {
+          case NOT_AUTHORIZED, RULE_VIOLATED, HISTORY_PRUNED -> true;
+          default -> verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED;
+        };
   }
 }

@@ -121,6 +121,7 @@ record Upload(
     return isConflictHidden
         ? verdict.toBuilder()
             .setConflict(verdict.getConflict().toBuilder().clearKind().clearNode().clearAuthor())
+            .clearFoundValue()
             .build()
         : verdict;
   }

@@ -120,6 +120,9 @@ public final class TransactionJson {
     if (verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED) {
       json.put("guardFailure", verdict.getGuardFailure().name());
     }
+    if (verdict.hasFoundValue()) {
+      json.set("foundValue", ValueJson.formatValue(verdict.getFoundValue()));
+    }
     if (verdict.hasError()) {
       json.putObject("error")
           .put("code", verdict.getError().getCode().name())

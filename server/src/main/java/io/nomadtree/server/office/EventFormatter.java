@@ -280,6 +280,8 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
             ? null
             : positions.findPath(NodeId.of(conflict.getNode()), conflict.getCommitTimestamp());
     boolean isVisible = conflictPath != null && conflictPath.isWithin(subtree);
+    // The field can be outside the subtree, although the conflict's node is inside.
+    redacted.clearFoundValue();
     return TransactionFinder.hideConflict(redacted.build(), verdict.hasConflict() && !isVisible);
   }
 

@@ -4,8 +4,10 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Replayer;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
@@ -38,7 +40,7 @@ final class RetryQueue {
 
   /** Queues what {@code replay} makes of {@code original}, unless it returns conflicts. */
   List<RetryConflict> addRetry(
-      Transaction original, Function<Replayer.Draft, List<RetryConflict>> replay) {
+      Transaction original, Function<ServerDraft, List<RetryConflict>> replay) {
     for (int index = 0; index < original.getOperationsCount(); index++) {
       if (TransactionJson.findDefect(original, index) == null) {
         snapshot.expectNodes(OperationNodes.listRequiredNodes(original.getOperations(index)));
@@ -54,17 +56,58 @@ final class RetryQueue {
     return conflicts;
   }
 
+  /** As {@link #addRetry}, without consent. A malformed operation is a conflict too. */
+  List<RetryConflict> addDependent(Transaction original, Replayer replayer) {
+    return addRetry(
+        original,
+        draft -> {
+          try {
+            return replayer.replayUnchanged(original, draft);
+          } catch (NomadtreeException e) {
+            if (!Resolutions.isUnreplayable(e)) {
+              throw e;
+            }
+            int addedCount = original.hasFirstAttempt() ? 0 : 1;
+            int index = Math.max(0, draft.getTransaction().getOperationsCount() - addedCount);
+            return List.of(
+                new RetryConflict(
+                    index,
+                    original.getOperations(index),
+                    GuardFailure.GUARD_FAILURE_UNSPECIFIED,
+                    String.valueOf(e.getMessage()),
+                    RetryConflict.Current.NONE,
+                    null));
+          }
+        });
+  }
+
   void addOperation(Operation operation, Metadata metadata) {
     ServerDraft draft = createDraft();
     draft.appendOperation(operation);
     addDraft(draft, metadata);
   }
 
-  /** Resends after a transient failure, so that the dependents commit with what they need. */
+  boolean isEmpty() {
+    return transactions.isEmpty();
+  }
+
   List<Verdict> uploadTransactions(ClusterAccess uploader) {
-    for (int attempt = 1; !transactions.isEmpty(); attempt++) {
+    return uploadBatch(uploader, transactions);
+  }
+
+  /** Uploads the first transaction with another principal than its dependents. */
+  List<Verdict> uploadTransactions(ClusterAccess firstUploader, ClusterAccess dependentUploader) {
+    List<Verdict> verdicts =
+        new ArrayList<>(uploadBatch(firstUploader, transactions.subList(0, 1)));
+    verdicts.addAll(uploadBatch(dependentUploader, transactions.subList(1, transactions.size())));
+    return verdicts;
+  }
+
+  /** Resends after a transient failure, so that the dependents commit with what they need. */
+  private List<Verdict> uploadBatch(ClusterAccess uploader, List<Transaction> batch) {
+    for (int attempt = 1; !batch.isEmpty(); attempt++) {
       try {
-        return uploader.uploadTransactions(transactions);
+        return uploader.uploadTransactions(batch);
       } catch (NomadtreeException e) {
         if (!e.isTransient() || attempt == MAX_UPLOAD_ATTEMPTS) {
           throw e;

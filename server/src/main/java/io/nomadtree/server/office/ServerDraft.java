@@ -122,12 +122,19 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   }
 
   @Override
-  public @Nullable NodeId appendOperation(Operation requested) {
-    // A consented operation of a retry keeps its pinned timestamps.
-    Operation operation =
-        transaction.hasFirstAttempt()
-            ? requested
-            : Operations.pinReferences(requested, transaction.getBase());
+  public void appendConsented(Operation operation) {
+    addOperation(operation);
+  }
+
+  @Override
+  public @Nullable NodeId appendOperation(Operation operation) {
+    return addOperation(
+        operation.getIsReplayed()
+            ? operation
+            : Operations.pinReferences(operation, transaction.getBase()));
+  }
+
+  private @Nullable NodeId addOperation(Operation operation) {
     checkFormat(operation);
     NodeId createdNode =
         Operations.findCreatedNode(
@@ -150,8 +157,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   private void checkFormat(Operation operation) {
     int index = transaction.getOperationsCount();
     transaction.addOperations(operation);
-    TransactionFormat.checkOperation(transaction.getId(), transaction.getOperationsList(), index);
-    transaction.removeOperations(index);
+    try {
+      TransactionFormat.checkOperation(transaction.getId(), transaction.getOperationsList(), index);
+    } finally {
+      transaction.removeOperations(index);
+    }
   }
 
   private Operation observeOperation(Operation operation) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.validation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Writer;
 import java.util.List;
 import java.util.Locale;
@@ -77,10 +78,12 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
   /**
    * Throws unless the current operation may overwrite {@code fact}.
    *
+   * @param current its value, as in {@code Verdict.found_value}
    * @param isObserved whether the fact equals what the operation observed
    * @param isNewValue whether it equals what the operation writes
    */
-  void requireOverwritable(Fact fact, boolean isObserved, boolean isNewValue, GuardFailure guard) {
+  void requireOverwritable(
+      Fact fact, Value current, boolean isObserved, boolean isNewValue, GuardFailure guard) {
     if (!isObserved
         && !(isNewValue && !chain.isReplayed())
         && !isUnchanged(fact, chain.getEffectiveBase())) {
@@ -88,10 +91,11 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
           fact.field().isEmpty()
               ? "the " + fact.kind().name().toLowerCase(Locale.ROOT)
               : "field \"" + fact.field() + "\"";
-      throw new FailedGuard(
+      throw FailedGuard.ofEdit(
           guard,
           aspect + " of node " + fact.node() + " is not what the operation observed",
-          List.of(fact));
+          fact,
+          current);
     }
   }
 

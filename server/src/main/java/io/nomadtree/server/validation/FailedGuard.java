@@ -22,6 +22,9 @@ public final class FailedGuard extends RuntimeException {
   /** The own operation that broke the guard, if the guard itself identifies it. */
   final transient @Nullable OwnOperation ownOperation;
 
+  /** What a failed edit would have overwritten. */
+  transient @Nullable Value foundValue;
+
   private FailedGuard(
       GuardFailure guard,
       String problem,
@@ -45,6 +48,12 @@ public final class FailedGuard extends RuntimeException {
 
   FailedGuard(GuardFailure guard, String problem, OwnOperation ownOperation) {
     this(guard, problem, List.of(), (_, _) -> true, ownOperation);
+  }
+
+  static FailedGuard ofEdit(GuardFailure guard, String problem, Fact fact, Value foundValue) {
+    FailedGuard failed = new FailedGuard(guard, problem, List.of(fact));
+    failed.foundValue = foundValue;
+    return failed;
   }
 
   static FailedGuard ofMissingNode(NodeId node) {

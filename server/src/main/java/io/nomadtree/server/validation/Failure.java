@@ -4,6 +4,7 @@ import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Ends the evaluation of a transaction with a verdict other than committed. */
 public final class Failure extends RuntimeException {
   private static final long serialVersionUID = 1L;
+  private static final int MAX_FOUND_VALUE_BYTES = 1024;
 
   /** Without transaction ID, timestamp and effective base. */
   private final Verdict verdict;
@@ -59,8 +61,20 @@ public final class Failure extends RuntimeException {
     return new Failure(
         predecessor.toBuilder()
             .clearEffectiveBase()
+            .clearFoundValue()
+            .clearRenamedFields()
             .setGuardFailure(guard)
             .setDependsOn(predecessor.getTransaction()));
+  }
+
+  /** Adds {@code value} to a refusal, unless it is null or too large. */
+  Failure withFoundValue(@Nullable Value value) {
+    return value != null
+            && value.getSerializedSize() <= MAX_FOUND_VALUE_BYTES
+            && verdict.getStatus() == VerdictStatus.REFUSED
+            && !verdict.hasDependsOn()
+        ? new Failure(verdict.toBuilder().setFoundValue(value))
+        : this;
   }
 
   public Failure atOperation(int index) {

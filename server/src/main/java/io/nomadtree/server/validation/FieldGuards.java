@@ -51,6 +51,7 @@ record FieldGuards(
       } else {
         author.requireOverwritable(
             fact,
+            current,
             hasObserved(field, current),
             TextDigests.areEqual(current, operand),
             GuardFailure.VALUE_CHANGED);

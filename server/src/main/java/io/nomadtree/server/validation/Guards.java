@@ -103,7 +103,9 @@ public final class Guards {
     List<NodeId> involvedNodes = new ArrayList<>(chain.getCurrentOperation().listNamedNodes());
     involvedNodes.addAll(resolver.getPassedNodes());
     try {
-      return causes.findCause(failed, involvedNodes, endings.getExpansions());
+      return causes
+          .findCause(failed, involvedNodes, endings.getExpansions())
+          .withFoundValue(failed.foundValue);
     } catch (Failure pruned) {
       return pruned;
     }

@@ -1,0 +1,176 @@
+package io.nomadtree.cli.office;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Device;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which work the office's retry includes, and whose grants and rules judge it. */
+class InboxRetryTest extends OfficeTestBase {
+  private Device rep;
+  private NodeId acme;
+  private NodeId bolt;
+
+  @BeforeEach
+  void openRep() {
+    rep = openDevice(west);
+    acme = NodeId.parse(admin.getId("~/west/acme"));
+    bolt = NodeId.parse(admin.getId("~/east/bolt"));
+  }
+
+  @Test
+  void judgesDependentsByTheGrantsAndRulesOfTheirAuthor() {
+    String order = queueOrder();
+    queueLine("1", tx -> tx.add(bolt, "credit", 1000));
+    queueLine("2", tx -> tx.set(acme, "phone", "none"));
+    queueLine("3", _ -> {});
+    refuseOrderAndRestock();
+    try {
+      admin.post(
+          "/v1/rules/set",
+          "{'rules':[{'path':'~/west/*','exceptRoles':['admin'],'fields':{'phone':{'values':['1']}}}]}");
+
+      assertThat(listOutcomes(retry(order)))
+          .containsExactly(
+              "committed", "invalid NOT_AUTHORIZED", "invalid RULE_VIOLATED", "committed");
+    } finally {
+      admin.post("/v1/rules/set", "{'rules':[]}");
+    }
+  }
+
+  @Test
+  void acceptsForbiddenOperationOnlyAfterAVerdictHasReportedIt() {
+    String work =
+        west.transact(
+                "work",
+                "{'op':'add','node':'~/west/acme','field':'stock','delta':-20,'min':0}",
+                "{'op':'add','node':'%s','field':'credit','delta':1000}".formatted(bolt))
+            .get("transaction")
+            .textValue();
+    admin.commit(formatSet("~/west/acme", "stock", 20));
+
+    JsonNode failure = retry(work).get("verdicts");
+
+    assertThat(admin.summarize(failure, "/error/code", "/operationIndex"))
+        .containsExactly("NOT_AUTHORIZED 2");
+    assertThat(listInbox().at("/0/verdict")).isEqualTo(failure.get(0));
+    assertThat(listOutcomes(retry(failure.at("/0/transaction").textValue())))
+        .containsExactly("committed");
+  }
+
+  @Test
+  void acceptsNoForbiddenDependentWithForbiddenWork() {
+    String order =
+        queue(
+            tx -> {
+              tx.insert(acme, "order", Map.of());
+              tx.add(bolt, "visits", 1);
+            });
+    queueLine("1", tx -> tx.add(bolt, "credit", 1000));
+    queueLine("2", _ -> {});
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(listOutcomes(retry(order)))
+        .containsExactly("committed", "invalid NOT_AUTHORIZED", "committed");
+  }
+
+  @Test
+  void redirectsWorkOutOfTheGrantsOfItsAuthor() {
+    String order = queue(tx -> tx.insert(acme, "order", Map.of()));
+    queueLine("1", _ -> {});
+    admin.commit("{'op':'delete','node':'~/west/acme'}");
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode reply =
+        admin.post(
+            "/v1/inbox/retry", "{'transaction':'%s','redirects':{'%s':'%s'}}", order, acme, bolt);
+
+    assertThat(listOutcomes(reply)).containsExactly("committed", "committed");
+  }
+
+  @Test
+  void replaysDependentsOfEveryFailedAttempt() {
+    String order = queueOrder();
+    queueLine("1", _ -> {});
+    refuseOrderAndRestock();
+    for (int i = 0; i < 2; i++) {
+      String base = admin.commit(formatSet("~/west/acme", "stock", 10));
+      admin.commit(formatSet("~/west/acme", "stock", 0));
+      assertThat(
+              listOutcomes(
+                  admin.post("/v1/inbox/retry", "{'transaction':'%s','base':'%s'}", order, base)))
+          .containsExactly("refused", "refused");
+    }
+    admin.commit(formatSet("~/west/acme", "stock", 10));
+
+    assertThat(listOutcomes(retry(order))).containsExactly("committed", "committed");
+    assertThat(listInbox()).isEmpty();
+  }
+
+  @Test
+  void listsDependentThatARedirectMakesMalformed() {
+    admin.commit("{'op':'ensure','parent':'~/west','name':'ensured'}");
+    String order = queue(tx -> tx.insert(acme, "order", Map.of()));
+    String line = queueLine("1", tx -> tx.rename(acme, "renamed"));
+    admin.commit("{'op':'delete','node':'~/west/acme'}");
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode reply =
+        admin.post(
+            "/v1/inbox/retry",
+            "{'transaction':'%s','redirects':{'%s':'~/west/ensured'}}",
+            order,
+            acme);
+
+    assertThat(listOutcomes(reply)).containsExactly("committed");
+    assertThat(admin.summarize(reply.get("conflicts"), "/transaction", "/operationIndex", "/op"))
+        .containsExactly(line + " 1 rename");
+  }
+
+  private String queue(Consumer<TransactionBuilder> body) {
+    return TransactionIds.format(rep.transact(body).id());
+  }
+
+  private String queueOrder() {
+    return queue(
+        tx -> {
+          tx.insert(acme, "order", Map.of());
+          tx.add(acme, "stock", -5, Bounds.atLeast(0));
+        });
+  }
+
+  private String queueLine(String name, Consumer<TransactionBuilder> laterOperations) {
+    return queue(
+        tx -> {
+          tx.insert(tx.resolve(topPath + "/west/acme/order"), name, Map.of());
+          laterOperations.accept(tx);
+        });
+  }
+
+  private void refuseOrderAndRestock() {
+    admin.commit(formatSet("~/west/acme", "stock", 0));
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(formatSet("~/west/acme", "stock", 10));
+  }
+
+  private JsonNode retry(String transaction) {
+    return admin.post("/v1/inbox/retry", "{'transaction':'%s'}", transaction);
+  }
+
+  private List<String> listOutcomes(JsonNode reply) {
+    return admin.summarize(reply.get("verdicts"), "/status", "/error/code");
+  }
+
+  private JsonNode listInbox() {
+    return admin.get("/v1/inbox?author=%swest", testName).get("transactions");
+  }
+}

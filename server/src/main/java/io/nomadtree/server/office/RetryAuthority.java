@@ -1,0 +1,73 @@
+package io.nomadtree.server.office;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.inspection.NodePath;
+import io.nomadtree.server.inspection.NodePositions;
+import io.nomadtree.server.proto.GrantSet;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.RecordedGrants;
+import io.nomadtree.server.proto.StoreQuery;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.storage.Messages;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Selects the grants and roles of the office's retries. A verdict reports only the first failure,
+ * so a conflict can hide an operation that its author may not make.
+ */
+final class RetryAuthority {
+  private RetryAuthority() {}
+
+  /**
+   * Returns the caller with the grants and roles of the author of {@code firstAttempt}.
+   *
+   * @param chosenNodes the caller's replacements for nodes of the work, which become writable too
+   */
+  static Principal createDelegate(
+      ClusterAccess cluster, TransactionRecord firstAttempt, Collection<NodeId> chosenNodes) {
+    GrantSet grants = Messages.parse(GrantSet.parser(), loadGrants(cluster, firstAttempt));
+    List<String> writePaths = new ArrayList<>(grants.getWritePathsList());
+    if (!chosenNodes.isEmpty()) {
+      long timestamp = cluster.getLatestTimestamp();
+      NodePositions positions = cluster.loadPositions(chosenNodes, timestamp);
+      for (NodeId node : chosenNodes) {
+        NodePath path = positions.findPath(node, timestamp);
+        if (path != null) {
+          writePaths.add(path.format());
+        }
+      }
+    }
+    return new Principal(
+        cluster.principal().subject(),
+        grants.getAdministrator(),
+        /* isSupport= */ false,
+        grants.getReadPathsList(),
+        writePaths,
+        grants.getAddPathsList(),
+        grants.getRolesList(),
+        /* isDelegate= */ true);
+  }
+
+  /** Returns the grants of the store's last download, or else those of the upload, or else none. */
+  private static ByteString loadGrants(ClusterAccess cluster, TransactionRecord firstAttempt) {
+    TransactionId id = firstAttempt.getTransaction().getId();
+    StoreQuery.Builder query =
+        StoreQuery.newBuilder().setSubject(firstAttempt.getAuthor()).setHomeKey(id.getHomeKey());
+    List<RecordedGrants> recorded =
+        cluster
+            .callOwner(id.getHomeKey(), InspectionRequest.newBuilder().setStore(query))
+            .getStore()
+            .getGrantsList();
+    if (!recorded.isEmpty() && !recorded.getLast().getIsEnded()) {
+      return recorded.getLast().getGrants();
+    }
+    StoredTransaction stored = cluster.findTransaction(id);
+    return stored == null ? ByteString.EMPTY : stored.getGrants();
+  }
+}

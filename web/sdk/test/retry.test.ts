@@ -1,0 +1,35 @@
+/** What conformance/repair.json cannot express about retries. */
+import { expect, test } from "vitest";
+import type { TransactionBuilder } from "../src/index.js";
+import { commitTransaction, createTree, syncDevice } from "./fixtures.js";
+
+test("rejects an asynchronous amendment, and queues nothing", async () => {
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => tx.set(acme, "phone", "rep"));
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "office"));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  const setPhone = async (tx: TransactionBuilder) =>
+    tx.set(acme, "phone", await Promise.resolve("late"));
+
+  for (const amendments of [{ replacements: new Map([[0, setPhone]]) }, { append: setPhone }]) {
+    await expect(rep.retry(id, amendments)).rejects.toMatchObject({ code: "MALFORMED" });
+  }
+
+  expect(await syncDevice(rep)).toEqual([]);
+});
+
+test("keeps the pinned timestamp of a consented reference", async () => {
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep();
+  const { id, base } = await rep.transact((tx) =>
+    tx.set(acme, "source", { ref: acme, pinned: true }),
+  );
+  await commitTransaction(office, (tx) => tx.set(acme, "source", "office"));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+
+  const [retry] = await rep.retry(id);
+
+  expect(retry?.base).not.toBe(base);
+  expect(retry?.operations[1]).toMatchObject({ value: { pinnedTimestamp: base } });
+});
