@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
@@ -39,6 +40,9 @@ record VerdictChecker(
       FailedGuard guard = expected.getFailedGuard();
       if (match != null && guard != null && entry.getVerdict().getGuardFailure() == guard.kind()) {
         displays.checkFailure(chain, guard, match.conflictWrites());
+      }
+      if (match != null && entry.getVerdict().hasFoundValue()) {
+        checkFoundValue(entry, guard);
       }
       tree.revertTrial();
     }
@@ -119,6 +123,23 @@ record VerdictChecker(
                 Verdicts.formatVerdict(entry.getVerdict()),
                 Verdicts.formatVerdict(verdict),
                 expected.getFailedGuard() == null ? "" : ", for " + expected.getFailedGuard()));
+  }
+
+  /** Call it while the tree has the effects of the operations before the failed one. */
+  private void checkFoundValue(TransactionEntry entry, @Nullable FailedGuard guard) {
+    Verdict verdict = entry.getVerdict();
+    if (guard == null
+        || verdict.hasDependsOn()
+        || (guard.kind() != GuardFailure.VALUE_CHANGED
+            && guard.kind() != GuardFailure.POSITION_CHANGED)
+        || !DisplayedTree.ofSnapshot(tree, Long.MAX_VALUE)
+            .hasValue(guard.facts().iterator().next(), verdict.getFoundValue())) {
+      report(
+          entry,
+          Promise.JUSTIFIED_REFUSAL,
+          "its edit would not have overwritten the found value "
+              + ModelValues.formatValue(verdict.getFoundValue()));
+    }
   }
 
   private void checkCopiedReason(TransactionEntry entry, Authorization authorization) {

@@ -23,10 +23,12 @@ final class Verdicts {
   static boolean areEqual(Verdict left, Verdict right) {
     return left.equals(right)
         || (haveSameReason(left, right)
+            && (isRedacted(left.getConflict()) || isRedacted(right.getConflict()))
             && left.toBuilder()
                 .clearConflict()
+                .clearFoundValue()
                 .build()
-                .equals(right.toBuilder().clearConflict().build()));
+                .equals(right.toBuilder().clearConflict().clearFoundValue().build()));
   }
 
   /** Returns whether status, conflict and error are equal, up to the redaction of one conflict. */
@@ -61,7 +63,8 @@ final class Verdicts {
 
   /**
    * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
-   * leaves out the position in commit order, the error's message and the conflict's details.
+   * leaves out the position in commit order, the error's message, the conflict's details and the
+   * found value.
    */
   static Verdict normalize(Verdict verdict) {
     Verdict.Builder result =
@@ -73,7 +76,7 @@ final class Verdicts {
               verdict.getRedirectsList().stream().distinct().sorted(REDIRECT_ORDER).toList());
     }
     if (verdict.hasConflict()) {
-      result.setConflict(redact(verdict.getConflict()));
+      result.setConflict(redact(verdict.getConflict())).clearFoundValue();
     }
     ErrorCode code = verdict.getError().getCode();
     if (verdict.hasError()) {
