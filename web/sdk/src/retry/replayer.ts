@@ -16,6 +16,7 @@ import { TransactionBuilder } from "../transaction-builder.js";
 import { observeOperation } from "../view/observations.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
 import type { CurrentFacts, RetryConflict } from "./conflict.js";
+import { FieldRenamer } from "./field-renamer.js";
 import { ReplayTrial, type Comparison } from "./replay-trial.js";
 
 type Body = (transaction: TransactionBuilder) => unknown;
@@ -106,16 +107,15 @@ class Attempt {
     if (!original.firstAttempt) {
       draft.append({ op: "resolve", transaction: original.id, dismissed: false });
     }
+    const renamer =
+      draft.rules && new FieldRenamer(original, this.plan.verdict, draft.rules, this.newIds);
     original.operations.forEach((operation, index) => {
       this.#formerId = findCreatedNode(original.id, index, operation);
       if (replacements?.has(index)) {
         checkSynchronous(replacements.get(index)?.(builder));
       } else {
-        const mapped = this.#mapNodes(operation);
-        this.#replayOperation(index, {
-          ...(draft.rules?.renameFields(mapped) ?? mapped),
-          isReplayed: true,
-        });
+        const renamed = renamer?.renameFields(operation, index) ?? operation;
+        this.#replayOperation(index, { ...this.#mapNodes(renamed), isReplayed: true });
       }
     });
     this.#formerId = undefined;

@@ -83,26 +83,28 @@ export class RuleChecker {
     }
   }
 
-  /** Returns `operation` with the current names of its renamed fields. */
-  renameFields(operation: Operation): Operation {
-    const getName = (rules: PathRules | undefined, name: string) =>
-      rules?.listConstraints(name).find(({ field }) => field.renamedTo)?.field.renamedTo ?? name;
-    const rename = <T extends { node: NodeId; field: string; value?: Value }>(access: T): T =>
-      // Removing the old field is permitted, and must not remove the new one.
-      access.value === null
-        ? access
-        : { ...access, field: getName(this.#findRules(access.node), access.field) };
-    if (operation.op === "insert") {
-      const rules = this.#findRules(operation.parent)?.getChild(operation.name);
-      const fields = Object.entries(operation.fields).map(
-        ([name, value]) => [getName(rules, name), value] as const,
-      );
-      return { ...operation, fields: Object.fromEntries(fields) };
-    }
-    if ("otherwise" in operation) {
-      return { ...rename(operation), otherwise: operation.otherwise.map(rename) };
-    }
-    return "field" in operation ? rename(operation) : operation;
+  /**
+   * Returns the name that a field of `node` has today.
+   *
+   * @param childName if given, the field belongs to this child, which need not exist
+   * @param reportedName a verdict's new name. It counts if the view lacks the path of `node`, and
+   *   some rule still has that renaming
+   */
+  getCurrentFieldName(
+    node: NodeId,
+    childName: string | undefined,
+    name: string,
+    reportedName: string | undefined,
+  ): string {
+    const rules = this.#findRules(node);
+    const candidates = rules
+      ? (childName === undefined ? rules : rules.getChild(childName))
+          .listConstraints(name)
+          .map(({ field }) => field)
+      : this.source.rules
+          .flatMap(({ fields }) => fields)
+          .filter((field) => field.name === name && field.renamedTo === reportedName);
+    return candidates.find(({ renamedTo }) => renamedTo)?.renamedTo ?? name;
   }
 
   #findRules(node: NodeId): PathRules | undefined {
@@ -155,6 +157,10 @@ export class RuleChecker {
   #checkWrite(kind: OperationKind, { node, field, value }: FieldWrite): void {
     for (const constraint of this.#checkFieldAccess(kind, node, field)) {
       this.#checkProblem(constraint, node, findValueProblem(constraint.field, value));
+      // A removal would leave the value under the new name. An administrator migrates it.
+      if (constraint.field.renamedTo && !this.source.isForAdministrator) {
+        this.#checkProblem(constraint, node, findUseProblem(constraint.field));
+      }
     }
   }
 

@@ -136,6 +136,41 @@ describe.each([
     }
   });
 
+  /** Renames `visits` to `calls` while `operations` are queued, and returns the retry's verdict. */
+  async function retryAfterRenaming(carriedName: string, operations: JsonObject[]) {
+    const device = devices.office;
+    const path = await subscribeToNewTree(device);
+    const { transaction } = await device.send({
+      command: "transact",
+      operations: expandPaths(operations, path),
+    });
+    await device.send({ command: "subscribe", paths: [`${path}/${carriedName}`] });
+    await setRules([
+      ...vectors.rules,
+      { path: `${path}/accounts/*`, fields: { visits: { renamedTo: "calls" } } },
+    ]);
+    expect(await device.send({ command: "sync" })).toMatchObject({
+      verdicts: [{ status: "invalid" }],
+    });
+    await device.send({ command: "retry", transaction });
+    return ((await device.send({ command: "sync" })).verdicts as JsonObject[])[0];
+  }
+
+  test("a retry renames an addition and a removal on nodes that are not carried", async () => {
+    const verdict = await retryAfterRenaming("products", [
+      { op: "add", node: "~/accounts/acme", field: "visits", delta: 2 },
+      { op: "set", node: "~/accounts/bolt", field: "visits", value: null },
+    ]);
+    expect(verdict).toMatchObject({ status: "committed" });
+  });
+
+  test("a retry does not rename a field to another of its insert", async () => {
+    const verdict = await retryAfterRenaming("accounts", [
+      { op: "insert", parent: "~/accounts", name: "cole", fields: { visits: 1, calls: 2 } },
+    ]);
+    expect(verdict).toMatchObject({ error: { code: "RULE_VIOLATED" } });
+  });
+
   test("a retry writes a renamed field under its current name", async () => {
     const device = devices.office;
     const path = await subscribeToNewTree(device);

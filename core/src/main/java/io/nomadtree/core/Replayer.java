@@ -1,5 +1,6 @@
 package io.nomadtree.core;
 
+import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
@@ -45,10 +46,7 @@ public final class Replayer {
      */
     @Nullable Failure findFailure(Operation operation);
 
-    /**
-     * Returns {@code operation} with the current names of the fields that the rules have renamed.
-     */
-    Operation renameFields(Operation operation);
+    ViewRules getRules();
   }
 
   public record Failure(GuardFailure failure, String message) {}
@@ -88,6 +86,7 @@ public final class Replayer {
     private final Draft draft;
     private final TransactionId firstAttempt;
     private final ReplayTrial trial;
+    private final FieldRenamer renamer;
     private final List<RetryConflict> conflicts = new ArrayList<>();
 
     /** The node that the current operation of the original created, until the retry creates it. */
@@ -100,6 +99,8 @@ public final class Replayer {
       this.draft = draft;
       firstAttempt = Resolutions.getFirstAttempt(original);
       trial = new ReplayTrial(draft.getView());
+      renamer =
+          new FieldRenamer(original, verdict, draft.getRules(), id -> newIds.getOrDefault(id, id));
     }
 
     List<RetryConflict> run() {
@@ -116,8 +117,7 @@ public final class Replayer {
           replacement.accept(this::appendAmendment);
         } else {
           replayOperation(
-              index,
-              draft.renameFields(mapNodes(operation)).toBuilder().setIsReplayed(true).build());
+              index, mapNodes(renamer.renameFields(index)).toBuilder().setIsReplayed(true).build());
         }
       }
       formerId = null;

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.cli.device.ClusterTestBase;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.Retry;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules on a running cluster. conformance/rules.json has the meaning of each kind of rule. */
 class RulesTest extends OfficeTestBase {
@@ -82,6 +86,70 @@ class RulesTest extends OfficeTestBase {
 
     assertThat(readField("available")).isEqualTo("7");
     assertThat(readField("stock")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineRemovalOfARenamedFieldWaitsInTheInbox(boolean isAdministrator) {
+    Device device = openDevice(isAdministrator ? admin : west);
+    TransactionId id =
+        device.transact(tx -> tx.set(tx.resolve(topPath + "/west/acme"), "phone", null)).id();
+    setRules("{'path':'~/*/*','fields':{'phone':{'renamedTo':'mobile'}}}");
+    admin.commit(
+        formatSet("~/west/acme", "mobile", "'1'"), formatSet("~/west/acme", "phone", null));
+
+    assertThat(device.sync(SYNC_TIMEOUT).verdicts().getFirst().getError().getCode())
+        .isEqualTo(ErrorCode.RULE_VIOLATED);
+    admin.post("/v1/inbox/retry", "{'transaction':'%s'}", TransactionIds.format(id));
+
+    assertThat(readField("mobile")).isEmpty();
+  }
+
+  @Test
+  void oneRetryRenamesTheFieldsOfMergedAndUncarriedNodes() {
+    admin.commit(formatInsert("~/west", "duplicate", "{}"), formatInsert("~/west", "cole", "{}"));
+    NodeId uncarried = NodeId.parse(admin.getId("~/west/cole"));
+    Device rep = openDevice(west);
+    rep.subscribe(topPath + "/west/duplicate");
+    TransactionId id =
+        rep.transact(
+                tx -> {
+                  NodeId duplicate = tx.resolve(topPath + "/west/duplicate");
+                  tx.add(duplicate, "sales", 1);
+                  tx.add(uncarried, "sales", 2);
+                  tx.insert(
+                      tx.insert(duplicate, "order", Map.of("sales", 3)), "1", Map.of("sales", 4));
+                })
+            .id();
+    admin.commit("{'op':'merge','node':'~/west/duplicate','into':'~/west/acme'}");
+    setRules("{'path':'~/west/**','fields':{'sales':{'renamedTo':'revenue'}}}");
+    rep.sync(SYNC_TIMEOUT);
+
+    rep.retry(Retry.of(id, rep.getRefusals()));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(admin.get("/v1/tree?node=~/west").findValuesAsText("revenue"))
+        .containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
+  void retryDoesNotRenameAFieldToAnotherOfItsTransaction() {
+    Device rep = openDevice(west);
+    TransactionId id =
+        rep.transact(
+                tx -> {
+                  tx.set(tx.resolve(topPath + "/west/acme"), "note", "first");
+                  tx.set(tx.resolve(topPath + "/west/acme"), "comment", "second");
+                })
+            .id();
+    setRules("{'path':'~/*/*','fields':{'note':{'renamedTo':'comment'}}}");
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode reply =
+        admin.post("/v1/inbox/retry", "{'transaction':'%s'}", TransactionIds.format(id));
+
+    assertThat(admin.summarize(reply.get("verdicts"), "/error/code"))
+        .containsExactly("RULE_VIOLATED");
   }
 
   @Test

@@ -136,8 +136,8 @@ public final class TransactionDraft implements Replayer.Draft {
   }
 
   @Override
-  public Operation renameFields(Operation operation) {
-    return rules.renameFields(operation);
+  public ViewRules getRules() {
+    return rules;
   }
 
   /** Returns the indexes of the operations whose {@code otherwise} list ran on the view. */

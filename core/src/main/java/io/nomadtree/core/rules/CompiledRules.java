@@ -10,7 +10,9 @@ import io.nomadtree.protocol.RuleSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -27,9 +29,16 @@ public final class CompiledRules {
   final PathRules root;
   private final RuleSet source;
 
+  /** The old and the new name of each renamed field, whatever its path. */
+  private final Set<List<String>> renamings = new HashSet<>();
+
   /** Takes the rules of one token. Throws {@code LIMIT_EXCEEDED} if they need too many states. */
   public CompiledRules(RuleSet source) {
     this.source = source;
+    source.getRulesList().stream()
+        .flatMap(rule -> rule.getFieldsList().stream())
+        .filter(field -> !field.getRenamedTo().isEmpty())
+        .forEach(field -> renamings.add(List.of(field.getName(), field.getRenamedTo())));
     Map<StateKey, PathRules> states = new HashMap<>();
     Deque<PathRules> unlinked = new ArrayDeque<>();
     root = internState(new StateKey(listPatterns(source), false), states, unlinked);
@@ -45,6 +54,14 @@ public final class CompiledRules {
 
   public boolean isEmpty() {
     return source.getRulesCount() == 0;
+  }
+
+  public boolean hasRenamedField() {
+    return !renamings.isEmpty();
+  }
+
+  boolean hasRenaming(String name, String newName) {
+    return renamings.contains(List.of(name, newName));
   }
 
   RuleViolationException createViolation(Rule rule, String problem) {

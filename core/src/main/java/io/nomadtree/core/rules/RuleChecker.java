@@ -90,6 +90,18 @@ public final class RuleChecker {
     for (FieldConstraint constraint : checkFieldAccess(permission, node, field)) {
       checkProblem(constraint, node, constraint.findValueProblem(value));
     }
+    if (Values.isAbsent(value) && !compiled.getSource().getIsForAdministrator()) {
+      checkNotRenamed(node, field);
+    }
+  }
+
+  /** Checks a removal that is no migration. It would leave the value under the new name. */
+  public void checkNotRenamed(NodeId node, String field) {
+    for (FieldConstraint constraint : listConstraints(locator.findRules(node), field)) {
+      if (!constraint.field.getRenamedTo().isEmpty()) {
+        checkProblem(constraint, node, constraint.findUseProblem());
+      }
+    }
   }
 
   /** {@code min} and {@code max} are the operation's own bounds. */
@@ -152,6 +164,10 @@ public final class RuleChecker {
       checkPermitted(destination, OperationKind.MERGE, into, null);
       checkSameRules(node, rules, destination);
     }
+  }
+
+  boolean hasPath(NodeId node) {
+    return locator.findRules(node) != null;
   }
 
   /** Returns the name that a field of {@code node} has today. */

@@ -4,9 +4,7 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Observations;
-import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Add;
-import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
@@ -16,7 +14,6 @@ import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the rules to a transaction that is being made on a view. Not thread-safe. */
@@ -76,52 +73,28 @@ public final class ViewRules implements RuleTree {
     }
   }
 
-  /** Returns {@code operation} with the current names of its renamed fields. */
-  public Operation renameFields(Operation operation) {
-    if (compiled.isEmpty()) {
-      return operation;
-    }
+  public boolean hasRenamedField() {
+    return compiled.hasRenamedField();
+  }
+
+  /**
+   * Returns the name that a field of {@code node} has today.
+   *
+   * @param childName if not null, the field belongs to this child, which need not exist
+   * @param reportedName a verdict's new name. It counts if the view lacks the path of {@code node},
+   *     and some rule still has that renaming
+   */
+  public String getCurrentFieldName(
+      NodeId node, @Nullable String childName, String field, @Nullable String reportedName) {
     RuleChecker checker = new RuleChecker(compiled, this);
-    Consumer<SetField.Builder> renameSet =
-        set -> {
-          // Removing the old field is permitted, and must not remove the new one.
-          if (!Values.isAbsent(set.getValue())) {
-            set.setField(checker.getCurrentFieldName(NodeId.of(set.getNode()), set.getField()));
-          }
-        };
-    Operation.Builder result = operation.toBuilder();
-    switch (operation.getKindCase()) {
-      case INSERT -> {
-        Insert.Builder insert = result.getInsertBuilder();
-        for (Field.Builder field : insert.getFieldsBuilderList()) {
-          field.setName(
-              checker.getCurrentFieldName(
-                  NodeId.of(insert.getParent()), insert.getName(), field.getName()));
-        }
-      }
-      case SET -> renameSet.accept(result.getSetBuilder());
-      case REPOINT -> renameSet.accept(result.getRepointBuilder());
-      case MAX -> renameSet.accept(result.getMaxBuilder());
-      case MIN -> renameSet.accept(result.getMinBuilder());
-      case ADD ->
-          result
-              .getAddBuilder()
-              .setField(
-                  checker.getCurrentFieldName(
-                      NodeId.of(operation.getAdd().getNode()), operation.getAdd().getField()))
-              .getOtherwiseBuilderList()
-              .forEach(renameSet);
-      case EXPECT ->
-          result
-              .getExpectBuilder()
-              .setField(
-                  checker.getCurrentFieldName(
-                      NodeId.of(operation.getExpect().getNode()), operation.getExpect().getField()))
-              .getOtherwiseBuilderList()
-              .forEach(renameSet);
-      default -> {}
+    if (!checker.hasPath(node)) {
+      return reportedName != null && compiled.hasRenaming(field, reportedName)
+          ? reportedName
+          : field;
     }
-    return result.build();
+    return childName == null
+        ? checker.getCurrentFieldName(node, field)
+        : checker.getCurrentFieldName(node, childName, field);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.RenamedField;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
@@ -29,6 +30,7 @@ import io.nomadtree.server.validation.TreeEffects;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 final class Evaluator {
   /** With its payload, the effects of one transaction must fit in one log entry. */
   private static final int MAX_EFFECT_BYTES = 30 << 20;
+
+  /** For one verdict. That of the retry then lists the next ones. */
+  private static final int MAX_RENAMED_FIELDS = 1000;
 
   /** A verdict with the effects that go with it. */
   record Outcome(
@@ -60,6 +65,7 @@ final class Evaluator {
   private final WorkingTree tree;
   private final Chain chain;
   private final Authorizer authorizer;
+  private final TreeEffects treeEffects;
   private final Guards guards;
   private final Map<TransactionId, Resolution> chunkResolutions = new HashMap<>();
   private Map<Resolution, Long> currentResolutions = Map.of();
@@ -89,7 +95,8 @@ final class Evaluator {
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
-    guards = new Guards(tree, selectEffects(), chain, authorizer);
+    treeEffects = selectEffects();
+    guards = new Guards(tree, treeEffects, chain, authorizer);
   }
 
   /**
@@ -212,11 +219,38 @@ final class Evaluator {
         isIncomplete = true;
       } catch (Failure failure) {
         if (!isIncomplete) {
-          return failure.atOperation(index);
+          return addRenamedFields(failure, queued, writer).atOperation(index);
         }
       }
     }
     return null;
+  }
+
+  /**
+   * If the operation of {@code failed} breaks a rule and uses a renamed field, adds those of the
+   * later operations too. A device cannot find them on nodes that are merged or not carried.
+   */
+  private Failure addRenamedFields(Failure failure, QueuedTransaction queued, Writer failed) {
+    if (!(treeEffects instanceof RuleEnforcer enforcer)
+        || failure.getVerdict().getError().getCode() != ErrorCode.RULE_VIOLATED
+        || failure.getVerdict().hasDependsOn()) {
+      return failure;
+    }
+    Set<RenamedField> fields = new LinkedHashSet<>();
+    int index = failed.operationIndex();
+    do {
+      DecodedOperation operation = queued.operations().get(index);
+      Writer writer = failed.withOperation(index, operation.kind());
+      try {
+        enforcer.collectRenamedFields(
+            fields, () -> evaluateOperation(operation, writer, /* isIncomplete= */ true));
+      } catch (MissingFact | Failure _) {
+        // The verdict is decided, and a missing fact causes another round.
+      }
+    } while (!fields.isEmpty()
+        && fields.size() < MAX_RENAMED_FIELDS
+        && ++index < queued.operations().size());
+    return failure.withRenamedFields(fields);
   }
 
   /** After a missing fact a guard can fail for no other reason, so it is not worth a search. */

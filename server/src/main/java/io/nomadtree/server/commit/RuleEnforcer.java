@@ -3,10 +3,12 @@ package io.nomadtree.server.commit;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.RuleChecker;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.RenamedField;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.rules.RuleParser;
 import io.nomadtree.server.tree.Cell;
@@ -16,6 +18,7 @@ import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.TreeEffects;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +35,24 @@ final class RuleEnforcer implements TreeEffects {
   /** A delete or merge has many effects, and one check. */
   private @Nullable DecodedOperation checkedEnding;
 
+  /** While it is set, the enforcer adds the uses of renamed fields to it, and checks nothing. */
+  private @Nullable Set<RenamedField> renamedFields;
+
   RuleEnforcer(CompiledRules rules, RuleFacts facts, WorkingTree tree, Chain chain) {
     this.tree = tree;
     this.chain = chain;
     checker = new RuleChecker(rules, facts);
     isAdministrator = rules.getSource().getIsForAdministrator();
+  }
+
+  /** Runs {@code evaluation}, whose effects the caller must undo, without enforcing the rules. */
+  void collectRenamedFields(Set<RenamedField> result, Runnable evaluation) {
+    renamedFields = result;
+    try {
+      evaluation.run();
+    } finally {
+      renamedFields = null;
+    }
   }
 
   @Override
@@ -46,6 +62,19 @@ final class RuleEnforcer implements TreeEffects {
       return;
     }
     clearStalePaths();
+    if (renamedFields != null) {
+      if (isRenamed(cell) && !isMigration(cell, access)) {
+        addIfRenamed(
+            access.node(), cell.name(), checker.getCurrentFieldName(cell.node(), cell.name()));
+      }
+      for (DecodedOperation.FieldAccess set : access.otherwise()) {
+        addIfRenamed(set.node(), set.field(), checker.getCurrentFieldName(set.node(), set.field()));
+      }
+      return;
+    }
+    if (isAdministrator && isRemoval(access) && isRenamed(cell) && !isMigration(cell, access)) {
+      checker.checkNotRenamed(cell.node(), cell.name());
+    }
     switch (access.kind()) {
       case ADD ->
           checker.checkAddition(
@@ -62,7 +91,14 @@ final class RuleEnforcer implements TreeEffects {
   @Override
   public void insert(NodeId node, Header header, InsertedFields fields) {
     clearStalePaths();
-    checker.checkCreation(OperationKind.INSERT, node, header.parent(), header.name(), fields);
+    if (renamedFields == null) {
+      checker.checkCreation(OperationKind.INSERT, node, header.parent(), header.name(), fields);
+    } else {
+      for (InsertedFields.Cursor cursor = fields.openCursor(); cursor.nextField(); ) {
+        String name = cursor.decodeName();
+        addIfRenamed(node, name, checker.getCurrentFieldName(header.parent(), header.name(), name));
+      }
+    }
     tree.insert(node, header, fields);
   }
 
@@ -100,7 +136,37 @@ final class RuleEnforcer implements TreeEffects {
     tree.addReferences(target, sources, writer);
   }
 
+  private boolean isRenamed(Cell cell) {
+    return !checker.getCurrentFieldName(cell.node(), cell.name()).equals(cell.name());
+  }
+
+  /** A removal is no migration if another has already taken the value that its author meant. */
+  private boolean isMigration(Cell cell, DecodedOperation.FieldAccess access) {
+    return isAdministrator
+        && (access.kind() == OperationKind.EXPECT
+            || (isRemoval(access)
+                && (access.hasObserved(Values.ABSENT) || !Values.isAbsent(tree.getValue(cell)))));
+  }
+
+  private static boolean isRemoval(DecodedOperation.FieldAccess access) {
+    return access.isOverwrite() && Values.isAbsent(access.operand());
+  }
+
+  private void addIfRenamed(NodeId node, String name, String newName) {
+    if (renamedFields != null && !newName.equals(name)) {
+      renamedFields.add(
+          RenamedField.newBuilder()
+              .setNode(node.toBytes())
+              .setName(name)
+              .setNewName(newName)
+              .build());
+    }
+  }
+
   private void checkStructure(NodeId node, Header header) {
+    if (renamedFields != null) {
+      return;
+    }
     clearStalePaths();
     DecodedOperation operation = chain.getCurrent().operations.get(chain.getOperationIndex());
     switch (operation.kind()) {

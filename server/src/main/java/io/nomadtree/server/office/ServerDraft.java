@@ -109,11 +109,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   }
 
   @Override
-  public Operation renameFields(Operation operation) {
+  public ViewRules getRules() {
     if (rules == null) {
       rules = rulesLoader.get();
     }
-    return rules.renameFields(operation);
+    return rules;
   }
 
   @Override

@@ -4,9 +4,11 @@ import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.RenamedField;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the evaluation of a transaction with a verdict other than committed. */
@@ -75,6 +77,10 @@ public final class Failure extends RuntimeException {
             && !verdict.hasDependsOn()
         ? new Failure(verdict.toBuilder().setFoundValue(value))
         : this;
+  }
+
+  public Failure withRenamedFields(Collection<RenamedField> fields) {
+    return new Failure(verdict.toBuilder().addAllRenamedFields(fields));
   }
 
   public Failure atOperation(int index) {
