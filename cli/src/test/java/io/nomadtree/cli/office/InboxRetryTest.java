@@ -136,6 +136,43 @@ class InboxRetryTest extends OfficeTestBase {
         .containsExactly(line + " 1 rename");
   }
 
+  @Test
+  void retriesOrdersInContainersThatAMergeHasForwarded() {
+    queue(tx -> tx.ensure(acme, "orders"));
+    String order =
+        queue(
+            tx -> {
+              tx.insert(tx.resolve(topPath + "/west/acme/orders"), "4711", Map.of());
+              tx.ensure(acme, "notes");
+              tx.add(acme, "stock", -5, Bounds.atLeast(0));
+            });
+    queue(tx -> tx.insert(tx.resolve(topPath + "/west/acme/notes"), "visit", Map.of()));
+    mergeAcmeIntoCole();
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(formatSet("~/west/cole", "stock", 10));
+
+    assertThat(listOutcomes(retry(order))).containsExactly("committed", "committed");
+    assertThat(admin.get("/v1/tree?node=~/west/cole").findValuesAsText("name"))
+        .contains("4711", "visit");
+  }
+
+  @Test
+  void listsConflictsAtTheTargetOfAMerge() {
+    String order = queueOrder();
+    mergeAcmeIntoCole();
+    admin.commit(formatInsert("~/west/cole", "order", "{}"));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(admin.summarize(retry(order).get("conflicts"), "/guardFailure"))
+        .containsExactly("NAME_TAKEN", "BOUND_BROKEN");
+  }
+
+  private void mergeAcmeIntoCole() {
+    admin.commit(
+        formatInsert("~/west", "cole", "{'stock':0}"),
+        "{'op':'merge','node':'~/west/acme','into':'~/west/cole','withChildren':true}");
+  }
+
   private String queue(Consumer<TransactionBuilder> body) {
     return TransactionIds.format(rep.transact(body).id());
   }

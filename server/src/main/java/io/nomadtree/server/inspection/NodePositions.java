@@ -70,6 +70,13 @@ public final class NodePositions implements Ancestry {
     return getHistory(node).getAt(at);
   }
 
+  /**
+   * Returns the tombstone that a forwarded ensure had left under this ID at {@code at}, or null.
+   */
+  public @Nullable Header findForwarding(NodeId node, long at) {
+    return histories.getOrDefault(node, NodeHistory.EMPTY).findForwardingAt(at, Integer.MAX_VALUE);
+  }
+
   /** Returns null if {@code node} was created after {@code at}, or has never existed. */
   public @Nullable NodePath findPath(NodeId node, long at) {
     return findPath(node, at, Integer.MAX_VALUE);

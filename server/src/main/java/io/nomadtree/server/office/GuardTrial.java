@@ -7,52 +7,42 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
-import io.nomadtree.server.inspection.NodePositions;
-import io.nomadtree.server.tree.Header;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the operations of a retry that fail whatever their author observed. It leaves forwarded
- * work to the commit, so it never reports an operation that would hold. Not thread-safe.
+ * Finds the operations of a retry that fail whatever their author observed. It leaves work whose
+ * forwarding it cannot predict to the commit, so it never reports an operation that would hold. Not
+ * thread-safe.
  */
 final class GuardTrial {
-  private final ClusterAccess cluster;
   private final DraftTree tree;
+  private final DraftForwarding forwarding;
 
-  /** The IDs of the ensures that a merge can forward, which the tree does not have. */
-  private final Set<NodeId> forwardedNodes = new HashSet<>();
-
-  GuardTrial(ClusterAccess cluster, DraftTree tree) {
-    this.cluster = cluster;
+  GuardTrial(DraftTree tree, DraftForwarding forwarding) {
     this.tree = tree;
+    this.forwarding = forwarding;
   }
 
-  /** Returns null if {@code operation} holds on the tree, or if only the commit can tell. */
-  @Nullable Failure findFailure(Operation operation) {
-    boolean isForwarded = false;
+  /** Returns null if {@code requested} holds on the tree, or if only the commit can tell. */
+  @Nullable Failure findFailure(Operation requested) {
+    Operation operation = forwarding.forwardOperation(requested);
+    boolean hasUnknownTarget = false;
     for (NodeId node : OperationNodes.listRequiredNodes(operation)) {
       if (!tree.isLive(node)) {
         Failure failure = checkEndedNode(operation, node);
         if (failure != null) {
           return failure;
         }
-        isForwarded = true;
+        hasUnknownTarget = true;
       }
     }
-    if (isForwarded && operation.hasEnsure()) {
-      forwardedNodes.add(
-          NodeId.ofEnsured(
-              NodeId.of(operation.getEnsure().getParent()), operation.getEnsure().getName()));
-    }
-    return isForwarded ? null : checkLiveNodes(operation);
+    boolean isForwardedEnsure = operation.hasEnsure() && !operation.equals(requested);
+    return hasUnknownTarget || isForwardedEnsure ? null : checkLiveNodes(operation);
   }
 
   private @Nullable Failure checkEndedNode(Operation operation, NodeId node) {
-    OperationKind ending = forwardedNodes.contains(node) ? OperationKind.MERGE : findEnding(node);
+    OperationKind ending = forwarding.findEndingKind(node);
     if (ending == null) {
       return new Failure(GuardFailure.NODE_MISSING, "node " + node + " has never existed");
     }
@@ -62,29 +52,6 @@ final class GuardTrial {
         : new Failure(
             GuardFailure.NODE_ENDED,
             "node " + node + " has been " + (isMerged ? "merged" : "deleted"));
-  }
-
-  /** Returns DELETE or MERGE for a node that is not live, or null if it has never existed. */
-  private @Nullable OperationKind findEnding(NodeId node) {
-    OperationKind ending = tree.findEnding(node);
-    if (ending != null) {
-      return ending;
-    }
-    long timestamp = tree.getSnapshot().getTimestamp();
-    NodePositions positions = cluster.loadPositions(List.of(node), timestamp);
-    Header header = positions.findHeader(node, timestamp);
-    if (header == null) {
-      return null;
-    }
-    // Any merge above it counts: forwarding goes by names, and can find another node.
-    for (NodeId current = node; header != null && !current.isRoot(); ) {
-      if (header.mergedInto() != null) {
-        return OperationKind.MERGE;
-      }
-      current = header.parent();
-      header = positions.findHeader(current, timestamp);
-    }
-    return OperationKind.DELETE;
   }
 
   private @Nullable Failure checkLiveNodes(Operation operation) {

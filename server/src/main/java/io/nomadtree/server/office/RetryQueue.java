@@ -30,12 +30,14 @@ final class RetryQueue {
   private final long homeKey;
   private final List<Transaction> transactions = new ArrayList<>();
   private DraftTree tree;
+  private DraftForwarding forwarding;
 
   RetryQueue(ClusterAccess cluster, SnapshotTree snapshot, long homeKey) {
     this.cluster = cluster;
     this.snapshot = snapshot;
     this.homeKey = homeKey;
     tree = new DraftTree(snapshot);
+    forwarding = new DraftForwarding(cluster, tree);
   }
 
   /** Queues what {@code replay} makes of {@code original}, unless it returns conflicts. */
@@ -119,7 +121,8 @@ final class RetryQueue {
   }
 
   private ServerDraft createDraft() {
-    return new ServerDraft(cluster, TransactionIds.create(homeKey, RANDOM.nextLong() | 1), tree);
+    return new ServerDraft(
+        cluster, TransactionIds.create(homeKey, RANDOM.nextLong() | 1), tree, forwarding);
   }
 
   /** An invalid original can have metadata past the limit, which its resolution must not repeat. */
@@ -144,10 +147,11 @@ final class RetryQueue {
   /** Drops the effects of a draft that was discarded. */
   private void rebuildTree() {
     tree = new DraftTree(snapshot);
+    forwarding = new DraftForwarding(cluster, tree);
     for (Transaction transaction : transactions) {
       for (int index = 0; index < transaction.getOperationsCount(); index++) {
         Operation operation = transaction.getOperations(index);
-        tree.applyOperation(
+        forwarding.applyOperation(
             operation, Operations.findCreatedNode(transaction.getId(), index, operation));
       }
     }

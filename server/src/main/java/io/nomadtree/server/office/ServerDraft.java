@@ -32,6 +32,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
   private final Grants grants;
   private final DraftTree tree;
+  private final DraftForwarding forwarding;
   private final GuardTrial trial;
   private final Transaction.Builder transaction;
   private final FallbackRestriction restriction = new FallbackRestriction();
@@ -48,9 +49,15 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
   /** The draft's operations are applied to {@code tree}. */
   ServerDraft(ClusterAccess cluster, TransactionId id, DraftTree tree) {
+    this(cluster, id, tree, new DraftForwarding(cluster, tree));
+  }
+
+  /** The retries on one {@code tree} share its {@code forwarding}. */
+  ServerDraft(ClusterAccess cluster, TransactionId id, DraftTree tree, DraftForwarding forwarding) {
     this.tree = tree;
+    this.forwarding = forwarding;
     grants = Grants.of(cluster.principal());
-    trial = new GuardTrial(cluster, tree);
+    trial = new GuardTrial(tree, forwarding);
     rulesLoader = () -> new ViewRules(RuleRequests.loadOwnRules(cluster, id.getHomeKey()), tree);
     long base = tree.getSnapshot().getTimestamp();
     transaction = Transaction.newBuilder().setId(id).setBase(base);
@@ -145,7 +152,12 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     }
 
     transaction.addOperations(operation.getIsReplayed() ? operation : observeOperation(operation));
-    tree.applyOperation(operation, createdNode);
+    if (transaction.hasFirstAttempt()) {
+      forwarding.applyOperation(operation, createdNode);
+    } else {
+      // A path must not lead a caller through a merge into a subtree that it may not read.
+      tree.applyOperation(operation, createdNode);
+    }
     restriction.recordOperation(operation);
     hasMerge |= operation.hasMerge();
     if (operation.hasInsert() && createdNode != null) {
