@@ -33,3 +33,18 @@ test("keeps the pinned timestamp of a consented reference", async () => {
   expect(retry?.base).not.toBe(base);
   expect(retry?.operations[1]).toMatchObject({ value: { pinnedTimestamp: base } });
 });
+
+test("lists no dismissal that another resolution preceded", async () => {
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => tx.set(acme, "phone", "rep"));
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "office"));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  await office.dismiss(id, await office.server.findRefusals({ id }));
+  await syncDevice(office);
+
+  await rep.dismiss(id);
+
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  expect(rep.getRefusals()).toEqual([]);
+});

@@ -113,6 +113,11 @@ export function isBaseLost(verdict: Verdict): boolean {
   return verdict.status === "invalid" && verdict.error.code === "BASE_LOST";
 }
 
+/** A dismissal holds no work, so a failed one needs no resolution of its own. */
+export function isDismissal({ operations }: Transaction): boolean {
+  return operations.length === 1 && operations[0]?.op === "resolve" && operations[0].dismissed;
+}
+
 /** Returns the transactions that `transaction` retries or dismisses. */
 export function getResolvedIds(transaction: Transaction): TransactionId[] {
   return transaction.operations.flatMap((operation) =>

@@ -1,5 +1,10 @@
 import { parseKey, type TransactionId } from "../model/ids.js";
-import { getFirstAttempt, getResolvedIds, type Refusal } from "../model/transaction.js";
+import {
+  getFirstAttempt,
+  getResolvedIds,
+  isDismissal,
+  type Refusal,
+} from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
 
@@ -116,7 +121,7 @@ export class Outbox {
   ): Promise<void> {
     const { state } = this.store;
     const failed = mergeEntries(this.unresolved, decided).filter(
-      ({ verdict }) => verdict.status !== "committed",
+      ({ transaction, verdict }) => verdict.status !== "committed" && !isDismissal(transaction),
     );
     const unresolved = removeResolved(failed, [
       ...resolvedIds,
@@ -191,7 +196,7 @@ function listResolvedIds({ transaction, verdict }: DecidedEntry): TransactionId[
     return getResolvedIds(transaction);
   }
   const isSuperseded = verdict.operationIndex === 0 && verdict.guardFailure === "ALREADY_RESOLVED";
-  return isSuperseded && transaction.firstAttempt ? [transaction.firstAttempt] : [];
+  return isSuperseded ? getResolvedIds(transaction).slice(0, 1) : [];
 }
 
 /** Removes all attempts of the work that one of `resolvedIds` is an attempt of. */

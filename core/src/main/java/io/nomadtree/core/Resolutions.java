@@ -155,6 +155,12 @@ public final class Resolutions {
         || error.getCode() == ErrorCode.UNSUPPORTED_VERSION;
   }
 
+  /** A dismissal holds no work, so a failed one needs no resolution of its own. */
+  public static boolean isDismissal(Transaction transaction) {
+    return transaction.getOperationsCount() == 1
+        && transaction.getOperations(0).getResolve().getDismissed();
+  }
+
   /** Returns the only operation of the dismissal of all attempts of {@code attempt}'s work. */
   public static Operation createDismissal(Transaction attempt) {
     return createResolve(getFirstAttempt(attempt), true);

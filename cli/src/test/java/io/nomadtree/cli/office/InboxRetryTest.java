@@ -167,6 +167,44 @@ class InboxRetryTest extends OfficeTestBase {
         .containsExactly("NAME_TAKEN", "BOUND_BROKEN");
   }
 
+  @Test
+  void listsNoDismissalThatAnotherResolutionPreceded() {
+    String order = queueOrder();
+    refuseOrderAndRestock();
+    retry(order);
+
+    rep.dismiss(TransactionIds.parse(order));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(listInbox()).isEmpty();
+    assertThat(rep.getRefusals()).isEmpty();
+  }
+
+  @Test
+  void findsCommittedRetryByItsAuthor() {
+    String order = queueOrder();
+    refuseOrderAndRestock();
+    retry(order);
+
+    assertThat(
+            admin.summarize(
+                admin.get("/v1/transactions?author=%swest", testName).get("transactions"),
+                "/status"))
+        .containsExactly("refused", "committed");
+  }
+
+  @Test
+  void listsPathOfConflictWhoseTransactionCreatedTheParent() {
+    queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of()));
+    admin.commit(
+        "{'op':'ensure','parent':'~/west/acme','name':'orders','as':'orders'}",
+        formatInsert("$orders", "4711", "{}"));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(admin.summarize(listInbox(), "/conflictOperation/path"))
+        .containsExactly("~/west/acme/orders/4711");
+  }
+
   private void mergeAcmeIntoCole() {
     admin.commit(
         formatInsert("~/west", "cole", "{'stock':0}"),

@@ -169,8 +169,8 @@ final class Outbox {
         resolvedIds.addAll(getResolvedIds(entry.transaction()));
       } else {
         newUnresolved.put(entry.sequence(), entry);
-        if (isSupersededRetry(entry)) {
-          resolvedIds.add(entry.transaction().getFirstAttempt());
+        if (isSuperseded(entry)) {
+          resolvedIds.add(getResolvedIds(entry.transaction()).get(0));
         }
       }
       if (state.getResendSequence() != 0) {
@@ -179,6 +179,7 @@ final class Outbox {
             entry.sequence() < getLastDecidedSequence() ? entry.sequence() + 1 : 0);
       }
     }
+    newUnresolved.values().removeIf(entry -> Resolutions.isDismissal(entry.transaction()));
     removeResolved(newUnresolved.values(), resolvedIds);
     state.clearUnresolvedSequences().addAllUnresolvedSequences(newUnresolved.keySet());
     store.writeEntries(state.build(), decided);
@@ -191,9 +192,9 @@ final class Outbox {
     }
   }
 
-  /** Returns whether a retry failed because someone else had resolved its first attempt. */
-  private static boolean isSupersededRetry(OutboxEntry entry) {
-    return entry.transaction().hasFirstAttempt()
+  /** Returns whether a retry or dismissal failed because someone else had resolved the work. */
+  private static boolean isSuperseded(OutboxEntry entry) {
+    return !getResolvedIds(entry.transaction()).isEmpty()
         && getVerdict(entry).getOperationIndex() == 0
         && getVerdict(entry).getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
   }

@@ -184,13 +184,16 @@ public final class TransactionFinder {
     boolean isUnresolved =
         stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
             && !transaction.hasFirstAttempt()
+            && !Resolutions.isDismissal(transaction)
             && resolution == null;
     boolean isMatch =
         stored.getVerdict().getTimestamp() > request.getAfterTimestamp()
             && stored.getVerdict().getTimestamp() < getEndTimestamp(request)
             && (request.getBusinessKey().isEmpty()
                 || request.getBusinessKey().equals(transaction.getMetadata().getBusinessKey()))
-            && (request.getAuthor().isEmpty() || request.getAuthor().equals(stored.getAuthor()))
+            && (request.getAuthor().isEmpty()
+                || request.getAuthor().equals(stored.getAuthor())
+                || request.getAuthor().equals(stored.getFirstAuthor()))
             && (!request.getUnresolvedOnly() || isUnresolved)
             && (!request.getRecordedGrantsOnly() || stored.getUsedRecordedGrants());
     if (!isMatch) {

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -157,23 +158,32 @@ final class TransactionListing {
     Set<NodeId> nodes = new HashSet<>();
     long timestamp = 0;
     for (Conflict conflict : conflicts) {
-      OperationFormatter.addNodes(
-          conflict.committed.getTransaction(), conflict.applied.operation(), nodes);
+      nodes.addAll(OperationNodes.listRequiredNodes(conflict.applied.operation()));
       timestamp = Math.max(timestamp, conflict.committed.getCommitTimestamp());
     }
     NodePositions positions = cluster.loadPositions(nodes, timestamp);
     Map<CommittedOperation, ObjectNode> formatted = new HashMap<>();
     for (Conflict conflict : conflicts) {
       CommittedOperation committed = conflict.committed;
+      ObjectNode json = formatConflict(conflict, positions, committed.getCommitTimestamp() - 1);
+      // Its own transaction can have created the node or an ancestor.
       formatted.put(
           committed,
-          new OperationFormatter(positions, committed.getCommitTimestamp() - 1, List.of())
-              .formatOperation(
-                  committed.getOperationIndex(),
-                  conflict.applied.operation(),
-                  conflict.applied.createdNode()));
+          json.hasNonNull("path")
+              ? json
+              : formatConflict(conflict, positions, committed.getCommitTimestamp()));
     }
     return formatted;
+  }
+
+  private static ObjectNode formatConflict(
+      Conflict conflict, NodePositions positions, long timestamp) {
+    return Objects.requireNonNull(
+        new OperationFormatter(positions, timestamp, List.of())
+            .formatOperation(
+                conflict.committed.getOperationIndex(),
+                conflict.applied.operation(),
+                conflict.applied.createdNode()));
   }
 
   /** Loads operations of one transaction, which can be far larger than they are. */

@@ -96,6 +96,9 @@ public final class TransactionIndexer {
     } else if (location.getFailureTimestamp() != 0) {
       addIndexEntry.accept(ShardKeys.TransactionIndex.UNRESOLVED, "");
     }
+    if (!stored.getFirstAuthor().isEmpty()) {
+      addIndexEntry.accept(ShardKeys.TransactionIndex.AUTHOR, stored.getFirstAuthor());
+    }
     if (stored.getUsedRecordedGrants()) {
       addIndexEntry.accept(ShardKeys.TransactionIndex.RECORDED_GRANTS, "");
     }
