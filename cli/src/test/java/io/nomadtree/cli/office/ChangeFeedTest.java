@@ -86,17 +86,22 @@ class ChangeFeedTest extends OfficeTestBase {
         chains -> {
           for (int i = 0; i < 300; i++) {
             NodeId parent = i % 100 == 0 ? chains.resolve(topPath + "/west") : nodes.getLast();
-            nodes.add(chains.insert(parent, "n" + i, Map.of(), Placement.SPREAD));
+            nodes.add(chains.insert(parent, "%0230d".formatted(i), Map.of(), Placement.SPREAD));
           }
         });
     rep.sync(SYNC_TIMEOUT);
     admin.commit(formatMove(nodes.get(200).toString(), nodes.get(199).toString()));
     String movedAt = admin.commit(formatMove(nodes.get(100).toString(), nodes.get(99).toString()));
-    admin.commit(formatSet(nodes.getLast().toString(), "a", 1));
+    admin.commit(
+        formatSet(nodes.getLast().toString(), "a", 1),
+        formatSet(nodes.get(269).toString(), "b", 1));
 
     JsonNode effects = west.get("/v1/feed?from=%s&path=~/west", movedAt).at("/events/0/effects");
 
-    assertThat(west.summarize(effects, "/op", "/path", "/field")).containsExactly("set null a");
+    assertThat(west.summarize(effects, "/op", "/path", "/field"))
+        .hasSize(2)
+        .startsWith("set null a");
+    assertThat(effects.at("/1/path").asText()).endsWith("0269");
   }
 
   @Test

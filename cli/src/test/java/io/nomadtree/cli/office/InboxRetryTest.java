@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.store.DeviceState;
+import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.TransactionId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -203,6 +208,26 @@ class InboxRetryTest extends OfficeTestBase {
 
     assertThat(admin.summarize(listInbox(), "/conflictOperation/path"))
         .containsExactly("~/west/acme/orders/4711");
+  }
+
+  @Test
+  void showsResolutionOnFailedRetriesOfStoresOnOtherShards() {
+    String order = queueOrder();
+    refuseOrderAndRestock();
+    TransactionId id = TransactionIds.parse(order);
+    MemoryStore store = new MemoryStore();
+    store.writeEntries(DeviceState.newBuilder().setHomeKey(~id.getHomeKey()).build(), List.of());
+    try (Device office = Device.open(store, ClientOptions.of(cluster.getUrls(), admin.token()))) {
+      admin.commit(formatSet("~/west/acme", "stock", 0));
+      TransactionId failed = office.retry(Retry.of(id, rep.getRefusals())).getFirst().id();
+      office.sync(SYNC_TIMEOUT);
+
+      admin.post("/v1/inbox/dismiss", "{'transaction':'%s'}", order);
+
+      JsonNode records =
+          admin.get("/v1/transactions?id=%s", TransactionIds.format(failed)).get("transactions");
+      assertThat(admin.summarize(records, "/resolution/dismissed")).containsExactly("true");
+    }
   }
 
   private void mergeAcmeIntoCole() {

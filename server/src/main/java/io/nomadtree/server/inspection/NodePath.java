@@ -34,9 +34,12 @@ public record NodePath(@Nullable NodePath parent, NodeId node, String name) {
 
   /** Returns the path with "(ID)" in place of each missing name. */
   public String format() {
-    return listNodes().stream()
-        .map(step -> step.name.isEmpty() ? "(" + step.node + ")" : step.name)
-        .collect(Collectors.joining("/", "/", ""));
+    return listNodes().stream().map(NodePath::formatName).collect(Collectors.joining("/", "/", ""));
+  }
+
+  /** Returns the last element of {@link #format}. */
+  public String formatName() {
+    return name.isEmpty() ? "(" + node + ")" : name;
   }
 
   /** Does not recurse, because a path through several partitions has no depth limit. */

@@ -3,7 +3,6 @@ package io.nomadtree.server.office;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
@@ -43,6 +42,7 @@ final class OnlineTransaction {
    */
   private static final int MAX_OBSERVED_NODE_COUNT = 10_000;
 
+  private static final List<String> CREATING_KINDS = List.of("insert", "ensure");
   private static final List<String> NODE_KEYS = List.of("node", "parent", "target", "into", "ref");
 
   private final ClusterAccess cluster;
@@ -92,7 +92,7 @@ final class OnlineTransaction {
     Verdict verdict = cluster.uploadTransactions(List.of(transaction)).getFirst();
     return verdict.getError().getCode() == ErrorCode.ID_REUSED && verdict.getTimestamp() == 0
         ? formatStored(Objects.requireNonNull(cluster.findTransaction(id)))
-        : formatResult(transaction, verdict);
+        : formatResult(TransactionStore.listCreatedNodes(transaction, verdict), verdict);
   }
 
   private Transaction translateRequest() {
@@ -145,20 +145,25 @@ final class OnlineTransaction {
           "idempotencyKey \"%s\" was used before with another request".formatted(key));
     }
     return formatResult(
-        transaction,
+        stored.getContentHash().isEmpty()
+            ? TransactionStore.listCreatedNodes(transaction, stored.getVerdict())
+            : stored.getCreatedNodesList(),
         TransactionFinder.hideConflict(stored.getVerdict(), stored.getConflictHidden()));
   }
 
-  /** A failed transaction created no nodes, and a pruned one no longer tells which. */
-  private ObjectNode formatResult(Transaction transaction, Verdict verdict) {
+  /** A failed transaction created no nodes. */
+  private ObjectNode formatResult(List<ByteString> createdNodes, Verdict verdict) {
     ObjectNode reply = TransactionJson.formatVerdict(verdict);
     ObjectNode nodes = reply.putObject("nodes");
     if (verdict.getStatus() == VerdictStatus.COMMITTED) {
-      List<AppliedOperation> applied = AppliedOperation.listOperations(transaction, verdict);
-      for (int index = 0; index < applied.size(); index++) {
-        NodeId node = applied.get(index).createdNode();
-        if (node != null && operations.get(index).hasNonNull("as")) {
-          nodes.put(operations.get(index).get("as").textValue(), node.toString());
+      List<JsonNode> creations =
+          operations.stream()
+              .filter(operation -> CREATING_KINDS.contains(operation.path("op").asText()))
+              .toList();
+      for (int i = 0; i < createdNodes.size(); i++) {
+        if (creations.get(i).hasNonNull("as")) {
+          nodes.put(
+              creations.get(i).get("as").textValue(), NodeId.of(createdNodes.get(i)).toString());
         }
       }
     }

@@ -1,7 +1,6 @@
 package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
@@ -25,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class OperationFormatter {
   /** A chain through partitions has no depth limit, and its paths would take quadratic space. */
-  private static final int MAX_FORMATTED_DEPTH = 2 * Limits.MAX_DEPTH;
+  private static final int MAX_PATH_LENGTH = 1 << 16;
 
   private record Position(NodeId parent, String name) {}
 
-  private record Location(NodePath path, int depth, boolean isVisible) {}
+  private record Location(NodePath path, int depth, long length, boolean isVisible) {}
 
   private final NodePositions positions;
   private final long timestampBefore;
@@ -149,7 +148,7 @@ final class OperationFormatter {
   }
 
   private static @Nullable String formatPath(@Nullable Location location) {
-    return location == null || location.depth > MAX_FORMATTED_DEPTH ? null : location.path.format();
+    return location == null || location.length > MAX_PATH_LENGTH ? null : location.path.format();
   }
 
   /** Returns null if the path is unknown or outside the subtree. */
@@ -169,7 +168,12 @@ final class OperationFormatter {
       NodePath path = new NodePath(location.path, step.getKey(), step.getValue());
       boolean isVisible =
           location.depth < subtree.size() ? path.isWithin(subtree) : location.isVisible;
-      location = new Location(path, location.depth + 1, isVisible);
+      location =
+          new Location(
+              path,
+              location.depth + 1,
+              location.length + 1 + path.formatName().length(),
+              isVisible);
       locations.put(step.getKey(), location);
     }
     return location.isVisible ? location : null;
@@ -177,7 +181,7 @@ final class OperationFormatter {
 
   private void clearLocations() {
     locations = new HashMap<>();
-    locations.put(NodeId.ROOT, new Location(NodePath.ROOT, 0, subtree.isEmpty()));
+    locations.put(NodeId.ROOT, new Location(NodePath.ROOT, 0, 0, subtree.isEmpty()));
   }
 
   private @Nullable Position findPosition(NodeId node) {

@@ -2,12 +2,15 @@ package io.nomadtree.server.shard;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Hashes;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -15,6 +18,7 @@ import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +68,20 @@ public final class TransactionStore {
         .setTransaction(transaction.toBuilder().clearOperations().build().toByteString())
         .setContentHash(computeHash(transaction))
         .setHasEnding(Operations.hasEnding(transaction))
+        .addAllCreatedNodes(
+            transaction.getMetadata().getRequestHash().isEmpty()
+                ? List.of()
+                : listCreatedNodes(transaction, stored.getVerdict()))
         .build();
+  }
+
+  /** Returns the node of each insert and ensure of a commit, after forwarding. */
+  public static List<ByteString> listCreatedNodes(Transaction transaction, Verdict verdict) {
+    return AppliedOperation.listOperations(transaction, verdict).stream()
+        .map(AppliedOperation::createdNode)
+        .filter(Objects::nonNull)
+        .map(NodeId::toBytes)
+        .toList();
   }
 
   /** Compares content, so the encoding that a device chose does not matter. */

@@ -211,18 +211,19 @@ public final class NodeCore implements NodeService {
     return startAsAdministrator(
         principal,
         () ->
-            request.hasTransaction()
-                ? router
-                    .callOwner(request.getTransaction().getHomeKey(), find)
-                    .thenApply(ShardResponse::getFind)
-                : router
-                    .callAll(find)
-                    .thenApply(
-                        pages ->
-                            TransactionFinder.merge(
-                                pages.stream().map(ShardResponse::getFind).toList(),
-                                maxCount,
-                                request.getNewestFirst())));
+            (request.hasTransaction()
+                    ? router
+                        .callOwner(request.getTransaction().getHomeKey(), find)
+                        .thenApply(ShardResponse::getFind)
+                    : router
+                        .callAll(find)
+                        .thenApply(
+                            pages ->
+                                TransactionFinder.merge(
+                                    pages.stream().map(ShardResponse::getFind).toList(),
+                                    maxCount,
+                                    request.getNewestFirst())))
+                .thenCompose(page -> RetryResolutions.addResolutions(router, page)));
   }
 
   @Override
