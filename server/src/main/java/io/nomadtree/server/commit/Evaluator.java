@@ -19,6 +19,8 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.Lock;
+import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.Chain;
@@ -174,6 +176,8 @@ final class Evaluator {
     if (authorizer.hasUsedRecordedGrants()) {
       verdict.clearFoundValue();
     }
+    // This verdict changes what a concurrent resolve of the transaction has read.
+    needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
     tree.rollBack();
     currentResolutions
         .keySet()

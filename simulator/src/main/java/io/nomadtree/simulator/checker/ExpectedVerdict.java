@@ -146,13 +146,7 @@ final class ExpectedVerdict {
       return;
     }
     TransactionEntry failed = history.findFailedBefore(id, entry);
-    // The server does not lock the absence of a verdict.
-    Certainty isFound =
-        failed == null
-            ? Certainty.NO
-            : authorization
-                .checkResolve(failed)
-                .and(Certainty.of(true, failed.getVerdictTimeNanos() < entry.getSendTimeNanos()));
+    Certainty isFound = failed == null ? Certainty.NO : authorization.checkResolve(failed);
     if (isFound != Certainty.CERTAINLY) {
       addError(ErrorCode.NOT_FOUND, isFound == Certainty.NO);
     }
