@@ -149,6 +149,19 @@ class RetryConsentTest extends OfficeTestBase {
   }
 
   @Test
+  void reportsAFoundTextUpToItsLimit() {
+    queue(tx -> tx.set(acme, "note", "rep"));
+    queue(tx -> tx.set(acme, "photo", "rep"));
+    String text = "x".repeat(1000);
+    admin.commit(
+        formatSet("~/west/acme", "note", "'" + text + "'"),
+        formatSet("~/west/acme", "photo", "'" + text + text + "'"));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(admin.summarize(listInbox(), "/verdict/foundValue")).containsExactly(text, "");
+  }
+
+  @Test
   void reportsNoFoundValueToATokenThatMayNoLongerReadIt() {
     queue(tx -> tx.set(acme, "phone", "rep"));
     admin.commit(formatMove("~/west/acme", "~/east"));

@@ -145,7 +145,8 @@ final class RuleEnforcer implements TreeEffects {
     return isAdministrator
         && (access.kind() == OperationKind.EXPECT
             || (isRemoval(access)
-                && (access.hasObserved(Values.ABSENT) || !Values.isAbsent(tree.getValue(cell)))));
+                && (access.hasObserved(Values.ABSENT)
+                    || !Values.isAbsent(tree.getValueOrDigest(cell)))));
   }
 
   private static boolean isRemoval(DecodedOperation.FieldAccess access) {

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Writer;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from its versions whether a fact can hold anything that the author has not seen. */
@@ -78,12 +79,16 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
   /**
    * Throws unless the current operation may overwrite {@code fact}.
    *
-   * @param current its value, as in {@code Verdict.found_value}
+   * @param current reads its {@code Verdict.found_value}, only if the guard fails
    * @param isObserved whether the fact equals what the operation observed
    * @param isNewValue whether it equals what the operation writes
    */
   void requireOverwritable(
-      Fact fact, Value current, boolean isObserved, boolean isNewValue, GuardFailure guard) {
+      Fact fact,
+      Supplier<@Nullable Value> current,
+      boolean isObserved,
+      boolean isNewValue,
+      GuardFailure guard) {
     if (!isObserved
         && !(isNewValue && !chain.isReplayed())
         && !isUnchanged(fact, chain.getEffectiveBase())) {
@@ -95,7 +100,7 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
           guard,
           aspect + " of node " + fact.node() + " is not what the operation observed",
           fact,
-          current);
+          current.get());
     }
   }
 

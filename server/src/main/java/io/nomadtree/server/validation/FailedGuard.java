@@ -50,7 +50,8 @@ public final class FailedGuard extends RuntimeException {
     this(guard, problem, List.of(), (_, _) -> true, ownOperation);
   }
 
-  static FailedGuard ofEdit(GuardFailure guard, String problem, Fact fact, Value foundValue) {
+  static FailedGuard ofEdit(
+      GuardFailure guard, String problem, Fact fact, @Nullable Value foundValue) {
     FailedGuard failed = new FailedGuard(guard, problem, List.of(fact));
     failed.foundValue = foundValue;
     return failed;

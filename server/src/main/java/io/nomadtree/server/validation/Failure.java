@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Ends the evaluation of a transaction with a verdict other than committed. */
 public final class Failure extends RuntimeException {
   private static final long serialVersionUID = 1L;
-  private static final int MAX_FOUND_VALUE_BYTES = 1024;
+  static final int MAX_FOUND_VALUE_BYTES = 1024;
 
   /** Without transaction ID, timestamp and effective base. */
   private final Verdict verdict;

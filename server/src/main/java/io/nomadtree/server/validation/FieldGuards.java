@@ -51,7 +51,10 @@ record FieldGuards(
       } else {
         author.requireOverwritable(
             fact,
-            current,
+            () ->
+                TextDigests.getReplacedBytes(current) > Failure.MAX_FOUND_VALUE_BYTES
+                    ? null
+                    : tree.getValue(cell),
             hasObserved(field, current),
             TextDigests.areEqual(current, operand),
             GuardFailure.VALUE_CHANGED);

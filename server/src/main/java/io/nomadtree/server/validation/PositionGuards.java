@@ -133,7 +133,7 @@ record PositionGuards(
     boolean isInPlace = header.parent().equals(parent);
     author.requireOverwritable(
         Fact.ofParent(node),
-        Values.ofLiveReference(header.parent()),
+        () -> Values.ofLiveReference(header.parent()),
         position == ResendOrder.Position.ORIGINAL
             || header.parent().toBytes().equals(move.getObservedParent()),
         isInPlace,
@@ -161,7 +161,7 @@ record PositionGuards(
     authorizeNewName(node, header, rename.getName());
     author.requireOverwritable(
         Fact.ofName(node),
-        Values.ofText(header.name()),
+        () -> Values.ofText(header.name()),
         position == ResendOrder.Position.ORIGINAL
             || (rename.hasObservedName() && rename.getObservedName().equals(header.name())),
         hasName,
