@@ -173,9 +173,6 @@ final class Evaluator {
     if (chain.getEffectiveBase() < transaction.getBase()) {
       verdict.setEffectiveBase(chain.getEffectiveBase());
     }
-    if (authorizer.hasUsedRecordedGrants()) {
-      verdict.clearFoundValue();
-    }
     // This verdict changes what a concurrent resolve of the transaction has read.
     needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
     tree.rollBack();
@@ -183,6 +180,10 @@ final class Evaluator {
         .keySet()
         .forEach(resolution -> chunkResolutions.remove(resolution.getTransaction()));
     chain.fail(verdict.build());
+    boolean isConflictHidden = isHidden(verdict.getConflict());
+    if (isConflictHidden || authorizer.hasUsedRecordedGrants()) {
+      verdict.clearFoundValue();
+    }
     return new Outcome(
         queued,
         verdict.build(),
@@ -190,7 +191,7 @@ final class Evaluator {
         Map.of(),
         upload.request().getSubject(),
         false,
-        isHidden(verdict.getConflict()));
+        isConflictHidden);
   }
 
   /** A retry keeps the author of its first attempt. Its resolve fails unless that is permitted. */

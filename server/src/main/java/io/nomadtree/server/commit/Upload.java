@@ -121,7 +121,6 @@ record Upload(
     return isConflictHidden
         ? verdict.toBuilder()
             .setConflict(verdict.getConflict().toBuilder().clearKind().clearNode().clearAuthor())
-            .clearFoundValue()
             .build()
         : verdict;
   }
