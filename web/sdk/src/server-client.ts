@@ -86,6 +86,7 @@ export class ServerClient {
       depth: options.depth,
       maxNodeCount: options.pageSize,
     });
+    let earlierFields: Node["fields"] = [];
     do {
       const page = await this.#send(
         "/v1/read",
@@ -93,7 +94,14 @@ export class ServerClient {
         api.ReadResponseSchema,
         options,
       );
-      const nodes = page.nodes.map((node) => decodeNode(node, options.depth === undefined));
+      const nodes = [];
+      for (const part of page.nodes) {
+        const fields = earlierFields.concat(part.fields);
+        earlierFields = part.hasMoreFields ? fields : [];
+        if (!part.hasMoreFields) {
+          nodes.push(decodeNode({ ...part, fields }, options.depth === undefined));
+        }
+      }
       yield { timestamp: ids.toTimestamp(page.timestamp), nodes };
       request.pageToken = page.nextPageToken;
     } while (request.pageToken.length > 0);

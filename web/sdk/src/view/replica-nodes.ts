@@ -17,15 +17,26 @@ export class ReplicaNodes {
 
   findNode(id: NodeId): ViewNode | undefined {
     let node = this.#cache.get(id);
-    const stored = node ? undefined : this.replica.findNode(id);
-    if (stored) {
+    // From the top down, so that the call stack does not grow with the depth.
+    for (const stored of node ? [] : this.#listUncachedLineage(id).reverse()) {
       node = this.decodeNode(stored);
       if (this.#cache.size >= MAX_CACHED_NODE_COUNT) {
         this.#cache.clear();
       }
-      this.#cache.set(id, node);
+      this.#cache.set(stored.id, node);
     }
     return node;
+  }
+
+  /** Returns the node and then its ancestors, up to the first that is cached or unknown. */
+  #listUncachedLineage(id: NodeId): EncodedNode[] {
+    const lineage = new Map<NodeId, EncodedNode>();
+    let stored = this.replica.findNode(id);
+    while (stored && !this.#cache.has(stored.id) && !lineage.has(stored.id)) {
+      lineage.set(stored.id, stored);
+      stored = stored.parent && this.replica.findNode(stored.parent);
+    }
+    return [...lineage.values()];
   }
 
   decodeNode(stored: EncodedNode): ViewNode {

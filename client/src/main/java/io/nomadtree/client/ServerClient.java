@@ -6,6 +6,7 @@ import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeParts;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
@@ -67,7 +68,7 @@ public final class ServerClient implements AutoCloseable {
       page = readPage(request.toBuilder().setPageToken(page.getNextPageToken()).build());
       nodes.addAll(page.getNodesList());
     }
-    return nodes;
+    return NodeParts.joinParts(nodes);
   }
 
   /** Returns the node that is at {@code path} now, or throws {@code NOT_FOUND}. */

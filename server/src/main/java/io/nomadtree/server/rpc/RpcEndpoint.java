@@ -1,9 +1,13 @@
 package io.nomadtree.server.rpc;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;
@@ -73,6 +77,12 @@ final class RpcEndpoint {
 
   void send(int targetNodeId, RpcMessage message) {
     ShardRequest request = message.getRequest();
+    if (isOversized(request)) {
+      listener.onReply(
+          targetNodeId,
+          message.toBuilder().setError(createSizeError("request").toDetail()).build());
+      return;
+    }
     boolean isBulk = request.hasScan() || request.hasReadPage() || request.hasFind();
     send(targetNodeId, isBulk ? Transport.Channel.BULK : Transport.Channel.COMMIT, message);
   }
@@ -83,6 +93,25 @@ final class RpcEndpoint {
     } else {
       run(message.getSerializedSize(), () -> transport.send(targetNodeId, channel, message));
     }
+  }
+
+  /** The limit also applies to a call to this node, so that no result depends on who leads. */
+  private static ShardResponse checkSize(ShardResponse response) {
+    if (isOversized(response)) {
+      throw createSizeError("reply");
+    }
+    return response;
+  }
+
+  private static boolean isOversized(MessageLite message) {
+    // The size overflows at 2 GiB.
+    return Integer.toUnsignedLong(message.getSerializedSize()) > Transport.MAX_PAYLOAD_BYTES;
+  }
+
+  private static NomadtreeException createSizeError(String kind) {
+    return new NomadtreeException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "a " + kind + " between nodes exceeds " + Transport.MAX_PAYLOAD_BYTES + " bytes");
   }
 
   private void run(int byteCount, Runnable task) {
@@ -112,7 +141,10 @@ final class RpcEndpoint {
       return;
     }
     Futures.onComplete(
-        replica.handle(message.getRequest()).whenComplete((_, _) -> runningCalls.remove(key)),
+        replica
+            .handle(message.getRequest())
+            .thenApply(RpcEndpoint::checkSize)
+            .whenComplete((_, _) -> runningCalls.remove(key)),
         Runnable::run,
         response -> send(senderNodeId, channel, reply.setResponse(response).build()),
         error -> {

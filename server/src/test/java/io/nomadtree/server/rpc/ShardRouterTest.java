@@ -2,16 +2,22 @@ package io.nomadtree.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.LeaderHint;
+import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.simulation.Simulation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The router under overload, with leaders that answer only when a test lets them. */
 final class ShardRouterTest {
@@ -53,6 +59,32 @@ final class ShardRouterTest {
 
     assertThat(call).isNotDone();
     assertThat(leaderQueryCount).isBetween(5, 11);
+  }
+
+  /** At 2,100 MiB the size of a message is negative. */
+  @ParameterizedTest
+  @ValueSource(ints = {128, 2100})
+  void oversizedRequestOrReplyFailsItsCall(int megabytes) {
+    List<ByteString> chunks =
+        Collections.nCopies(megabytes, ByteString.copyFrom(new byte[1 << 20]));
+    CompletableFuture<ShardResponse> largeRequest =
+        router.call(
+            1,
+            ShardRequest.newBuilder()
+                .setUpload(UploadRequest.newBuilder().addAllTransactions(chunks)));
+    CompletableFuture<ShardResponse> largeReply = sendUpload(1, 1);
+    received
+        .getLast()
+        .response
+        .complete(
+            ShardResponse.newBuilder()
+                .setScan(ScanResponse.newBuilder().addAllChunks(chunks))
+                .build());
+
+    for (CompletableFuture<ShardResponse> call : List.of(largeRequest, largeReply)) {
+      assertThat(Futures.toError(call.exceptionNow()).getCode())
+          .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    }
   }
 
   private CompletableFuture<ShardResponse> sendUpload(int shardId, long homeKey) {
