@@ -36,6 +36,9 @@ public final class WatchService {
   private static final long MIN_NOTIFICATION_INTERVAL_MILLIS = 500;
   private static final long HEARTBEAT_INTERVAL_MILLIS = 30_000;
 
+  /** It outlasts an election. A node that no shard has answered for this long may be cut off. */
+  private static final long MAX_SILENCE_MILLIS = 5000;
+
   /** Bounds the heap of the index. A name in a subscribed or excluded path counts as one. */
   private static final int MAX_NAME_COUNT = 2_000_000;
 
@@ -84,6 +87,7 @@ public final class WatchService {
   private final Set<Watcher> uncheckedWatchers = new LinkedHashSet<>();
 
   private long nameCount;
+  private int unansweredPollCount;
   private boolean isPolling;
   private boolean isClosed;
 
@@ -159,6 +163,7 @@ public final class WatchService {
     if (isPolling) {
       long nowMillis = environment.getMonotonicMillis();
       scheduler.schedule(this::poll, POLL_INTERVAL_MILLIS);
+      endStreamsIfIsolated();
       poller.pollShards(nowMillis, !uncheckedWatchers.isEmpty());
       sendNotifications();
       while (watchers.getFirst().lastFrameMillis <= nowMillis - HEARTBEAT_INTERVAL_MILLIS) {
@@ -167,7 +172,19 @@ public final class WatchService {
     }
   }
 
+  /** Counts polls and not time, so that a pause of this process ends no stream. */
+  private void endStreamsIfIsolated() {
+    if (++unansweredPollCount * POLL_INTERVAL_MILLIS > MAX_SILENCE_MILLIS) {
+      unansweredPollCount = 0;
+      NomadtreeException error =
+          Futures.createUnavailable(
+              "no shard has answered this node for " + MAX_SILENCE_MILLIS + " ms");
+      watchers.forEach(watcher -> watcher.end.completeExceptionally(error));
+    }
+  }
+
   private void addChanges(ChangedPaths changes) {
+    unansweredPollCount = 0;
     if (changes.getHasGap()) {
       watchers.forEach(watcher -> pendingTimestamps.put(watcher, UNKNOWN_TIMESTAMP));
     } else if (changes.getPathsCount() > 0) {
