@@ -4,7 +4,7 @@ import { openDB, type DBSchema, type IDBPDatabase, type IDBPObjectStore } from "
 import { NomadtreeError } from "./model/errors.js";
 import { IndexedDbCache } from "./store/indexed-db-cache.js";
 import { RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
-import type { Batch, Cache, Precondition, Storage } from "./store/storage.js";
+import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
 import { runWithTabLock } from "./sync/tab-lock.js";
 
 const RECORDS = "records";
@@ -55,8 +55,8 @@ export class IndexedDbStorage implements Storage {
     return this.#readRecords((store) => store.getAll(range, maxCount));
   }
 
-  write(batch: Batch, precondition: Precondition): Promise<void> {
-    return this.#reserve.runWrite(() => this.#writeRecords(batch, precondition));
+  write(batch: Batch, precondition: Precondition, options?: WriteOptions): Promise<void> {
+    return this.#reserve.runWrite(() => this.#writeRecords(batch, precondition), options);
   }
 
   getCache(name: string): Cache {

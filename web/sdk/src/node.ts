@@ -1,14 +1,19 @@
 /** The entry point `@nomadtree/sdk/node`: a storage on disk. */
-import { join } from "node:path";
+import { mkdir } from "node:fs/promises";
+import { join, resolve } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { describeError, NomadtreeError } from "./model/errors.js";
 import { DirectoryCache } from "./store/directory-cache.js";
+import { repairLogs } from "./store/level-log.js";
+import { deleteUnfinishedTables, repairTables } from "./store/level-tables.js";
 import { LocalLocks } from "./store/local-locks.js";
-import { RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
-import type { Batch, Cache, Storage } from "./store/storage.js";
+import { ProcessLock } from "./store/process-lock.js";
+import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
+import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
 
 /** Opening a database copies up to this much of its log, which the reserve must allow. */
 const WRITE_BUFFER_BYTES = 256 << 10;
+const ALREADY_OPEN = "another device has it open";
 
 /**
  * A LevelDB database in a directory, with each cache in a subdirectory. Each write is one batch with
@@ -20,30 +25,46 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   /** LevelDB fails every write after a failed one, until it is opened again. */
   #needsReopening = false;
 
-  private constructor(private readonly directory: string) {
+  private constructor(
+    private readonly directory: string,
+    private readonly lock: ProcessLock,
+    public hasLostLastWrite: boolean,
+  ) {
     super();
     this.#database = new ClassicLevel(directory, {
       valueEncoding: "view",
       writeBufferSize: WRITE_BUFFER_BYTES,
+      // Damage to a compressed block would also lose the intact records in it.
+      compression: false,
+      blockSize: 1 << 10,
     });
     this.#reserve = new SpaceReserve(new DirectoryCache(join(directory, RESERVE_NAME)));
   }
 
   /** Opens the storage in `directory`, and creates both if necessary. */
   static async open(directory: string): Promise<DirectoryStorage> {
-    const storage = new DirectoryStorage(directory);
+    const path = resolve(directory);
+    let lock: ProcessLock | undefined;
     try {
-      await storage.#reserve.runWrite(() => storage.#database.open());
+      await mkdir(path, { recursive: true });
+      lock = ProcessLock.tryAcquire(path);
+      if (!lock) {
+        throw new Error(ALREADY_OPEN);
+      }
+      const losses = [await repairTables(path), await repairLogs(path)];
+      const storage = new DirectoryStorage(path, lock, losses.includes(true));
+      await storage.#reserve.runWrite(() => storage.#openDatabase());
+      lock.deleteStaleFiles();
+      await storage.#reserve.tryRefill();
+      return storage;
     } catch (error) {
-      const cause = (error as Error).cause as NodeJS.ErrnoException | undefined;
-      const reason =
-        cause?.code === "LEVEL_LOCKED" ? "another device has it open" : describeError(cause);
+      lock?.release();
+      const cause = ((error as Error).cause ?? error) as NodeJS.ErrnoException;
+      const reason = cause.code === "LEVEL_LOCKED" ? ALREADY_OPEN : describeError(cause);
       throw new NomadtreeError("STORE_FAILED", `cannot open store ${directory}: ${reason}`, {
         cause,
       });
     }
-    await storage.#reserve.tryRefill();
-    return storage;
   }
 
   read(key: string): Promise<Uint8Array | undefined> {
@@ -55,11 +76,11 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     return this.#callDatabase(() => this.#database.values(range).all());
   }
 
-  write(batch: Batch): Promise<void> {
+  write(batch: Batch, _precondition?: Precondition, options?: WriteOptions): Promise<void> {
     const operations = [...batch].map(([key, value]) =>
       value === undefined ? { type: "del" as const, key } : { type: "put" as const, key, value },
     );
-    return this.#callDatabase(() => this.#database.batch(operations, { sync: true }));
+    return this.#callDatabase(() => this.#database.batch(operations, { sync: true }), options);
   }
 
   getCache(name: string): Cache {
@@ -70,22 +91,36 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     return this.#callDatabase(() => this.#database.compactRange("", "~"));
   }
 
-  close(): Promise<void> {
+  async close(): Promise<void> {
     this.#needsReopening = false;
-    return this.#database.close();
+    await this.#database.close();
+    this.lock.release();
   }
 
-  #callDatabase<T>(action: () => Promise<T>): Promise<T> {
-    return this.#reserve.runWrite(async () => {
+  async #openDatabase(): Promise<void> {
+    try {
+      await this.#database.open();
+    } catch (error) {
+      if (!isOutOfSpace(error)) {
+        throw error;
+      }
+      await deleteUnfinishedTables(this.directory);
+      await this.#database.open();
+    }
+  }
+
+  #callDatabase<T>(action: () => Promise<T>, options?: WriteOptions): Promise<T> {
+    const runAction = async () => {
       if (this.#needsReopening) {
         await this.#database.close();
-        await this.#database.open();
+        await this.#openDatabase();
         this.#needsReopening = false;
       }
       return action().catch((error: unknown) => {
         this.#needsReopening = this.#database.status === "open";
         throw error;
       });
-    });
+    };
+    return this.#reserve.runWrite(runAction, options);
   }
 }

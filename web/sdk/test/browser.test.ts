@@ -86,6 +86,58 @@ test("two tabs share one outbox, and each sees the other's work", async () => {
   expect(readField(tree.office, tree.acme, "total")).toBe("40");
 });
 
+test("a tab without a token gets the subject that saved last, in any tab", async () => {
+  const tree = await createTree();
+  const openAs = async (name: string) =>
+    openTab(tree, urls[0], await issueToken(cluster, name + tree.path, "--write", tree.path));
+  const ana = await openAs("ana");
+  await openAs("ben");
+  await ana.tab.evaluate(({ addOne }) => addOne());
+
+  const { tab } = await openTab(tree, urls[0], "");
+
+  expect(await tab.evaluate(({ device }) => device.getSubject())).toBe(`ana${tree.path}`);
+});
+
+test("a listener that opens a dialog blocks no other tab", async () => {
+  const tree = await createTree();
+  const [blocked, active] = [await openTab(tree), await openTab(tree)];
+  const dialogOpening = blocked.page.waitForEvent("dialog");
+  await blocked.tab.evaluate(({ device, addOne }) => {
+    const removeListener = device.addVerdictListener(({ status }) => {
+      removeListener();
+      alert(status);
+    });
+    void addOne().then(() => device.sync());
+  });
+  const dialog = await dialogOpening;
+
+  await active.tab.evaluate(({ addOne }) => addOne());
+
+  expect(await active.sync()).toMatchObject({ isComplete: true, pendingCount: 0 });
+  await dialog.accept();
+});
+
+test("seven devices with automatic sync on one store leave connections to one node", async () => {
+  const tree = await createTree();
+  const { page, tab } = await openTab(tree);
+  const options = { urls: urls.slice(0, 1), token: cluster.token };
+  await page.evaluate(
+    async (values) => {
+      for (let index = 0; index < 7; index++) {
+        const { device } = await sdk.openTab(...values);
+        await new Promise((resolve) => device.startAutoSync(resolve));
+      }
+    },
+    [tree.path, options, tree.acme] as const,
+  );
+
+  await tab.evaluate(({ addOne }) => addOne());
+  await expect.poll(() => tab.evaluate(({ verdictCount }) => verdictCount)).toBe(1);
+  await commitTransaction(tree.office, (tx) => tx.add(tree.acme, "total", 1));
+  await expect.poll(() => tab.evaluate(({ total }) => total)).toBe("2");
+});
+
 test("a tab that closes while it saves and syncs loses nothing that was saved", async () => {
   const tree = await createTree();
   const [closing, remaining] = [await openTab(tree), await openTab(tree)];

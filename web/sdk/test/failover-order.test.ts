@@ -1,5 +1,42 @@
 import { expect, test } from "vitest";
 import { computeStride } from "../src/sync/failover.js";
+import { createTree } from "./fixtures.js";
+
+/** Returns a device whose current node then answers no request. */
+async function openRepOnSilentNode() {
+  const { openRep, path } = await createTree();
+  const node = { origin: "", isSilent: false, requestCount: 0 };
+  const rep = await openRep({
+    fetch: (url, init) => {
+      const { origin } = new URL(url as string);
+      if (node.isSilent && (node.origin ||= origin) === origin) {
+        node.requestCount++;
+        return new Promise(() => undefined);
+      }
+      return fetch(url, init);
+    },
+  });
+  await rep.sync();
+  node.isSilent = true;
+  return { rep, path, node };
+}
+
+test("concurrent requests do not return to a silent node", async () => {
+  const { rep, path, node } = await openRepOnSilentNode();
+
+  await Promise.all([rep.sync(), rep.server.resolvePath(path), rep.server.resolvePath(path)]);
+
+  expect(node.requestCount).toBe(3);
+});
+
+test("a sync with a short timeout leaves a silent node", async () => {
+  const { rep, node } = await openRepOnSilentNode();
+
+  expect((await rep.sync({ timeoutMillis: 2000 })).lastFailure).toContain(node.origin);
+
+  expect(await rep.sync()).toMatchObject({ isComplete: true });
+  expect(node.requestCount).toBe(1);
+});
 
 test.each([3, 9, 12, 24, 48])(
   "tries each of %i nodes, and never two of one zone in succession",

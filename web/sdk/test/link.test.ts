@@ -78,8 +78,19 @@ test("divides an upload that a proxy rejects, and names the limit for one transa
   expect(await syncDevice(rep)).toEqual(Array(40).fill("committed"));
 
   await queueOrders(rep, acme, 1, 300_000);
-  await expect(rep.sync()).rejects.toThrow(/size limit of a proxy/);
-  expect(rep.getPendingTransactions()).toHaveLength(1);
+  await queueOrders(rep, acme, 1, 100);
+  expect(await syncDevice(rep)).toEqual(["invalid", "committed"]);
+  expect(rep.getRefusals()).toMatchObject([
+    {
+      transaction: { operations: [{ op: "insert" }] },
+      verdict: {
+        error: {
+          code: "LIMIT_EXCEEDED",
+          message: expect.stringMatching(/size limit of a proxy/) as unknown,
+        },
+      },
+    },
+  ]);
 });
 
 test("uploads the outbox in one request after an outage, which ends during a probe", async () => {

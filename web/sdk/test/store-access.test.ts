@@ -45,6 +45,34 @@ async function createSetup() {
   };
 }
 
+test("a sync that waited with a former subject's token does not select that subject", async () => {
+  const { tablet, session, link, path } = await createSetup();
+  const bensToken = await issueToken(cluster, `ben${path}`, "--write", `${path}/bolt`);
+  link.nextFaults.push(async (send) => {
+    session.token = bensToken;
+    await tablet.subscribe([path]);
+    return send();
+  });
+
+  await Promise.all([tablet.sync({ uploadOnly: true }), tablet.sync()]);
+
+  expect(tablet.getSubject()).toBe(`ben${path}`);
+});
+
+test("automatic sync follows a subtree that a new token grants", async () => {
+  const { tablet, session, path, office, acme, bolt } = await createSetup();
+  tablet.startAutoSync();
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "2"));
+  await expect.poll(() => readField(tablet, acme, "phone")).toBe("2");
+  session.token = await issueToken(cluster, `ana${path}`, "--write", path);
+  await syncDevice(tablet);
+
+  for (const phone of ["2", "3"]) {
+    await commitTransaction(office, (tx) => tx.set(bolt, "phone", phone));
+    await expect.poll(() => readField(tablet, bolt, "phone")).toBe(phone);
+  }
+});
+
 test.each(["", "/bolt"])(
   "queued work commits only as the subject that made it (the other's grant: %j)",
   async (suffix) => {

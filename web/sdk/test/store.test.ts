@@ -121,6 +121,24 @@ test("shows a change only once it is durable, and nothing of a failed write", as
   expect(readField(rep, acme, "total")).toBe("1");
 });
 
+test("shows the replica of a new watermark as soon as it reports that watermark", async () => {
+  const { openRep, acme } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link, await DirectoryStorage.open(await createDirectory()));
+  await rep.transact((tx) => tx.add(acme, "total", 5));
+  const formerWatermark = rep.getWatermark();
+  // A download of the whole scope deletes the former chunks.
+  link.fault = (send, request) => send({ ...request, cursor: new Uint8Array() });
+
+  const syncing = syncDevice(rep);
+  while (rep.getWatermark() === formerWatermark) {
+    await new Promise((resolve) => setImmediate(resolve));
+  }
+
+  expect(readField(rep, acme, "total")).toBe("5");
+  await syncing;
+});
+
 test("compacts the log of downloads", async () => {
   const { office, openRep, top, acme, bolt } = await createTree();
   const storage = new MemoryStorage();
@@ -203,13 +221,13 @@ test.each<[string, (storage: MemoryStorage, key: string) => unknown]>([
 );
 
 test("refuses a store of a newer format, and leaves it unchanged", async () => {
-  const records = new Map([["state", Uint8Array.of(8, 3)]]);
+  const records = new Map([["state", Uint8Array.of(8, 4)]]);
 
   await expect(openDevice({}, new MemoryStorage(records))).rejects.toThrow(
-    /format version 3; this SDK reads versions 1 to 2/,
+    /format version 4; this SDK reads versions 1 to 3/,
   );
 
-  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 3)]]));
+  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 4)]]));
 });
 
 type EncodedRecords = Record<string, string>;

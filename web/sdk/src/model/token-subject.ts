@@ -1,12 +1,29 @@
 /** A token function that needs the network must not delay a save for longer. */
 const TOKEN_TIMEOUT_MILLIS = 1000;
 
+/** The subject of a token, which is empty if there was no token. */
+export interface SubjectSelection {
+  readonly subject: string;
+  /** From `drawTokenNumber`. A token never replaces the subject of a later one. */
+  readonly tokenNumber: number;
+  /** An automatic sync does not make its subject the one that used the device last. */
+  readonly isAutomatic?: boolean;
+}
+
+let lastTokenNumber = 0;
+
+/** Call it just before asking for a token. */
+export function drawTokenNumber(): number {
+  return ++lastTokenNumber;
+}
+
 /** Returns the subject of the current token, or the empty string if there is none in time. */
-export function findSubject(options: {
+export async function findSubject(options: {
   token: string | (() => string | Promise<string>);
-}): Promise<string> {
+}): Promise<SubjectSelection> {
   const { token } = options;
-  return new Promise((resolve) => {
+  const tokenNumber = drawTokenNumber();
+  const subject = await new Promise<string>((resolve) => {
     const timer = setTimeout(() => resolve(""), TOKEN_TIMEOUT_MILLIS);
     const readSubject = async () =>
       parseSubject(typeof token === "function" ? await token() : token);
@@ -14,6 +31,7 @@ export function findSubject(options: {
       .then(resolve, () => resolve(""))
       .finally(() => clearTimeout(timer));
   });
+  return { subject, tokenNumber };
 }
 
 /**

@@ -1,6 +1,11 @@
+/** Runs a call of the application's code, now or later, in the order of the requests. */
+export type Dispatcher = (notify: () => void) => void;
+
 /** The listeners of one kind of event. */
 export class Listeners<T> {
   readonly #registrations = new Set<{ listener: (event: T) => void }>();
+
+  constructor(private readonly dispatch: Dispatcher) {}
 
   /** Returns a function that removes `listener`. */
   add(listener: (event: T) => void): () => void {
@@ -10,9 +15,9 @@ export class Listeners<T> {
   }
 
   publish(event: T): void {
-    for (const { listener } of [...this.#registrations]) {
-      callListener(listener, event);
-    }
+    this.dispatch(() =>
+      [...this.#registrations].forEach(({ listener }) => callListener(listener, event)),
+    );
   }
 }
 

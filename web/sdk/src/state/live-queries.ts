@@ -1,8 +1,8 @@
-import { dequal } from "dequal";
 import type { NodeId } from "../model/ids.js";
 import type { ChangedIds } from "../store/replica.js";
 import type { TreeReader } from "../view/tree-reader.js";
-import { callListener } from "./listeners.js";
+import { callListener, type Dispatcher } from "./listeners.js";
+import { ResultSnapshot } from "./result-snapshot.js";
 
 export type Query<T> = (reader: TreeReader) => T;
 
@@ -18,7 +18,10 @@ interface LiveQuery {
 export class LiveQueries {
   readonly #queries = new Set<LiveQuery>();
 
-  constructor(private readonly read: <T>(query: Query<T>, dependencies: Set<NodeId>) => T) {}
+  constructor(
+    private readonly read: <T>(query: Query<T>, dependencies: Set<NodeId>) => T,
+    private readonly dispatch: Dispatcher,
+  ) {}
 
   get isEmpty(): boolean {
     return this.#queries.size === 0;
@@ -27,19 +30,21 @@ export class LiveQueries {
   /** Reports the first result before it returns, and returns a function that ends the query. */
   add<T>(query: Query<T>, onResult: (result: T) => void, onError: (error: unknown) => void) {
     const dependencies = new Set<NodeId>();
-    let last: { result: T } | undefined;
+    let last: ResultSnapshot | undefined;
     const run = () => {
       const previous = last;
       dependencies.clear();
+      let result;
       try {
-        last = { result: this.read(query, dependencies) };
+        result = this.read(query, dependencies);
+        last = new ResultSnapshot(result);
       } catch (error) {
         last = undefined;
         callListener(onError, error);
         return;
       }
-      if (!dequal(previous, last)) {
-        callListener(onResult, last.result);
+      if (!previous?.equals(last)) {
+        callListener(onResult, result);
       }
     };
     const liveQuery = { dependencies, run };
@@ -50,10 +55,12 @@ export class LiveQueries {
 
   update(changedIds: ChangedIds): void {
     const ids = changedIds === "all" ? undefined : [...changedIds];
-    for (const { dependencies, run } of this.#queries) {
-      if (ids?.some((id) => dependencies.has(id)) ?? true) {
-        run();
+    this.dispatch(() => {
+      for (const { dependencies, run } of this.#queries) {
+        if (ids?.some((id) => dependencies.has(id)) ?? true) {
+          run();
+        }
       }
-    }
+    });
   }
 }

@@ -1,17 +1,20 @@
 import { dequal } from "dequal";
 import { toTimestamp, type NodeId } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
+import type { SubjectSelection } from "../model/token-subject.js";
 import type { ResolvedRefusal, Verdict } from "../model/transaction.js";
 import { DeviceStore } from "../store/device-store.js";
+import { LocalLocks } from "../store/local-locks.js";
 import { clearLog, replayChunks } from "../store/replica-log.js";
 import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
 import type { Storage } from "../store/storage.js";
 import { readIndexes, replayLog, writeIndexes } from "../store/stored-indexes.js";
-import { openSubjectStore } from "../store/subject-stores.js";
+import { openSubjectStore, recordLastSubject } from "../store/subject-stores.js";
 import { LocalView } from "../view/local-view.js";
 import { OverlayReader } from "../view/tree-reader.js";
-import { Listeners } from "./listeners.js";
+import { Listeners, type Dispatcher } from "./listeners.js";
 import { LiveQueries, type Query } from "./live-queries.js";
+import { loadRepairedOutbox } from "./outbox-repair.js";
 import { Outbox } from "./outbox.js";
 
 /** Why the local view, the outbox, the list of refusals or the subscriptions changed. */
@@ -32,13 +35,21 @@ const EMPTY = new Uint8Array();
 /**
  * The store, outbox and local view of one device. Reads are synchronous, and see only what is
  * durable. Every change runs under the storage's state lock, which is never held during network
- * I/O, after catching up with what other tabs have written.
+ * I/O, after catching up with what other tabs have written. Listeners and live queries run once
+ * that lock is released, because one that opens a dialog would block all other tabs.
  */
 export class LocalState {
-  readonly changeListeners = new Listeners<ChangeCause>();
-  readonly verdictListeners = new Listeners<Verdict>();
-  readonly resolutionListeners = new Listeners<ResolvedRefusal>();
-  readonly liveQueries = new LiveQueries((query, dependencies) => this.read(query, dependencies));
+  readonly #notifications: (() => void)[] = [];
+  readonly #dispatch: Dispatcher = (notify) => this.#notifications.push(notify);
+  /** While a listener runs, no further request of this tab may be granted the state lock. */
+  readonly #queue = new LocalLocks();
+  readonly changeListeners = new Listeners<ChangeCause>(this.#dispatch);
+  readonly verdictListeners = new Listeners<Verdict>(this.#dispatch);
+  readonly resolutionListeners = new Listeners<ResolvedRefusal>(this.#dispatch);
+  readonly liveQueries = new LiveQueries(
+    (query, dependencies) => this.read(query, dependencies),
+    this.#dispatch,
+  );
   store: DeviceStore;
   outbox: Outbox;
   replica = new Replica();
@@ -46,6 +57,7 @@ export class LocalState {
   #view: LocalView | undefined;
   /** The subject of the last token that had one, or empty. */
   #subject = "";
+  #tokenNumber = 0;
   #isLoaded = false;
   #isCatchUpQueued = false;
   #isIndexWriteQueued = false;
@@ -75,20 +87,33 @@ export class LocalState {
   /**
    * Runs `action` on the store's current content, while no other tab can change it.
    *
-   * @param subject selects that token subject's store first, unless it is empty
+   * @param pendingSelection selects that subject's store first, unless it is empty or outdated
    */
   async runExclusive<T>(
     action: () => T | Promise<T>,
-    subject?: string | Promise<string>,
+    pendingSelection?: SubjectSelection | Promise<SubjectSelection>,
   ): Promise<T> {
     if (this.#isClosed) {
       throw new Error("the device is closed");
     }
-    return this.storage.runLocked(STATE_LOCK, async () => {
-      this.#isCatchUpQueued = false;
-      this.#subject = ((await subject) ?? "") || this.#subject;
-      await this.#catchUp();
-      return action();
+    return this.#queue.runLocked(STATE_LOCK, async () => {
+      const selection = await pendingSelection;
+      if (selection?.subject && selection.tokenNumber > this.#tokenNumber) {
+        this.#subject = selection.subject;
+        this.#tokenNumber = selection.tokenNumber;
+      }
+      try {
+        return await this.storage.runLocked(STATE_LOCK, async () => {
+          this.#isCatchUpQueued = false;
+          await this.#catchUp();
+          if (selection && !selection.isAutomatic) {
+            await recordLastSubject(this.storage, this.store);
+          }
+          return action();
+        });
+      } finally {
+        this.#notifications.splice(0).forEach((notify) => notify());
+      }
     });
   }
 
@@ -114,7 +139,7 @@ export class LocalState {
   async close(): Promise<void> {
     if (!this.#isClosed) {
       this.#isClosed = true;
-      await this.storage.runLocked(STATE_LOCK, () => this.storage.close());
+      await this.#queue.runLocked(STATE_LOCK, () => this.storage.close());
     }
   }
 
@@ -136,13 +161,15 @@ export class LocalState {
   }
 
   async #catchUp(): Promise<void> {
+    const wasLoaded = this.#isLoaded;
     const store = await this.#loadStore();
     if (store.isSameRevision(this.store)) {
       return;
     }
     const isSameSubject = store.name === this.store.name;
-    const outbox = await Outbox.load(store);
-    const verdicts = isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
+    const outbox = await loadRepairedOutbox(store, this.storage.hasLostLastWrite ?? false);
+    this.storage.hasLostLastWrite &&= false;
+    const verdicts = wasLoaded && isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
     const log = store.chunkLog;
     const isSameLog = isSameSubject && log.generation === this.store.chunkLog.generation;
     const firstIndex = isSameLog ? this.store.chunkLog.appliedEndIndex : log.firstIndex;
@@ -180,13 +207,12 @@ export class LocalState {
     return store;
   }
 
-  /** Returns the verdicts that `store` has for the transactions that were pending here. */
+  /** Returns the verdicts that `store` has for the transactions that had none here. */
   async #readNewVerdicts(store: DeviceStore, outbox: Outbox): Promise<Verdict[]> {
-    const firstSequence = this.outbox.pending[0]?.sequence;
-    if (firstSequence === undefined || firstSequence === outbox.pending[0]?.sequence) {
-      return [];
-    }
-    const entries = await store.readEntries(firstSequence, this.outbox.pending.length);
+    const getFirstUndecided = (each: Outbox) => each.pending[0]?.sequence ?? each.lastSequence + 1n;
+    const firstSequence = getFirstUndecided(this.outbox);
+    const count = Number(getFirstUndecided(outbox) - firstSequence);
+    const entries = count > 0 ? await store.readEntries(firstSequence, count) : [];
     return entries.flatMap((entry) => entry.verdict ?? []);
   }
 

@@ -10,7 +10,7 @@ import type { RuleSet } from "../generated/nomadtree/v1/rules_pb.js";
 import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
-import { parseSubject } from "../model/token-subject.js";
+import { parseSubject, type SubjectSelection } from "../model/token-subject.js";
 import { getFirstAttempt, type Resolution, type Verdict } from "../model/transaction.js";
 import { addAutomaticRetry, listLostWork } from "../retry/automatic-retries.js";
 import { listLatestAttempts } from "../retry/refusals.js";
@@ -48,7 +48,10 @@ export class SyncState {
   /** Aborts if another tab has taken the sync lock. Every method then fails with its reason. */
   lostLockSignal: AbortSignal | undefined;
 
-  constructor(private readonly local: LocalState) {}
+  constructor(
+    private readonly local: LocalState,
+    private readonly isAutomatic: boolean,
+  ) {}
 
   get linkEstimate(): LinkEstimate {
     return this.local.store.state.link ?? create(LinkEstimateSchema);
@@ -76,53 +79,58 @@ export class SyncState {
 
   /**
    * Returns a request with the next transactions of the subject of `token`, of at most `maxBytes`
-   * unless it is one.
+   * unless it is one. Returns undefined if a later token has selected another subject.
    */
-  createUpload(maxBytes: number, token: string): Promise<Upload> {
-    return this.#runExclusive(async () => {
-      const { outbox, store } = this.local;
-      const { homeKey, subscriptions, cursor, resumeToken } = store.state;
-      const entries = await outbox.selectUpload(maxBytes);
-      const request = create(SyncRequestSchema, {
-        protocolVersion: PROTOCOL_VERSION,
-        homeKey,
-        subscriptions,
-        cursor,
-        resumeToken,
-        rulesDigest: store.state.rules?.digest ?? 0n,
-        ...(await getRequestPosition(store.state, outbox)),
-        failedNonces: entries
-          .filter(({ verdict }) => verdict && verdict.status !== "committed")
-          .map(getNonce),
-        unresolvedNonces: outbox.unresolved.slice(0, MAX_UNRESOLVED_NONCE_COUNT).map(getNonce),
-      });
-      const isLast = (entries.at(-1) ?? outbox.last)?.sequence === outbox.last?.sequence;
-      return { request, entries, isLast };
-    }, parseSubject(token));
+  createUpload(maxBytes: number, token: string, tokenNumber: number): Promise<Upload | undefined> {
+    const subject = parseSubject(token);
+    return this.#runExclusive(
+      async () => {
+        const { outbox, store } = this.local;
+        if (subject !== "" && subject !== store.state.subject) {
+          return undefined;
+        }
+        const { homeKey, subscriptions, cursor, resumeToken } = store.state;
+        const entries = await outbox.selectUpload(maxBytes);
+        const request = create(SyncRequestSchema, {
+          protocolVersion: PROTOCOL_VERSION,
+          homeKey,
+          subscriptions,
+          cursor,
+          resumeToken,
+          rulesDigest: store.state.rules?.digest ?? 0n,
+          ...(await getRequestPosition(store.state, outbox)),
+          failedNonces: entries
+            .filter(({ verdict }) => verdict && verdict.status !== "committed")
+            .map(getNonce),
+          unresolvedNonces: outbox.unresolved.slice(0, MAX_UNRESOLVED_NONCE_COUNT).map(getNonce),
+        });
+        const isLast = (entries.at(-1) ?? outbox.last)?.sequence === outbox.last?.sequence;
+        return { request, entries, isLast };
+      },
+      { subject, tokenNumber, isAutomatic: this.isAutomatic },
+    );
   }
 
   /**
    * @param homeKey that of the upload. A store that was cleared has none, or a new one
    * @param newVerdicts those of `decided` that the device did not have
    */
-  storeVerdicts(
+  async storeVerdicts(
     homeKey: bigint,
     decided: readonly DecidedEntry[],
     newVerdicts: readonly Verdict[],
     resolutions: ReadonlyMap<TransactionId, Resolution>,
   ): Promise<void> {
+    if (resolutions.size > 0) {
+      // The listeners run before the write, so that a crash cannot omit their call.
+      await this.#runExclusive(() => this.#publishResolutions(resolutions));
+    }
     return this.#runExclusive(async () => {
       if (this.local.store.state.homeKey !== homeKey) {
         throw new NomadtreeError(
           "UNAVAILABLE",
           "the store was cleared, or the subject changed, during the upload",
         );
-      }
-      for (const { transaction } of listLatestAttempts(this.local.outbox.unresolved)) {
-        const resolution = resolutions.get(getFirstAttempt(transaction));
-        if (resolution) {
-          this.local.resolutionListeners.publish({ transaction, ...resolution });
-        }
       }
       await this.local.outbox.storeVerdicts(decided, [...resolutions.keys()]);
       this.local.publishRebuild("verdictsReceived", [], newVerdicts);
@@ -213,12 +221,14 @@ export class SyncState {
       this.#checkUnchanged(position);
       const { store, outbox, replica } = this.local;
       const isSameScope = dequal(store.state.scope, end.scope);
-      const patch = await this.#writeDownload(
-        replicaLog.commitDownload(store, replica, chunks, advanceState(store.state, outbox, end)),
+      const state = advanceState(store.state, outbox, end);
+      await this.#writeDownload(
+        replicaLog.commitDownload(store, replica, chunks, state, (patch) => {
+          const changedIds = replica.applyPatch(patch);
+          outbox.dropCovered();
+          this.local.publishRebuild("downloadApplied", isSameScope ? changedIds : "all");
+        }),
       );
-      const changedIds = replica.applyPatch(patch);
-      outbox.dropCovered();
-      this.local.publishRebuild("downloadApplied", isSameScope ? changedIds : "all");
       // Both only free space, and run again after the next download.
       await outbox.deleteExpired(end.backupHorizon).catch(ignoreStoreFailure);
       await replicaLog.compactLog(store, replica).catch(ignoreStoreFailure);
@@ -247,6 +257,15 @@ export class SyncState {
     });
   }
 
+  #publishResolutions(resolutions: ReadonlyMap<TransactionId, Resolution>): void {
+    for (const { transaction } of listLatestAttempts(this.local.outbox.unresolved)) {
+      const resolution = resolutions.get(getFirstAttempt(transaction));
+      if (resolution) {
+        this.local.resolutionListeners.publish({ transaction, ...resolution });
+      }
+    }
+  }
+
   /** Discards a download that does not fit, so that it neither holds the space nor is resumed. */
   async #writeDownload<T>(writing: Promise<T>): Promise<T> {
     try {
@@ -259,11 +278,11 @@ export class SyncState {
     }
   }
 
-  #runExclusive<T>(action: () => Promise<T>, subject?: string): Promise<T> {
+  #runExclusive<T>(action: () => T | Promise<T>, selection?: SubjectSelection): Promise<T> {
     return this.local.runExclusive(() => {
       this.lostLockSignal?.throwIfAborted();
       return action();
-    }, subject);
+    }, selection);
   }
 
   #checkUnchanged(position: DownloadPosition): void {

@@ -1,6 +1,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { dequal } from "dequal";
 import { DeviceStateSchema, type DeviceState } from "../generated/nomadtree/client/store_pb.js";
+import { OutboxEndSchema, type OutboxEnd } from "../generated/nomadtree/client/stored_state_pb.js";
 import {
   ChunkLogSchema,
   StoredChunkSchema,
@@ -8,27 +9,31 @@ import {
   type ChunkLog,
   type StoredChunk,
 } from "../generated/nomadtree/web/store_pb.js";
-import { describeError, NomadtreeError } from "../model/errors.js";
-import { drawKey, formatKey, parseKey, type TransactionId } from "../model/ids.js";
+import { NomadtreeError } from "../model/errors.js";
+import { drawKey, formatKey, type TransactionId } from "../model/ids.js";
+import { encodeTransactionId } from "../wire/value-codec.js";
+import { addChecksum, decodeIntact } from "./checksums.js";
 import { ChunkCache } from "./chunk-cache.js";
-import { decodeEntry, encodeEntry, type OutboxEntry } from "./outbox-entry.js";
+import { EntryRecords } from "./entry-records.js";
+import { isDecided, type OutboxEntry } from "./outbox-entry.js";
 import { isOutOfSpace } from "./space-reserve.js";
-import type { Batch, Storage } from "./storage.js";
+import { callStorage, ignoreUnreadable, isUnreadable } from "./storage-errors.js";
+import type { Batch, Storage, WriteOptions } from "./storage.js";
 
-export const FORMAT_VERSION = 2;
-
-const MAX_SEQUENCE = 2n ** 64n - 1n;
+export const FORMAT_VERSION = 3;
 
 /** One atomic write. */
 export interface StoreWrite {
   readonly state?: Partial<DeviceState>;
-  /** Each replaces the entry with the same sequence number. */
+  /** New entries, or the verdicts of stored ones. */
   readonly entries?: readonly OutboxEntry[];
   readonly deletedEntries?: readonly OutboxEntry[];
   /** Replaces the chunk log. The chunks outside it are deleted. */
   readonly chunkLog?: ChunkLog;
   /** The last chunks of `chunkLog`. */
   readonly newChunks?: readonly StoredChunk[];
+  /** Runs once the write is durable, in the same step that replaces the state. */
+  readonly onCommit?: () => void;
 }
 
 /**
@@ -38,7 +43,9 @@ export interface StoreWrite {
  * | Key              | Value                                                  |
  * |------------------|--------------------------------------------------------|
  * | `state`          | `StoreState`                                           |
- * | `entry/SEQUENCE` | `StoredEntry`                                          |
+ * | `identity`       | A copy of the part of `DeviceState` that nothing else can supply again |
+ * | `entry/SEQUENCE` | `StoredEntry`. Formats 1 and 2 stored its verdict in it |
+ * | `verdict/SEQUENCE` | `StoredEntry`, without the transaction               |
  * | `sequence/ID`    | The 8-byte sequence number of a transaction with a verdict |
  * | `chunk/INDEX`    | `StoredChunk`, unless it is in the storage's cache     |
  *
@@ -47,6 +54,10 @@ export interface StoreWrite {
 export class DeviceStore {
   state = create(DeviceStateSchema);
   chunkLog = create(ChunkLogSchema);
+  /** Undefined in a store of an earlier format, until its outbox is loaded. */
+  outboxEnd: OutboxEnd | undefined;
+  readonly #entryRecords: EntryRecords;
+  #storedIdentity: DeviceState | undefined;
   #stateRecord: Uint8Array | undefined;
   #revision = 0n;
   #firstCachedIndex = 0n;
@@ -58,13 +69,12 @@ export class DeviceStore {
     readonly name = "",
   ) {
     this.cache = ChunkCache.find(storage, name);
+    this.#entryRecords = new EntryRecords(storage, this.#getKey(""));
   }
 
   static async load(storage: Storage, name: string): Promise<DeviceStore> {
     const store = new DeviceStore(storage, name);
-    await callStorage("read", async () =>
-      store.#setStateRecord(await storage.read(store.#stateKey)),
-    );
+    await callStorage("read", () => store.#loadState());
     return store;
   }
 
@@ -77,21 +87,35 @@ export class DeviceStore {
     return this.name === other.name && this.#revision === other.#revision;
   }
 
-  /** Returns up to `maxCount` entries from `firstSequence` on, in sequence order. */
+  /** Returns up to `maxCount` intact entries from `firstSequence` on, in sequence order. */
   async readEntries(firstSequence: bigint, maxCount?: number): Promise<OutboxEntry[]> {
-    const records = await callStorage("read", () =>
-      this.storage.readRange(
-        this.#getEntryKey(firstSequence),
-        this.#getEntryKey(MAX_SEQUENCE),
-        maxCount,
-      ),
-    );
-    return records.map(decodeEntry);
+    for (let count = maxCount; ; count &&= 2 * count) {
+      const { entries, hasMore } = await callStorage("read", () =>
+        this.#entryRecords.readPage(firstSequence, this.outboxEnd?.sequence, count),
+      );
+      // A covered entry that has lost its verdict must not appear as pending.
+      const intact = entries.filter(
+        (entry) => isDecided(entry) || entry.sequence > this.state.coveredSequence,
+      );
+      if (!hasMore || intact.length >= (maxCount ?? 0)) {
+        return intact.slice(0, maxCount);
+      }
+    }
   }
 
   async findDecidedEntry(id: TransactionId): Promise<OutboxEntry | undefined> {
-    const sequence = await callStorage("read", () => this.storage.read(this.#getSequenceKey(id)));
-    return sequence && (await this.readEntries(parseKey(bytesToHex(sequence)), 1))[0];
+    const sequence = await callStorage("read", () => this.#entryRecords.findSequence(id));
+    const entries = sequence ? await this.readEntries(sequence, 1) : [];
+    return entries.find(({ transaction }) => transaction.id === id);
+  }
+
+  /** Returns the later one of `outboxEnd` and the position of `entry`. */
+  computeOutboxEnd(entry: OutboxEntry | undefined): OutboxEnd | undefined {
+    if (!entry || entry.sequence < (this.outboxEnd?.sequence ?? 0n)) {
+      return this.outboxEnd;
+    }
+    const { nonce } = encodeTransactionId(entry.transaction.id);
+    return create(OutboxEndSchema, { sequence: entry.sequence, nonce });
   }
 
   /** Returns serialized `StoredChunk`s, or undefined if one of them is lost for good. */
@@ -116,19 +140,8 @@ export class DeviceStore {
     const { entries = [], deletedEntries = [], chunkLog = this.chunkLog, newChunks = [] } = write;
     const batch: Batch = new Map();
     const chunkDeletions: Batch = new Map();
-    for (const entry of entries) {
-      batch.set(this.#getEntryKey(entry.sequence), encodeEntry(entry));
-      if (entry.verdict) {
-        batch.set(
-          this.#getSequenceKey(entry.transaction.id),
-          hexToBytes(formatKey(entry.sequence)),
-        );
-      }
-    }
-    for (const entry of deletedEntries) {
-      batch.set(this.#getEntryKey(entry.sequence), undefined);
-      batch.set(this.#getSequenceKey(entry.transaction.id), undefined);
-    }
+    deletedEntries.forEach((entry) => this.#entryRecords.deleteEntry(batch, entry));
+    entries.forEach((entry) => this.#entryRecords.putEntry(batch, entry));
     for (const [firstIndex, endIndex] of [
       [this.chunkLog.firstIndex, chunkLog.firstIndex],
       [chunkLog.endIndex, this.chunkLog.endIndex],
@@ -149,17 +162,22 @@ export class DeviceStore {
 
     const device = { ...this.state, ...write.state };
     const revision = drawKey();
-    const stateRecord = toBinary(
-      StoreStateSchema,
-      create(StoreStateSchema, {
-        formatVersion: FORMAT_VERSION,
-        revision,
-        device,
-        chunkLog,
-        firstCachedIndex,
-      }),
-    );
+    const outboxEnd = this.computeOutboxEnd(entries.at(-1));
+    const stored = create(StoreStateSchema, {
+      formatVersion: FORMAT_VERSION,
+      revision,
+      device,
+      chunkLog,
+      firstCachedIndex,
+      outboxEnd,
+    });
+    const stateRecord = addChecksum(toBinary(StoreStateSchema, stored));
     batch.set(this.#stateKey, stateRecord);
+    const identity = getIdentity(device);
+    if (!dequal(identity, this.#storedIdentity)) {
+      batch.set(this.#getKey("identity"), addChecksum(toBinary(DeviceStateSchema, identity)));
+    }
+    const isSave = deletedEntries.length === 0 && !entries.every(isDecided);
     const { firstIndex, endIndex } = this.chunkLog;
     let hasUnusedChunks = true;
     try {
@@ -167,14 +185,17 @@ export class DeviceStore {
         if (records.length > 0) {
           await this.cache?.writeRecords(firstNewIndex, records);
         }
-        await this.#writeRecords(batch, chunkDeletions, records.length === 0);
+        await this.#writeRecords(batch, chunkDeletions, records.length === 0, { isSave });
       });
       hasUnusedChunks = chunkLog.firstIndex > firstIndex || chunkLog.endIndex < endIndex;
       this.state = device;
+      this.outboxEnd = outboxEnd;
+      this.#storedIdentity = identity;
       this.chunkLog = chunkLog;
       this.#firstCachedIndex = firstCachedIndex;
       this.#revision = revision;
       this.#stateRecord = stateRecord;
+      write.onCommit?.();
     } finally {
       if (hasUnusedChunks && write.chunkLog) {
         // It only frees space, and the next call deletes what this one leaves.
@@ -194,10 +215,15 @@ export class DeviceStore {
   }
 
   /** @param onlyDiscards whether no new chunk replaces those in `chunkDeletions` */
-  async #writeRecords(batch: Batch, chunkDeletions: Batch, onlyDiscards: boolean): Promise<void> {
+  async #writeRecords(
+    batch: Batch,
+    chunkDeletions: Batch,
+    onlyDiscards: boolean,
+    options: WriteOptions,
+  ): Promise<void> {
     const precondition = { key: this.#stateKey, value: this.#stateRecord };
     try {
-      await this.storage.write(new Map([...chunkDeletions, ...batch]), precondition);
+      await this.storage.write(new Map([...chunkDeletions, ...batch]), precondition, options);
     } catch (error) {
       if (!onlyDiscards || chunkDeletions.size === 0 || !isOutOfSpace(error)) {
         throw error;
@@ -231,26 +257,17 @@ export class DeviceStore {
     return this.name === "" ? suffix : `${this.name}/${suffix}`;
   }
 
-  #getEntryKey(sequence: bigint): string {
-    return this.#getKey(`entry/${formatKey(sequence)}`);
-  }
-
-  #getSequenceKey(id: TransactionId): string {
-    return this.#getKey(`sequence/${id}`);
-  }
-
   #getChunkKey(index: bigint): string {
     return this.#getKey(`chunk/${formatKey(index)}`);
   }
 
-  #setStateRecord(record: Uint8Array | undefined): void {
-    if (record === undefined) {
-      return;
+  async #loadState(): Promise<void> {
+    this.#stateRecord = await this.storage.read(this.#stateKey).catch(ignoreUnreadable);
+    const stored = decodeIntact(this.#stateRecord, (bytes) => fromBinary(StoreStateSchema, bytes));
+    if (!stored) {
+      return this.#recoverState();
     }
-    const { formatVersion, revision, device, chunkLog, firstCachedIndex } = fromBinary(
-      StoreStateSchema,
-      record,
-    );
+    const { formatVersion, revision, device, chunkLog, firstCachedIndex, outboxEnd } = stored;
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new Error(
         `it has format version ${formatVersion}; this SDK reads versions 1 to ${FORMAT_VERSION}`,
@@ -260,8 +277,37 @@ export class DeviceStore {
     this.chunkLog = chunkLog ?? this.chunkLog;
     this.#firstCachedIndex = formatVersion === 1 ? this.chunkLog.endIndex : firstCachedIndex;
     this.#revision = revision;
-    this.#stateRecord = record;
+    this.outboxEnd = outboxEnd;
+    this.#storedIdentity = formatVersion === FORMAT_VERSION ? getIdentity(this.state) : undefined;
   }
+
+  /** Derives a lost state from the identity and the outbox. The replica is downloaded again. */
+  async #recoverState(): Promise<void> {
+    const record = await this.storage.read(this.#getKey("identity")).catch(ignoreUnreadable);
+    const identity = decodeIntact(record, (bytes) => fromBinary(DeviceStateSchema, bytes));
+    const entries = await this.readEntries(1n);
+    const last = entries.at(-1);
+    if (!identity && !last) {
+      return;
+    }
+    const decided = entries.filter(isDecided);
+    this.outboxEnd = this.computeOutboxEnd(last);
+    const state = {
+      ...identity,
+      ...(last && { homeKey: encodeTransactionId(last.transaction.id).homeKey }),
+      coveredSequence: decided.at(-1)?.sequence ?? 0n,
+      serverEpoch: decided.at(-1)?.verdictMessage.epoch ?? 0,
+      // The next sync removes those that are resolved.
+      unresolvedSequences: decided.flatMap(({ sequence, verdict }) =>
+        verdict.status === "committed" ? [] : sequence,
+      ),
+    };
+    await this.eraseChunks({ state, chunkLog: create(ChunkLogSchema, { generation: drawKey() }) });
+  }
+}
+
+function getIdentity({ homeKey, subject, lastSubject, subscriptions }: DeviceState): DeviceState {
+  return create(DeviceStateSchema, { homeKey, subject, lastSubject, subscriptions });
 }
 
 export function ignoreStoreFailure(error: unknown): void {
@@ -272,22 +318,4 @@ export function ignoreStoreFailure(error: unknown): void {
 
 function getLower(left: bigint, right: bigint): bigint {
   return left < right ? left : right;
-}
-
-/** A browser keeps a large value in a file of its own, and reports that file's loss by this name. */
-function isUnreadable(error: unknown): boolean {
-  const { name, code } = error as { name?: unknown; code?: unknown };
-  return name === "NotReadableError" || code === "EIO" || code === "LEVEL_CORRUPTION";
-}
-
-async function callStorage<T>(verb: string, action: () => Promise<T>): Promise<T> {
-  try {
-    return await action();
-  } catch (cause) {
-    const reason =
-      cause instanceof Error && cause.name === "QuotaExceededError"
-        ? "the browser's storage quota is exceeded"
-        : describeError(cause);
-    throw new NomadtreeError("STORE_FAILED", `cannot ${verb} the store: ${reason}`, { cause });
-  }
 }

@@ -1,6 +1,6 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import * as wire from "../generated/nomadtree/v1/transaction_pb.js";
-import { StoredEntrySchema } from "../generated/nomadtree/web/store_pb.js";
+import { StoredEntrySchema, type StoredEntry } from "../generated/nomadtree/web/store_pb.js";
 import type { Transaction, Verdict } from "../model/transaction.js";
 import { decodeTransaction } from "../wire/transaction-codec.js";
 import { decodeVerdict } from "../wire/verdict-codec.js";
@@ -38,8 +38,8 @@ export function encodeEntry({ sequence, bytes, verdictMessage }: OutboxEntry): U
   return toBinary(StoredEntrySchema, create(StoredEntrySchema, record));
 }
 
-export function decodeEntry(record: Uint8Array): OutboxEntry {
-  const { sequence, transaction: bytes, verdict } = fromBinary(StoredEntrySchema, record);
+export function decodeEntry(record: StoredEntry): OutboxEntry {
+  const { sequence, transaction: bytes, verdict } = record;
   const message = fromBinary(wire.TransactionSchema, bytes);
   const { epoch, storeSecret, pendingPredecessorCount } = message;
   const transaction = decodeTransaction(message);

@@ -69,15 +69,16 @@ export function discardStagedChunks(store: DeviceStore, state: StateChange): Pro
 }
 
 /**
- * Makes the staged chunks and `lastContents` durable as one download, and returns the patch that
- * the caller then applies to `replica`.
+ * Makes the staged chunks and `lastContents` durable as one download, and passes the patch of
+ * `replica` to `applyPatch`. No read can run between the new state and that call.
  */
 export async function commitDownload(
   store: DeviceStore,
   replica: Replica,
   lastContents: readonly Uint8Array[],
   state: StateChange,
-): Promise<ReplicaPatch> {
+  applyPatch: (patch: ReplicaPatch) => void,
+): Promise<void> {
   const log = store.chunkLog;
   const newChunks = createChunks(log, lastContents.map(decompressChunk));
   const staged = await store.readChunks(log.appliedEndIndex, log.endIndex);
@@ -91,8 +92,7 @@ export async function commitDownload(
   const chunkLog = patch.clearsReplica
     ? createLog(log.appliedEndIndex, chunks)
     : { ...log, appliedEndIndex: endIndex, endIndex, deltaBytes };
-  await store.write({ state, chunkLog, newChunks });
-  return patch;
+  await store.write({ state, chunkLog, newChunks, onCommit: () => applyPatch(patch) });
 }
 
 export function clearLog(store: DeviceStore, state: StateChange): Promise<void> {

@@ -1,11 +1,13 @@
-import type { Cache } from "./storage.js";
+import type { Cache, WriteOptions } from "./storage.js";
 
 /** The name of the cache that holds a storage's reserve. */
 export const RESERVE_NAME = "reserve";
 
 /** Another program can take the space that is released, so it is released in blocks. */
 const BLOCK_BYTES = 128 << 10;
-const BLOCK_COUNT = 32;
+const BLOCK_COUNT = 36;
+/** The blocks that saves leave for their verdicts, and for opening the store. */
+const UPLOAD_BLOCK_COUNT = 6;
 const MAX_RANDOM_BYTES = 1 << 16;
 const BLOCK_KEYS = Array.from({ length: BLOCK_COUNT }, (_, index) =>
   index.toString(16).padStart(2, "0"),
@@ -28,7 +30,7 @@ export function isOutOfSpace(error: unknown): boolean {
 }
 
 /**
- * Holds 4 MiB of a storage's space for the outbox. A download is written only while the reserve is
+ * Holds 4.5 MiB of a storage's space for the outbox. A download is written only while the reserve is
  * whole, and a write of the outbox that finds no space releases a part of it.
  */
 export class SpaceReserve {
@@ -50,7 +52,7 @@ export class SpaceReserve {
   }
 
   /** Runs `write`, and repeats it with more released space while it lacks space. */
-  async runWrite<T>(write: () => Promise<T>): Promise<T> {
+  async runWrite<T>(write: () => Promise<T>, options?: WriteOptions): Promise<T> {
     for (let blockCount = 1; ; blockCount *= 2) {
       try {
         return await write();
@@ -58,7 +60,9 @@ export class SpaceReserve {
         if (!isOutOfSpace(error)) {
           throw error;
         }
-        const lastKey = (await this.blocks.listKeys()).slice(0, blockCount).at(-1);
+        const keys = await this.blocks.listKeys();
+        const releasable = options?.isSave ? keys.slice(0, -UPLOAD_BLOCK_COUNT) : keys;
+        const lastKey = releasable.slice(0, blockCount).at(-1);
         if (lastKey === undefined) {
           await this.tryRefill();
           throw error;

@@ -7,6 +7,11 @@ export interface Precondition {
 /** New values by key. Undefined deletes the record. */
 export type Batch = Map<string, Uint8Array | undefined>;
 
+export interface WriteOptions {
+  /** Whether the write queues transactions. It must then leave space for their verdicts. */
+  readonly isSave: boolean;
+}
+
 /** Values that can be downloaded again. Keys consist of digits and lower-case letters. */
 export interface Cache {
   /** Returns the values from `firstKey` up to but without `endKey`, in key order. */
@@ -27,6 +32,9 @@ export interface Cache {
  * instances, such as those of a browser's tabs, may share the records.
  */
 export interface Storage {
+  /** Whether opening found damage that can include the last write. The device reports and resets it. */
+  hasLostLastWrite?: boolean;
+
   read(key: string): Promise<Uint8Array | undefined>;
 
   /** Returns up to `maxCount` values, from `firstKey` up to but without `endKey`, in key order. */
@@ -36,7 +44,7 @@ export interface Storage {
    * Applies `batch` atomically, and resolves once it is on disk. A storage that can be shared
    * rejects it unless `precondition` holds.
    */
-  write(batch: Batch, precondition: Precondition): Promise<void>;
+  write(batch: Batch, precondition: Precondition, options?: WriteOptions): Promise<void>;
 
   /**
    * Runs `action` while no instance that shares the records holds the lock called `name`. If

@@ -34,11 +34,18 @@ export async function openSubjectStore(
       state: { subject, subscriptions: subscriptions ?? first.state.subscriptions },
     });
   }
-  const lastSubject = isFirst ? "" : subject;
+  await recordLastSubject(storage, store);
+  return store;
+}
+
+/** Records that the subject of `store` has used the storage last. */
+export async function recordLastSubject(storage: Storage, store: DeviceStore): Promise<void> {
+  const isFirst = store.name === "";
+  const first = isFirst ? store : await DeviceStore.load(storage, "");
+  const lastSubject = isFirst ? "" : store.state.subject;
   if (first.state.lastSubject !== lastSubject) {
     await first.write({ state: { lastSubject } });
   }
-  return store;
 }
 
 function formatStoreName(subject: string): string {

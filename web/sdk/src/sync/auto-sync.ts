@@ -20,12 +20,16 @@ export type SyncStatus =
 const WATCH_IDLE_TIMEOUT_MILLIS = 75_000;
 const FAILURE_DELAY_MILLIS = 30_000;
 
-/** A dismissal changes no node, so the watch stream does not report it. */
-const RESOLUTION_POLL_MILLIS = 15_000;
+/**
+ * A dismissal changes no node, so the watch stream does not report it. A tab that relies on
+ * another's stream would not notice an outage.
+ */
+const POLL_MILLIS = 15_000;
 
 /**
- * Syncs after each save, and whenever the server's watch stream reports a change in scope. A hidden
- * tab closes its stream, because a browser opens only six HTTP/1.1 connections to one node.
+ * Syncs after each save, and whenever the server's watch stream reports a change in scope. Tabs and
+ * workers share one stream, and a hidden tab has none,
+ * because a browser opens only six HTTP/1.1 connections to one node.
  */
 export class AutoSync {
   readonly #stopSignal: AbortSignal;
@@ -33,6 +37,9 @@ export class AutoSync {
   /** Aborted to end the current sync, stream and delays, and start them anew. */
   #round = new AbortController();
   #syncRequest = new AbortController();
+  /** Aborted to open the stream anew. */
+  #stream = new AbortController();
+  #isWaitingForStream = false;
   #subscriptions: unknown;
 
   constructor(
@@ -47,7 +54,13 @@ export class AutoSync {
   async run(): Promise<void> {
     const restart = () => this.#round.abort();
     let { lastSequence } = this.local.outbox;
+    let { scope } = this.local.store.state;
     const removeListener = this.local.changeListeners.add((cause) => {
+      if (!dequal(scope, this.local.store.state.scope)) {
+        // A stream keeps the grants of the token that opened it.
+        this.#stream.abort();
+        scope = this.local.store.state.scope;
+      }
       if (
         cause === "subjectChanged" ||
         !dequal(this.#subscriptions, this.local.store.state.subscriptions)
@@ -90,8 +103,8 @@ export class AutoSync {
         if ((await this.synchronizer.sync(options, reportOutage)).isComplete) {
           this.#setStatus({ state: "online" });
         }
-        if (this.local.outbox.unresolved.length > 0) {
-          delayMillis = RESOLUTION_POLL_MILLIS;
+        if (this.local.outbox.unresolved.length > 0 || this.#isWaitingForStream) {
+          delayMillis = POLL_MILLIS;
         }
       } catch (error) {
         this.#setStatus({ state: "failed", error });
@@ -102,19 +115,33 @@ export class AutoSync {
   }
 
   async #runWatch(signal: AbortSignal): Promise<void> {
+    const { storage, store } = this.local;
+    const watchChanges = (lostSignal = signal) => {
+      this.#isWaitingForStream = false;
+      this.#stream = new AbortController();
+      return this.#watchChanges(AbortSignal.any([signal, lostSignal, this.#stream.signal]));
+    };
+    while (!signal.aborted) {
+      this.#isWaitingForStream = true;
+      await (
+        storage.runPreemptible?.(`watch/${store.name}`, watchChanges, signal) ?? watchChanges()
+      ).catch(() => sleep(FAILURE_DELAY_MILLIS, signal));
+    }
+    this.#isWaitingForStream = false;
+  }
+
+  async #watchChanges(signal: AbortSignal): Promise<void> {
     // Only a sync decides the status, and it also keeps the replica current without the stream.
     const requestSync = () => this.#syncRequest.abort();
-    while (!signal.aborted) {
-      const failover = new Failover(this.synchronizer.endpoint, requestSync);
-      try {
-        await failover.run((call) => this.#readStream(call, failover), {
-          timeoutMillis: Infinity,
-          signal,
-        });
-      } catch {
-        requestSync();
-        await sleep(FAILURE_DELAY_MILLIS, signal);
-      }
+    const failover = new Failover(this.synchronizer.endpoint, requestSync);
+    try {
+      await failover.run((call) => this.#readStream(call, failover), {
+        timeoutMillis: Infinity,
+        signal,
+      });
+    } catch {
+      requestSync();
+      await sleep(FAILURE_DELAY_MILLIS, signal);
     }
   }
 

@@ -16,6 +16,8 @@ const MAX_TIMER_DELAY_MILLIS = 250;
 export interface Call {
   readonly url: string;
   readonly token: string;
+  /** From `drawTokenNumber`. */
+  readonly tokenNumber: number;
   /** It is read before each wait for the node, so a consumer can change it between two frames. */
   idleTimeoutMillis: number;
   /** Added to the idle timeout until the reply begins, because `fetch` reports no upload progress. */

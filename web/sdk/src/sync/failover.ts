@@ -1,4 +1,5 @@
 import { checkFormat, NomadtreeError } from "../model/errors.js";
+import { drawTokenNumber } from "../model/token-subject.js";
 import { MAX_TIMER_MILLIS, sleep, waitUnlessAborted } from "../model/waiting.js";
 import { LinkError, ServerError, type Call } from "./connection.js";
 
@@ -55,12 +56,14 @@ export class Failover {
   /** The timeouts that the idle timeout reflects. An operation can continue an earlier one's. */
   timeoutCount = 0;
   readonly #rejectingUrls = new Set<string>();
+  #calledUrlIndex = 0;
   #urlCount = 1;
   #distinctUrlCount = 1;
   #deadlineMillis = Infinity;
   #failureCount = 0;
   #firstFailureMillis = 0;
   #hasRenewedToken = false;
+  #hasExpired = false;
 
   /** @param onOutage is called with each failure, once every URL has failed */
   constructor(
@@ -88,7 +91,11 @@ export class Failover {
         abort();
       }
     }
-    const timer = timeoutMillis <= MAX_TIMER_MILLIS ? setTimeout(abort, timeoutMillis) : undefined;
+    const expire = () => {
+      this.#hasExpired = true;
+      abort();
+    };
+    const timer = timeoutMillis <= MAX_TIMER_MILLIS ? setTimeout(expire, timeoutMillis) : undefined;
     try {
       let result;
       while (result === undefined && !signal.aborted) {
@@ -134,8 +141,13 @@ export class Failover {
         this.lastFailure = `${call?.url ?? "token"}: ${error.message}`;
         await sleep(this.#recordFailure(error, performance.now() - startMillis), signal);
       } else if (performance.now() - startMillis >= MIN_IDLE_TIMEOUT_MILLIS) {
-        // Otherwise operations with short timeouts would all wait for the same silent node.
         this.#switchNode(error);
+      } else if (this.#hasExpired && error instanceof LinkError && !error.hasNodeAnswered) {
+        // Otherwise operations with short timeouts would all wait for the same silent node.
+        this.#leaveNode();
+      }
+      if (this.#hasExpired && call && error instanceof LinkError) {
+        this.lastFailure ??= `${call.url}: no complete reply within the timeout`;
       }
       return undefined;
     }
@@ -146,12 +158,14 @@ export class Failover {
     const urls = typeof options.urls === "function" ? options.urls() : options.urls;
     const url = urls[urlIndex % urls.length];
     checkFormat(url !== undefined, "the list of node URLs is empty");
+    this.#calledUrlIndex = urlIndex;
     this.#urlCount = urls.length;
     this.#distinctUrlCount = new Set(urls).size;
     // If every node seems silent, the link is more probably slow.
     const doublingCount = Math.floor(this.timeoutCount / urls.length);
     return {
       url,
+      tokenNumber: drawTokenNumber(),
       token: await waitUnlessAborted(this.#getToken(), signal),
       idleTimeoutMillis:
         MIN_IDLE_TIMEOUT_MILLIS << Math.min(doublingCount, MAX_IDLE_TIMEOUT_DOUBLINGS),
@@ -206,7 +220,14 @@ export class Failover {
       const maxCount = MAX_IDLE_TIMEOUT_DOUBLINGS * this.#urlCount;
       this.timeoutCount = Math.min(this.timeoutCount + 1, maxCount);
     }
-    this.endpoint.urlIndex += computeStride(this.#urlCount);
+    this.#leaveNode();
+  }
+
+  /** Concurrent operations that fail on one node advance the shared index only once. */
+  #leaveNode(): void {
+    if (this.endpoint.urlIndex === this.#calledUrlIndex) {
+      this.endpoint.urlIndex += computeStride(this.#urlCount);
+    }
   }
 
   /**

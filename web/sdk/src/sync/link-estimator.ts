@@ -96,10 +96,20 @@ export class LinkEstimator {
     this.#uploadCount = 0;
   }
 
-  reducePages(): void {
+  /**
+   * Returns whether to start the download again, because the link cannot carry a resume token that
+   * was made with larger pages. That happens at most once until a sync completes.
+   */
+  reducePages(resumeTokenBytes: number): boolean {
+    const wasReducible = this.pageBytes !== MIN_BYTES;
     this.pageBytes = this.pageBytes
       ? reduceBytes(this.pageBytes, REDUCTION_FACTOR)
       : MAX_REDUCED_PAGE_BYTES;
+    return (
+      wasReducible &&
+      this.pageBytes === MIN_BYTES &&
+      resumeTokenBytes > REDUCTION_FACTOR * MIN_BYTES
+    );
   }
 
   recordProgress(): void {

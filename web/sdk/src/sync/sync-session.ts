@@ -1,10 +1,12 @@
-import { create, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { dequal } from "dequal";
 import type { LinkEstimate } from "../generated/nomadtree/client/store_pb.js";
 import * as api from "../generated/nomadtree/v1/api_pb.js";
 import { ErrorCode } from "../generated/nomadtree/v1/error_pb.js";
+import { Omission, TransactionSchema } from "../generated/nomadtree/v1/transaction_pb.js";
 import { NomadtreeError } from "../model/errors.js";
+import type { TransactionId } from "../model/ids.js";
 import { MAX_TIMER_MILLIS } from "../model/waiting.js";
 import type { Verdict } from "../model/transaction.js";
 import type { SyncState, Upload } from "../state/sync-state.js";
@@ -24,6 +26,8 @@ import { SyncStream } from "./sync-stream.js";
 const QUEUE_TIMEOUT_DELAY_MILLIS = 2000;
 /** In an outage, a probe after each failure would double the connections. */
 const DROPS_PER_FAILED_PROBE = 3;
+/** A limit below it is more probably a proxy's fault, so the transaction stays pending. */
+const MIN_OMITTED_BYTES = 16 << 10;
 
 /** The requests of one sync. A session can be abandoned at any point. */
 export class SyncSession {
@@ -35,6 +39,8 @@ export class SyncSession {
   /** Whether the last probe succeeded. */
   #isReachable = false;
   #dropsUntilProbe = 1;
+  /** The transaction whose size was rejected. The session sends a placeholder for it. */
+  #oversizedId: TransactionId | undefined;
   #hasQueuedRetries = false;
 
   constructor(
@@ -59,7 +65,14 @@ export class SyncSession {
   /** Sends one request, and returns whether the sync is complete. It needs the sync lock. */
   async sendNextRequest(call: Call): Promise<boolean> {
     await this.storeEstimate();
-    const upload = await this.state.createUpload(this.#link.uploadBytes, call.token);
+    const upload = await this.state.createUpload(
+      this.#link.uploadBytes,
+      call.token,
+      call.tokenNumber,
+    );
+    if (!upload) {
+      return false;
+    }
     const { request, isLast } = upload;
     if (request.homeKey === 0n) {
       await this.#registerStore(call, request);
@@ -70,7 +83,13 @@ export class SyncSession {
     request.timeoutMillis = remainingMillis <= MAX_TIMER_MILLIS ? remainingMillis : 0;
     // The server may have committed any pending entry already. A download that contained the
     // effect of a pending transaction would show it twice.
-    request.skipDownload = !isLast || this.isUploadOnly;
+    request.skipDownload =
+      !isLast ||
+      this.isUploadOnly ||
+      (upload.entries.length > 0 && request.resumeToken.length > this.#link.uploadBytes);
+    if (request.skipDownload) {
+      request.resumeToken = new Uint8Array();
+    }
     try {
       if (!(await this.#exchangeFrames(call, upload))) {
         return false;
@@ -87,7 +106,8 @@ export class SyncSession {
       throw error;
     }
     // A resumed download can have a watermark from before this session.
-    const isReplicaCurrent = request.resumeToken.length === 0 && this.state.areVerdictsCovered;
+    const isReplicaCurrent =
+      !request.skipDownload && request.resumeToken.length === 0 && this.state.areVerdictsCovered;
     const isComplete =
       isLast && (this.isUploadOnly || (isReplicaCurrent && !(await this.#queueRetriesOnce())));
     this.#link.recordReplyEnd(isComplete);
@@ -114,7 +134,7 @@ export class SyncSession {
 
   /** Returns false if the request failed in a way that the next one continues from. */
   async #exchangeFrames(call: Call, upload: Upload): Promise<boolean> {
-    const body = encodeUpload(upload);
+    const body = encodeUpload(upload, this.#oversizedId);
     const stream = new SyncStream(upload, this.state, this.verdicts);
     const syncCall = { ...call, uploadMillis: this.#link.getUploadMillis(body.length) };
     const startMillis = performance.now();
@@ -157,7 +177,7 @@ export class SyncSession {
       }
       const isTooLarge =
         error instanceof ServerError && error.code === "LIMIT_EXCEEDED" && !lastFrame;
-      if (isTooLarge && upload.entries.length > 1 && this.#link.tryHalveUpload(body.length)) {
+      if (isTooLarge && this.#tryReduceUpload(upload, body.length)) {
         return false;
       }
       if (error instanceof LinkError && !error.hasNodeAnswered) {
@@ -173,7 +193,7 @@ export class SyncSession {
         });
       } else if (error instanceof LinkError && !lastFrame?.queued && this.#link.recordDrop()) {
         if (stream.hasAllVerdicts) {
-          this.#link.reducePages();
+          await this.#reducePages(upload.request);
         } else {
           this.#link.reduceUploads(body.length);
         }
@@ -196,19 +216,46 @@ export class SyncSession {
     elapsedMillis: number,
   ): Promise<void> {
     const link = this.#link;
+    const isReducible = upload.entries.length > 0 || upload.request.resumeToken.length > 0;
     if (error.isTimeout && link.isUploadLong(sentBytes, elapsedMillis)) {
       link.recordUploadTimeout(sentBytes, elapsedMillis);
-    } else if (upload.entries.length > 0 && link.recordDrop() && --this.#dropsUntilProbe <= 0) {
+    } else if (isReducible && link.recordDrop() && --this.#dropsUntilProbe <= 0) {
       const wasReachable = this.#isReachable;
       this.#isReachable = await isNodeReachable(call);
       this.#dropsUntilProbe = this.#isReachable ? 1 : DROPS_PER_FAILED_PROBE;
       // With only the later probe, the end of an outage would look like a dropped upload.
       if (wasReachable && this.#isReachable) {
-        link.reduceUploads(sentBytes);
+        if (upload.entries.length > 0) {
+          link.reduceUploads(sentBytes);
+        } else {
+          await this.#reducePages(upload.request);
+        }
         if (error.isTimeout) {
           link.recordUploadTimeout(sentBytes, elapsedMillis);
         }
       }
+    }
+  }
+
+  /** Returns whether the next request is smaller than the rejected one. */
+  #tryReduceUpload({ entries: [first, second] }: Upload, requestBytes: number): boolean {
+    if (second) {
+      return this.#link.tryHalveUpload(requestBytes);
+    }
+    if (
+      !first ||
+      first.transaction.id === this.#oversizedId ||
+      first.bytes.length <= Math.max(MIN_OMITTED_BYTES, requestBytes / 2)
+    ) {
+      return false;
+    }
+    this.#oversizedId = first.transaction.id;
+    return true;
+  }
+
+  async #reducePages({ resumeToken, skipDownload }: api.SyncRequest): Promise<void> {
+    if (!skipDownload && this.#link.reducePages(resumeToken.length)) {
+      await this.state.restartDownload(true);
     }
   }
 
@@ -238,11 +285,19 @@ export class SyncSession {
 }
 
 /** Appends the stored bytes of the transactions, since a resend must not differ by one field. */
-function encodeUpload({ request, entries }: Upload): Uint8Array {
+function encodeUpload(
+  { request, entries }: Upload,
+  oversizedId: TransactionId | undefined,
+): Uint8Array {
   const writer = new BinaryWriter().raw(toBinary(api.SyncRequestSchema, request));
-  for (const { bytes } of entries) {
+  for (const { bytes, transaction } of entries) {
     writer.tag(api.SyncRequestSchema.field.transactions.number, WireType.LengthDelimited);
-    writer.bytes(bytes);
+    writer.bytes(transaction.id === oversizedId ? encodePlaceholder(bytes) : bytes);
   }
   return writer.finish();
+}
+
+function encodePlaceholder(transaction: Uint8Array): Uint8Array {
+  const message = fromBinary(TransactionSchema, transaction);
+  return toBinary(TransactionSchema, { ...message, operations: [], omission: Omission.TOO_LARGE });
 }

@@ -47,7 +47,7 @@ export class Synchronizer {
     return this.#closing.signal;
   }
 
-  /** @param onOutage as in `Failover` */
+  /** @param onOutage as in `Failover`. Only an automatic sync has it */
   async sync(
     options: SyncOptions,
     onOutage?: (failure: NomadtreeError) => void,
@@ -57,7 +57,7 @@ export class Synchronizer {
     this.#homeRouter.selectNode(local.store.state.homeAddress, this.endpoint);
     const failover = new Failover(this.endpoint, onOutage);
     const isUploadOnly = options.uploadOnly ?? false;
-    const state = new SyncState(local);
+    const state = new SyncState(local, onOutage !== undefined);
     const session = new SyncSession(state, failover, isUploadOnly);
     const sendNextRequest = async (call: Call) => {
       const send = (lostSignal?: AbortSignal) => {

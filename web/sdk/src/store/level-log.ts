@@ -1,0 +1,87 @@
+/**
+ * LevelDB's recovery silently skips the rest of a 32 KiB block after a damaged log record. This
+ * gives each damaged span a valid header of an unknown type, so that it skips that span alone. The
+ * format is that of LevelDB's doc/log_format.md.
+ */
+import { open, readdir } from "node:fs/promises";
+import { join } from "node:path";
+import { computeLevelChecksum } from "./level-checksum.js";
+
+const BLOCK_BYTES = 32 << 10;
+const HEADER_BYTES = 7;
+const LENGTH_OFFSET = 4;
+const TYPE_OFFSET = 6;
+const RecordType = { FULL: 1, FIRST: 2, LAST: 4, SKIPPED: 127 };
+
+/** Returns whether the last write is damaged, so that no later one can show what it held. */
+export async function repairLogs(directory: string): Promise<boolean> {
+  let isLastWriteDamaged = false;
+  for (const name of (await readdir(directory)).filter((each) => /^\d+\.log$/.test(each)).sort()) {
+    const file = await open(join(directory, name), "r+");
+    try {
+      const log = await file.readFile();
+      let isWriteIntact = false;
+      for (const { start, end, type } of listSpans(log)) {
+        if (type === undefined && end < log.length && end % BLOCK_BYTES !== 0) {
+          await file.write(markSkipped(log.subarray(start, end)), 0, HEADER_BYTES, start);
+        }
+        isWriteIntact ||= type === RecordType.FULL || type === RecordType.FIRST;
+        if (type === undefined || type === RecordType.SKIPPED) {
+          isWriteIntact = false;
+          isLastWriteDamaged = true;
+        } else if (isWriteIntact && (type === RecordType.FULL || type === RecordType.LAST)) {
+          isLastWriteDamaged = false;
+        }
+      }
+    } finally {
+      await file.close();
+    }
+  }
+  return isLastWriteDamaged;
+}
+
+/** Yields each record, and each damaged span without a type. It omits an interrupted write. */
+function* listSpans(log: Buffer): Generator<{ start: number; end: number; type?: number }> {
+  for (let blockStart = 0; blockStart < log.length; blockStart += BLOCK_BYTES) {
+    const blockEnd = Math.min(blockStart + BLOCK_BYTES, log.length);
+    for (let start = blockStart, end; start + HEADER_BYTES <= blockEnd; start = end) {
+      end = getRecordEnd(log, start);
+      if (isRecordAt(log, start, blockEnd)) {
+        yield { start, end, type: log.readUInt8(start + TYPE_OFFSET) };
+        continue;
+      }
+      const isTruncated = end > log.length && !hasValidChecksum(log.subarray(start));
+      end = start + HEADER_BYTES;
+      while (end < blockEnd && !isRecordAt(log, end, blockEnd)) {
+        end++;
+      }
+      if (!isTruncated || end < log.length) {
+        yield { start, end };
+      }
+    }
+  }
+}
+
+function getRecordEnd(log: Buffer, start: number): number {
+  return start + HEADER_BYTES + log.readUInt16LE(start + LENGTH_OFFSET);
+}
+
+function isRecordAt(log: Buffer, start: number, blockEnd: number): boolean {
+  const end = start + HEADER_BYTES <= blockEnd ? getRecordEnd(log, start) : Infinity;
+  return end <= blockEnd && hasValidChecksum(log.subarray(start, end));
+}
+
+function markSkipped(span: Buffer): Buffer {
+  span.writeUInt16LE(span.length - HEADER_BYTES, LENGTH_OFFSET);
+  span.writeUInt8(RecordType.SKIPPED, TYPE_OFFSET);
+  span.writeUInt32LE(computeChecksum(span));
+  return span;
+}
+
+function hasValidChecksum(record: Buffer): boolean {
+  return record.readUInt32LE() === computeChecksum(record);
+}
+
+function computeChecksum(record: Buffer): number {
+  return computeLevelChecksum(record.subarray(TYPE_OFFSET));
+}

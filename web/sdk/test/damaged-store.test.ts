@@ -1,0 +1,135 @@
+/** A store has one owner. If it is damaged, it uploads what is intact, and reports the rest. */
+import { spawnSync } from "node:child_process";
+import { readdir, readFile, symlink, writeFile } from "node:fs/promises";
+import { join, relative } from "node:path";
+import { expect, test } from "vitest";
+import { MemoryStorage, type Device, type NodeId } from "../src/index.js";
+import { DirectoryStorage } from "../src/node.js";
+import { createTree, listNodes, openDevice, syncDevice } from "./fixtures.js";
+import { createDirectory } from "./store-files.js";
+
+const ORDER_COUNT = 20;
+
+function formatName(index: number): string {
+  return `order-${String(index).padStart(2, "0")}`;
+}
+
+async function saveOrders(device: Device, parent: NodeId) {
+  const ids = [];
+  for (let index = 0; index < ORDER_COUNT; index++) {
+    const fields = { note: "x".repeat(500) };
+    ids.push((await device.transact((tx) => tx.insert(parent, formatName(index), fields))).id);
+  }
+  return ids;
+}
+
+function flipBit(content: Uint8Array, text: string): Uint8Array {
+  const offset = Buffer.from(content).indexOf(text);
+  return content.map((byte, index) => (index === offset ? byte ^ 1 : byte));
+}
+
+/** Returns a restarted device, after `damage` has changed the files with its orders. */
+async function openDamagedStore(extension: string, damage: (content: Buffer) => Uint8Array) {
+  const { openRep, acme } = await createTree();
+  const directory = await createDirectory();
+  const rep = await openRep({}, await DirectoryStorage.open(directory));
+  const ids = await saveOrders(rep, acme);
+  await rep.close();
+  if (extension === ".ldb") {
+    await (await DirectoryStorage.open(directory)).close();
+  }
+  for (const name of (await readdir(directory)).filter((each) => each.endsWith(extension))) {
+    await writeFile(join(directory, name), damage(await readFile(join(directory, name))));
+  }
+  const device = await openDevice({}, await DirectoryStorage.open(directory));
+  await device.transact((tx) => tx.add(acme, "total", 1));
+  expect((await syncDevice(device)).at(-1)).toBe("committed");
+  const names = listNodes(device, acme).map(({ name }) => name);
+  const lostIndexes = ids.flatMap((_, index) => (names.includes(formatName(index)) ? [] : index));
+  expect(names).toHaveLength(1 + ORDER_COUNT - lostIndexes.length);
+  return { device, ids, lostIndexes };
+}
+
+test.each([
+  [".log", 3],
+  [".log", ORDER_COUNT - 1],
+  [".ldb", 0],
+  [".ldb", ORDER_COUNT - 1],
+])(
+  "loses only the order with a changed bit in a %s file, at index %i",
+  async (extension, index) => {
+    const { device, lostIndexes } = await openDamagedStore(extension, (content) =>
+      flipBit(content, formatName(index)),
+    );
+
+    expect(lostIndexes).toEqual([index]);
+    const refusals = device.getRefusals();
+    expect(refusals).toMatchObject([{ transaction: { metadata: { label: "damaged" } } }]);
+    for (const { transaction } of refusals) {
+      await expect(device.retry(transaction.id)).rejects.toThrow(/placeholder/);
+      await device.dismiss(transaction.id);
+    }
+    expect(await syncDevice(device)).toEqual(["committed"]);
+  },
+);
+
+test.each([".log", ".ldb"])(
+  "reports each order in a zeroed part of a %s file",
+  async (extension) => {
+    const { device, ids, lostIndexes } = await openDamagedStore(extension, (content) => {
+      const offset = content.indexOf(formatName(8));
+      return content.fill(0, offset, offset + 2048);
+    });
+
+    expect(lostIndexes).toContain(8);
+    expect(lostIndexes.length).toBeLessThan(8);
+    const reportedIds = device.getRefusals().map(({ transaction }) => transaction.id);
+    // The loss of a whole block of a table has a report of its own.
+    expect(reportedIds).toHaveLength(lostIndexes.length + (extension === ".ldb" ? 1 : 0));
+    // Only the last lost order has an intact successor, which names it.
+    expect(reportedIds[lostIndexes.length - 1]).toBe(ids[Math.max(...lostIndexes)]);
+  },
+);
+
+test("reports no damage after a write that a crash has cut short", async () => {
+  const { device, lostIndexes } = await openDamagedStore(".log", (log) => log.subarray(0, -100));
+
+  expect(lostIndexes).toEqual([ORDER_COUNT - 1]);
+  expect(device.getRefusals()).toEqual([]);
+});
+
+test.each(["state", "entry/0000000000000014", "verdict/0000000000000014"])(
+  "loses nothing if record %s of a synced store is damaged",
+  async (key) => {
+    const { openRep, acme } = await createTree();
+    const storage = new MemoryStorage();
+    const rep = await openRep({}, storage);
+    await saveOrders(rep, acme);
+    await syncDevice(rep);
+    await rep.close();
+    expect(storage.records.get(key)?.fill(0, 12, 40)).toBeDefined();
+
+    const restarted = await openDevice({}, storage);
+    await restarted.transact((tx) => tx.insert(acme, "new"));
+
+    expect(new Set(await syncDevice(restarted))).toEqual(new Set(["committed"]));
+    expect(listNodes(restarted, acme)).toHaveLength(ORDER_COUNT + 2);
+  },
+);
+
+test("rejects a second open by any path, and still excludes other processes", async () => {
+  const directory = await createDirectory();
+  const link = join(await createDirectory(), "link");
+  await symlink(directory, link);
+  const device = await openDevice({}, await DirectoryStorage.open(directory));
+
+  for (const path of [directory, relative(".", directory), link]) {
+    await expect(DirectoryStorage.open(path)).rejects.toThrow(/another device has it open/);
+  }
+
+  const script = "new (require('classic-level').ClassicLevel)(process.argv[1]).open()";
+  const { stderr } = spawnSync(process.execPath, ["-e", script, directory], { encoding: "utf8" });
+  expect(stderr).toContain("LEVEL_LOCKED");
+  await device.close();
+  await (await DirectoryStorage.open(link)).close();
+});
