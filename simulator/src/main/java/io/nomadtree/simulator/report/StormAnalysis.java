@@ -198,6 +198,12 @@ public final class StormAnalysis {
         }
       }
     }
+    long lastArrivalMicros =
+        uploads.stream().mapToLong(sync -> sync.profile().arrivalMicros()).max().orElse(0);
+    // A shard that never recovers has a gap until the end of the storm.
+    verdictMicrosByShard
+        .values()
+        .forEach(times -> times.add(Math.max(times.last(), lastArrivalMicros)));
     return storm.faults().stream()
         .map(
             fault ->

@@ -84,6 +84,28 @@ class StormAnalysisTest {
   }
 
   @Test
+  void commitGapIncludesAStallThatLastsUntilTheEnd() {
+    Fault fault = new Fault(10, Fault.Action.KILL, Fault.Target.NODE, 1, 1);
+    List<InjectedFault> faults =
+        List.of(new InjectedFault(fault, 1, new Interval(10_000_000, 11_000_000)));
+    List<DeviceOutcome> outcomes =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                index -> {
+                  DeviceOutcome complete = createOutcome(index, 0);
+                  String error =
+                      PLAN.getProfile(index).arrivalMicros() < 10_000_000 ? "" : "timeout";
+                  return new DeviceOutcome(index, error, complete.timing(), complete.upload());
+                })
+            .toList();
+    StormAnalysis analysis =
+        new StormAnalysis(
+            WORKLOAD, new StormResult(outcomes, faults, new Report.Readers(0, 0, 0, 0), 0, 0));
+
+    assertThat(analysis.measureCommitGapMillis(_ -> 1).getFirst()).isGreaterThan(7000);
+  }
+
+  @Test
   void failsOnViolationNegativeStockAndMissingOrder() {
     CheckResult check =
         new CheckResult(Map.of(Promise.JUSTIFIED_REFUSAL, 2L), List.of(), 0, 0, Map.of());
