@@ -4,9 +4,11 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Ensure;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -103,8 +105,15 @@ final class Batcher {
           NodeId.ofEnsured(parent.id(), name), index, wave, parent.depth() + 1, 0);
     }
 
-    boolean isInFirstWave() {
-      return wave == 0;
+    /** Writes {@code field}, unless an edit has replaced its {@code expected} value. */
+    void addSet(NodeId node, Field field, Value expected) {
+      Operation set = NodeContent.createSet(node, field);
+      // The base of a later wave is above edits that the plan has not seen, so the set alone would
+      // overwrite them.
+      addOperations(
+          wave == 0
+              ? List.of(set)
+              : List.of(NodeContent.createExpect(node, field.getName(), expected), set));
     }
 
     void addOperation(Operation operation) {
@@ -112,7 +121,7 @@ final class Batcher {
     }
 
     /** Keeps {@code operations} in one transaction. */
-    void addOperations(List<Operation> operations) {
+    private void addOperations(List<Operation> operations) {
       for (Operation operation : operations) {
         transaction.addOperations(operation);
         byteCount += operation.getSerializedSize();

@@ -74,6 +74,10 @@ final class ColumnType {
     return specification.equals("text");
   }
 
+  boolean acceptsCell(String text) {
+    return parser.apply(text.strip()) != null;
+  }
+
   /** Returns the value of a cell that is not null, or throws {@link BadRowException}. */
   Value parse(String column, String text) {
     Value value = parser.apply(isText() ? text : text.strip());

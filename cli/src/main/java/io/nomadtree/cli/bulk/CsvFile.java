@@ -11,7 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -30,15 +33,28 @@ final class CsvFile {
   private final Mapping.Table table;
   private final Report report;
 
-  CsvFile(Path file, Charset encoding, Mapping.Table table, Report report) {
+  /** Takes the name of a column and the text of a cell. */
+  private final BiPredicate<String, String> isValidCell;
+
+  CsvFile(
+      Path file,
+      Charset encoding,
+      Mapping.Table table,
+      Report report,
+      BiPredicate<String, String> isValidCell) {
+    this.isValidCell = isValidCell;
     this.file = file;
     this.encoding = encoding;
     this.table = table;
     this.report = report;
   }
 
-  /** Passes each row that is not blank to {@code handler}, as its cells by column name. */
-  void read(Consumer<Map<String, String>> handler) throws IOException {
+  /**
+   * Passes each row that is not blank to {@code handler}, as its cells by column name. The cells of
+   * titles go to {@code titleHandler}, with their location.
+   */
+  void read(Consumer<Map<String, String>> handler, BiConsumer<String, String> titleHandler)
+      throws IOException {
     Header header = findHeader();
     List<String> extraColumns = findExtraColumns(header);
     if (!extraColumns.isEmpty()) {
@@ -56,15 +72,35 @@ final class CsvFile {
         if (row.stream().allMatch(String::isBlank) || row.getRecordNumber() == header.rowNumber()) {
           continue;
         }
-        if (row.getRecordNumber() < header.rowNumber()) {
-          report.reportNote(location, "skipped a row above the header");
-        } else {
+        if (row.getRecordNumber() > header.rowNumber()) {
           report.processRow(location, () -> handler.accept(getCells(header.names(), row)));
+        } else if (isDataRow(header.names(), row)) {
+          report.rejectRow(
+              location,
+              "the row is above the header, but fits the columns; move it below the header, or remove it");
+        } else {
+          report.reportNote(location, "skipped a row above the header");
+          row.stream()
+              .map(String::strip)
+              .filter(cell -> !cell.isEmpty())
+              .forEach(cell -> titleHandler.accept(cell, location));
         }
       }
     } catch (UncheckedIOException e) {
       throw InputReader.createFailure(file, lastLineNumber, e);
     }
+  }
+
+  /**
+   * A title has fewer cells than the header, fills only one of several, or breaks a column's type.
+   */
+  private boolean isDataRow(List<String> names, CSVRecord row) {
+    List<Integer> indexes =
+        IntStream.range(0, names.size()).filter(i -> !names.get(i).isEmpty()).boxed().toList();
+    return indexes.stream()
+            .allMatch(i -> i < row.size() && isValidCell.test(names.get(i), row.get(i)))
+        && indexes.stream().filter(i -> !row.get(i).isBlank()).count()
+            >= Math.min(2, indexes.size());
   }
 
   private Map<String, String> getCells(List<String> names, CSVRecord row) {

@@ -145,6 +145,7 @@ public final class ImportCommand implements Callable<Integer> {
                           ? new UpdateTarget(server, targetPath, deletesMissing)
                           : new NewTarget(server, targetPath, fingerprint, report),
                   report);
+      result.checkDifferences();
       spec.commandLine().getOut().println(formatResult(result));
       return result.errorCount() > 0 ? EXIT_CODE_SKIPPED_ROWS : ExitCode.OK;
     }
@@ -174,7 +175,7 @@ public final class ImportCommand implements Callable<Integer> {
             result.errorCount());
   }
 
-  private void checkOptions() {
+  private void checkOptions() throws IOException {
     if (isUpdate && (hasParts || mappingFile == null)) {
       throw createUsageError("--update needs --mapping, and excludes --parts");
     }

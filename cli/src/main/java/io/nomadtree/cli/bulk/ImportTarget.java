@@ -1,6 +1,7 @@
 package io.nomadtree.cli.bulk;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ReadResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,13 +9,24 @@ import org.jspecify.annotations.Nullable;
 interface ImportTarget {
   NodeId getId();
 
-  int getEpoch();
+  /** Returns this run's first read of the node, whose timestamp covers the earlier runs. */
+  ReadResponse getSnapshot();
 
   /** Returns the bytes from which the transaction IDs derive. A run that resumes has the same. */
   byte[] getSeed();
 
   /** Returns the node that was at the path {@code names} before this run, or else a bad row. */
   NodeId resolveExistingNode(List<String> names);
+
+  /**
+   * Returns the node that was at a path before this run and that an {@code ensure} would collide
+   * with, or null.
+   *
+   * @param start the path from which {@code names} continue, or empty for the target
+   */
+  default @Nullable NodeId findInsertedNode(List<String> start, List<String> names) {
+    return null;
+  }
 
   /**
    * Records that the planned input is being imported, unless an earlier run did. Throws if that run
@@ -24,12 +36,15 @@ interface ImportTarget {
    */
   long begin(Uploader uploader) throws InterruptedException;
 
+  /** Throws if the commit at {@code timestamp} can have gone to another node than was planned. */
+  default void checkCommit(Uploader uploader, long timestamp) throws InterruptedException {}
+
   /** Returns null unless the input updates existing nodes. */
   default @Nullable Updater createUpdater(PlanStore store, Batcher batcher, Report report) {
     return null;
   }
 
   default String getAdviceAfterRefusal() {
-    return "delete the target and import again";
+    return "remove the cause, and run the same command to resume";
   }
 }

@@ -23,9 +23,20 @@ record InputImporter(
     @Nullable Mapping mapping,
     boolean skipsBadRows,
     int maxBufferedNodeCount) {
-  /** A complete import, which is visible at {@code timestamp}. */
+  /**
+   * An import whose transactions have all committed by {@code timestamp}.
+   *
+   * @param hasWritten false if earlier runs have committed them all
+   * @param differences between the tree and the rows that this run did not write
+   */
   record Result(
-      long timestamp, long rowCount, long nodeCount, long errorCount, Updater.Counts updates) {
+      long timestamp,
+      long rowCount,
+      long nodeCount,
+      long errorCount,
+      Updater.Counts updates,
+      boolean hasWritten,
+      TreeVerifier.Differences differences) {
     /** Adds the result of another part. Parts update nothing. */
     Result add(Result other) {
       return new Result(
@@ -33,7 +44,28 @@ record InputImporter(
           rowCount + other.rowCount,
           nodeCount + other.nodeCount,
           errorCount + other.errorCount,
-          updates);
+          updates,
+          hasWritten || other.hasWritten,
+          differences.add(other.differences));
+    }
+
+    /** Throws unless each row is in the tree. An import that was still incomplete allows edits. */
+    void checkDifferences() throws IOException {
+      String advice = "; pass --update to write the input's values, or import into a new node";
+      if (differences.endedNode() != null) {
+        throw new IOException(
+            "all transactions of this input are decided, but the tree lacks "
+                + differences.endedNode()
+                + ": it was deleted or merged, or its transaction was dismissed"
+                + advice);
+      }
+      if (differences.editedNode() != null && !hasWritten) {
+        throw new IOException(
+            "this run wrote nothing: the input was imported before, and "
+                + differences.editedNode()
+                + " was edited since"
+                + advice);
+      }
     }
   }
 
@@ -58,16 +90,34 @@ record InputImporter(
             "this run imported nothing (errors: %d); correct the input, or pass --skip-bad-rows"
                 .formatted(report.getErrorCount()));
       }
-      Uploader uploader = new Uploader(uploadSettings, target.getEpoch(), report);
-      long timestamp =
-          uploader.uploadPlan(
-              store, batcher, target.begin(uploader), target.getAdviceAfterRefusal());
+      Uploader uploader = new Uploader(uploadSettings, target.getSnapshot().getEpoch(), report);
+      TreeVerifier verifier = new TreeVerifier(server, store);
+      Updater updater = planner.getUpdater();
+      if (updater != null) {
+        updater.expectListedNodes(verifier);
+        checkListedNodes(verifier);
+      }
+      long timestamp = uploader.uploadPlan(store, batcher, target, verifier);
+      if (updater != null) {
+        checkListedNodes(verifier);
+      }
       return new Result(
           timestamp,
           report.getRowCount(),
           planner.getNodeCount(),
           report.getErrorCount(),
-          planner.getUpdateCounts());
+          planner.getUpdateCounts(),
+          uploader.hasWritten(),
+          updater == null ? verifier.findDifferences() : TreeVerifier.Differences.NONE);
+    }
+  }
+
+  private static void checkListedNodes(TreeVerifier verifier) throws IOException, SQLException {
+    String endedNode = verifier.findDifferences().endedNode();
+    if (endedNode != null) {
+      throw new IOException(
+          "the update is incomplete: %s was merged or deleted after its snapshot; run the same command again"
+              .formatted(endedNode));
     }
   }
 

@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.Charsets;
 import org.apache.commons.io.IOUtils;
@@ -24,7 +24,6 @@ import org.apache.commons.io.input.BoundedInputStream;
  */
 final class InputReader extends Reader {
   private static final int MAX_ROW_LENGTH = 64 << 20;
-  private static final int GZIP_BUFFER_BYTES = 1 << 16;
 
   private final Reader delegate;
   private final BoundedInputStream content;
@@ -38,8 +37,7 @@ final class InputReader extends Reader {
     try {
       content =
           BoundedInputStream.builder()
-              .setInputStream(
-                  isCompressed(file) ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes)
+              .setInputStream(isCompressed(file) ? decompressGzip(bytes) : bytes)
               .get();
       BOMInputStream text =
           BOMInputStream.builder()
@@ -74,6 +72,17 @@ final class InputReader extends Reader {
     throw new IOException(
         "%s: the text is valid UTF-8, but the mapping's \"encoding\" is %s; remove that setting, or save the file with a byte order mark"
             .formatted(file, declaredEncoding));
+  }
+
+  /**
+   * The JDK's {@code GZIPInputStream} takes a damaged header of a later member for the end of the
+   * file.
+   */
+  private static InputStream decompressGzip(InputStream bytes) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(bytes)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   static boolean isCompressed(Path file) {

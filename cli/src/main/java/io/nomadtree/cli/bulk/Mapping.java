@@ -132,6 +132,19 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
               .orElse(stripped);
     }
 
+    /** Returns the columns from which any entry of {@code nodes} takes {@code field}. */
+    List<String> getColumnsOfField(String field) {
+      return Stream.of(
+              Stream.ofNullable(getLastNodeFields().get(field)),
+              nodes.stream().flatMap(rule -> Stream.ofNullable(rule.fields().get(field))),
+              nodes.stream()
+                  .flatMap(rule -> Stream.ofNullable(rule.references().get(field)))
+                  .flatMap(key -> key.getTemplates().stream())
+                  .flatMap(template -> template.getColumns().stream()))
+          .flatMap(Function.identity())
+          .toList();
+    }
+
     /** Returns the columns of the last node by field: its own, and those that nothing else uses. */
     Map<String, String> getLastNodeFields() {
       NodeRule last = nodes.getLast();
@@ -241,6 +254,10 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
 
     boolean isNull(Map<String, Value> row) {
       return getTemplates().stream().anyMatch(template -> template.isNull(row));
+    }
+
+    List<String> expandPath(Map<String, Value> row) {
+      return path.stream().map(name -> name.expand(row)).toList();
     }
 
     /** Returns null if this selects an existing node. */

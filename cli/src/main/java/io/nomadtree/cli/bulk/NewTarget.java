@@ -28,14 +28,13 @@ final class NewTarget implements ImportTarget {
   /** The commit timestamp of the node, or 0 if it did not exist. */
   private final long creationTimestamp;
 
-  private final int epoch;
+  private final ReadResponse existing;
 
   /** Throws if {@code path} has no parent, or exists and was not imported from the same input. */
   NewTarget(ServerClient server, String path, long fingerprint, Report report) {
     this.server = server;
     names = TreePaths.parse(path);
-    ReadResponse existing = readNode(server, names);
-    epoch = existing.getEpoch();
+    existing = readNode(server, names);
     if (existing.getNodesCount() == 0) {
       readParent(server, names);
       id = deriveId(new SecureRandom().nextLong() | 1, fingerprint);
@@ -45,11 +44,7 @@ final class NewTarget implements ImportTarget {
     id = NodeId.of(existing.getNodes(0).getId());
     creationTimestamp = existing.getNodes(0).getValidFrom();
     if (!id.equals(deriveId(id.placementKey(), fingerprint))) {
-      throw new IllegalArgumentException(
-          "--into "
-              + path
-              + " exists, and was not imported from these files and this mapping; restore the"
-              + " original input to resume, pass --update, or choose a new path");
+      throw createExistsFailure(path);
     }
     report.reportNote(path, "resuming an earlier import of the same input");
   }
@@ -60,8 +55,8 @@ final class NewTarget implements ImportTarget {
   }
 
   @Override
-  public int getEpoch() {
-    return epoch;
+  public ReadResponse getSnapshot() {
+    return existing;
   }
 
   @Override
@@ -93,6 +88,14 @@ final class NewTarget implements ImportTarget {
             .addOperations(Operation.newBuilder().setInsert(insert))
             .build();
     return commitCreation(uploader, names, transaction, parent.getTimestamp());
+  }
+
+  static IllegalArgumentException createExistsFailure(String path) {
+    return new IllegalArgumentException(
+        "--into "
+            + path
+            + " exists, and was not imported from these files and this mapping by this release;"
+            + " restore the original input to resume, pass --update, or choose a new path");
   }
 
   /** Commits the {@code transaction} that creates the node at {@code names}. */

@@ -5,6 +5,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
@@ -46,6 +47,12 @@ record NodeContent(List<Field> fields, List<KeyReference> references, List<Strin
                 .setNode(node.toBytes())
                 .setField(field.getName())
                 .setValue(field.getValue()))
+        .build();
+  }
+
+  static Operation createExpect(NodeId node, String field, Value value) {
+    return Operation.newBuilder()
+        .setExpect(Expect.newBuilder().setNode(node.toBytes()).setField(field).setEquals(value))
         .build();
   }
 

@@ -3,8 +3,10 @@ package io.nomadtree.cli.bulk;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,8 +35,9 @@ final class PartScheduler {
   }
 
   /** Returns the name that identifies the part in {@code directory} on every machine. */
-  static String getPartName(Path directory) {
-    return String.valueOf(directory.toAbsolutePath().normalize().getFileName());
+  static String getPartName(Path directory) throws IOException {
+    Path path = Files.exists(directory) ? directory.toRealPath() : directory;
+    return Normalizer.normalize(String.valueOf(path.getFileName()), Normalizer.Form.NFC);
   }
 
   /** Returns the sum of the parts' results, or throws unless all of them are imported. */
@@ -42,7 +45,15 @@ final class PartScheduler {
       throws IOException, InterruptedException, ExecutionException {
     List<Callable<Optional<InputImporter.Result>>> jobs = new ArrayList<>();
     directories.forEach(directory -> jobs.add(() -> importPart(directory, directories.size())));
-    InputImporter.Result total = new InputImporter.Result(0, 0, 0, 0, Updater.Counts.NONE);
+    InputImporter.Result total =
+        new InputImporter.Result(
+            0,
+            0,
+            0,
+            0,
+            Updater.Counts.NONE,
+            /* hasWritten= */ false,
+            TreeVerifier.Differences.NONE);
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       for (Future<Optional<InputImporter.Result>> job : executor.invokeAll(jobs)) {
         total = job.get().map(total::add).orElse(total);
@@ -63,11 +74,10 @@ final class PartScheduler {
     }
     Report report = new Report(errorOutput, directory + ": ");
     try {
+      String name = getPartName(directory);
       InputImporter.Result result =
           importer.importInput(
-              directory,
-              fingerprint -> target.createPart(getPartName(directory), fingerprint),
-              report);
+              directory, fingerprint -> target.createPart(name, fingerprint), report);
       report.reportNote(
           directory.toString(),
           "imported %d rows; %d of %d parts are complete"

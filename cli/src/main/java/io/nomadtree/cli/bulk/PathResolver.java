@@ -11,6 +11,7 @@ import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,11 +59,36 @@ final class PathResolver {
                 : unlistedNodesByPath.get(names.subList(0, i + 1)).orElse(null);
       }
     } catch (NomadtreeException e) {
-      // A NomadtreeException would count as a bad row.
-      throw new IllegalStateException(
-          "cannot read " + TreePaths.format(names) + ": " + e.getMessage(), e);
+      throw createFailure(names, e);
     }
     return node;
+  }
+
+  /**
+   * Returns the node at {@code names} below the existing path {@code start}, or null. It lists no
+   * children.
+   */
+  @Nullable NodeId findDescendant(List<String> start, List<String> names) {
+    List<String> path = new ArrayList<>(start);
+    NodeId node = null;
+    for (String name : names) {
+      path.add(name);
+      try {
+        node = unlistedNodesByPath.get(List.copyOf(path)).orElse(null);
+      } catch (NomadtreeException e) {
+        throw createFailure(path, e);
+      }
+      if (node == null) {
+        break;
+      }
+    }
+    return node;
+  }
+
+  /** A {@code NomadtreeException} would count as a bad row. */
+  private static IllegalStateException createFailure(List<String> names, NomadtreeException cause) {
+    return new IllegalStateException(
+        "cannot read " + TreePaths.format(names) + ": " + cause.getMessage(), cause);
   }
 
   /** Caches the listings of {@code depth} levels with one request, if they are small. */

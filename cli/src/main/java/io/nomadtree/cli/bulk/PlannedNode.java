@@ -16,6 +16,10 @@ record PlannedNode(NodeId id, long batchIndex, int wave, int depth, long content
     return new PlannedNode(id, -1, -1, depth, 0);
   }
 
+  static PlannedNode ofExistingChild(PlannedNode parent, NodeId id) {
+    return ofExisting(id, id.placementKey() == parent.id.placementKey() ? parent.depth + 1 : 1);
+  }
+
   boolean isExisting() {
     return wave < 0;
   }

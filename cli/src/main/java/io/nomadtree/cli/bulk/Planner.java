@@ -1,6 +1,7 @@
 package io.nomadtree.cli.bulk;
 
 import io.nomadtree.core.Limits;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
@@ -20,7 +21,7 @@ final class Planner {
   /**
    * Increase it when the same input would give other transactions. It is part of the fingerprint.
    */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private final ImportTarget importTarget;
   private final PlannedNode root;
@@ -47,6 +48,10 @@ final class Planner {
     return root;
   }
 
+  @Nullable Updater getUpdater() {
+    return updater;
+  }
+
   Updater.Counts getUpdateCounts() {
     return updater == null ? Updater.Counts.NONE : updater.getCounts();
   }
@@ -70,7 +75,11 @@ final class Planner {
 
   /** Returns the node that was at the path {@code names} before the import. */
   PlannedNode getExistingNode(List<String> names) {
-    return PlannedNode.ofExisting(importTarget.resolveExistingNode(names), names.size());
+    NodeId node = importTarget.resolveExistingNode(names);
+    if (updater != null) {
+      updater.keepNode(node);
+    }
+    return PlannedNode.ofExisting(node, names.size());
   }
 
   void defineKey(NodeKey key, PlannedNode node) {
@@ -89,12 +98,31 @@ final class Planner {
     }
   }
 
-  PlannedNode getOrEnsureChild(PlannedNode parent, String name) {
-    PlannedNode child = store.findNode(getChildKey(parent, name));
-    if (child == null) {
-      child = matchChild(parent, name, /* isRow= */ false);
+  /**
+   * Returns the node at {@code names} below {@code start}, and ensures those that are missing.
+   *
+   * @param startPath the path of {@code start}: empty for the target, and null for the node of a
+   *     row
+   */
+  PlannedNode getOrEnsurePath(
+      PlannedNode start, @Nullable List<String> startPath, List<String> names) {
+    PlannedNode parent = start;
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      PlannedNode child = store.findNode(getChildKey(parent, name));
+      if (child == null) {
+        child = matchChild(parent, name, /* isRow= */ false);
+      }
+      if (child == null && startPath != null) {
+        NodeId inserted = importTarget.findInsertedNode(startPath, names.subList(0, index + 1));
+        if (inserted != null) {
+          child = PlannedNode.ofExistingChild(parent, inserted);
+          store.addNode(getChildKey(parent, name), child);
+        }
+      }
+      parent = child != null ? child : ensureNode(parent, name, NodeContent.EMPTY);
     }
-    return child != null ? child : ensureNode(parent, name, NodeContent.EMPTY);
+    return parent;
   }
 
   PlannedNode ensureNode(PlannedNode parent, String name, NodeContent content) {
@@ -191,9 +219,7 @@ final class Planner {
       updater.updateField(dependencies, field);
       return;
     }
-    batcher
-        .selectBatch(dependencies)
-        .addOperation(NodeContent.createSet(dependencies.getFirst().id(), field));
+    batcher.selectBatch(dependencies).addSet(dependencies.getFirst().id(), field, Values.ABSENT);
   }
 
   /** Returns the existing child that an update keeps, or null. */

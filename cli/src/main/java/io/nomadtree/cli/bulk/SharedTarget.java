@@ -9,22 +9,28 @@ import io.nomadtree.core.TreePaths;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node that all parts of a data set are added to, by any number of processes, and a snapshot of
  * the nodes that existed when this process started. Thread-safe.
  */
 final class SharedTarget {
+  private static final String DELETED_MESSAGE = "--into was deleted during the import";
+
+  /** A claim with this hash makes the claim of every plan fail. */
+  private static final long NO_PLAN_HASH = 0;
 
   private final ServerClient server;
+  private final List<String> targetNames;
   private final ReadResponse snapshot;
   private final PathResolver paths;
 
@@ -32,11 +38,11 @@ final class SharedTarget {
   SharedTarget(ServerClient server, String path, Uploader.Settings settings, Report report)
       throws InterruptedException {
     this.server = server;
-    List<String> names = TreePaths.parse(path);
-    ReadResponse existing = NewTarget.readNode(server, names);
+    targetNames = TreePaths.parse(path);
+    ReadResponse existing = NewTarget.readNode(server, targetNames);
     if (existing.getNodesCount() == 0) {
-      ensureNode(names, new Uploader(settings, existing.getEpoch(), report));
-      existing = NewTarget.readNode(server, names);
+      ensureNode(targetNames, new Uploader(settings, existing.getEpoch(), report));
+      existing = NewTarget.readNode(server, targetNames);
     }
     if (existing.getNodesCount() == 0) {
       throw new IllegalStateException("--into " + path + " was deleted during the import");
@@ -85,18 +91,37 @@ final class SharedTarget {
     }
 
     @Override
-    public int getEpoch() {
-      return snapshot.getEpoch();
+    public ReadResponse getSnapshot() {
+      return snapshot;
+    }
+
+    @Override
+    public byte[] getSeed() {
+      return deriveSeed(getValidFrom());
+    }
+
+    private long getValidFrom() {
+      return snapshot.getNodes(0).getValidFrom();
     }
 
     /** An ensured node has the same ID after a deletion, but another {@code valid_from}. */
-    @Override
-    public byte[] getSeed() {
+    private byte[] deriveSeed(long validFrom) {
       return new Hasher()
           .addBytes(getId().toByteArray())
-          .addLong(snapshot.getNodes(0).getValidFrom())
+          .addLong(validFrom)
           .addText(name)
           .computeBytes();
+    }
+
+    /** A missing node and an ensured one give the same plan, so a part can resume. */
+    @Override
+    public @Nullable NodeId findInsertedNode(List<String> start, List<String> names) {
+      NodeId node = paths.findDescendant(start.isEmpty() ? targetNames : start, names);
+      if (node == null || node.isEnsured()) {
+        return null;
+      }
+      planHasher.addBytes(node.toByteArray());
+      return node;
     }
 
     @Override
@@ -108,30 +133,60 @@ final class SharedTarget {
 
     @Override
     public long begin(Uploader uploader) throws InterruptedException {
-      long bits = new Hasher().addBytes(getSeed()).computeLong();
-      long homeKey = Placement.NEAR.createKey(getId().placementKey(), bits);
-      Expect.Builder expect =
-          Expect.newBuilder()
-              .setNode(getId().toBytes())
-              .setField("import-" + Long.toHexString(planHasher.computeLong()))
-              .setEquals(Values.ABSENT);
-      Transaction claim =
-          Transaction.newBuilder()
-              .setId(TransactionIds.create(homeKey | 1, bits | 1))
-              .addOperations(Operation.newBuilder().setExpect(expect))
-              .build();
-      // The target's shard has served the snapshot, so a new verdict's timestamp is above it.
-      Verdict verdict = uploader.upload(claim, 0);
+      Verdict verdict = claimName(uploader, getValidFrom(), planHasher.computeLong());
       if (verdict.getError().getCode() == ErrorCode.ID_REUSED) {
         throw new IllegalArgumentException(
-            "a part with this name was imported from other files, with another mapping, or while"
-                + " its \"path\" keys selected other nodes; restore the original input to resume,"
-                + " or rename the directory if it holds other rows");
+            "a part with this name was imported from other files, with another mapping or release,"
+                + " while its \"path\" keys selected other nodes, or while --into was deleted;"
+                + " restore the original input to resume, or rename the directory if it holds other rows");
       }
       if (verdict.getStatus() != VerdictStatus.COMMITTED) {
         throw new IllegalStateException(Uploader.describeFailure(verdict));
       }
+      if (readValidFrom() != getValidFrom()) {
+        throw new IllegalStateException(DELETED_MESSAGE + "; run the same command again");
+      }
       return verdict.getTimestamp();
+    }
+
+    /** No guard tells the validity intervals of an ensured node apart, so this follows a commit. */
+    @Override
+    public void checkCommit(Uploader uploader, long timestamp) throws InterruptedException {
+      long validFrom = readValidFrom();
+      if (validFrom == getValidFrom()) {
+        return;
+      }
+      if (validFrom > timestamp) {
+        throw new IllegalStateException(DELETED_MESSAGE + "; run the same command again");
+      }
+      // Another run would derive other IDs, and insert the rows of this commit a second time.
+      claimName(uploader, validFrom, NO_PLAN_HASH);
+      throw new IllegalStateException(
+          DELETED_MESSAGE
+              + ", and the new node has some rows of this part; stop all importers, delete --into, and import again");
+    }
+
+    /**
+     * Returns the target's current {@code valid_from}, or the highest timestamp if it has ended.
+     */
+    private long readValidFrom() {
+      ReadResponse current =
+          server.readPage(ReadRequest.newBuilder().setNode(getId().toBytes()).setDepth(0).build());
+      return current.getNodesCount() == 0 ? Long.MAX_VALUE : current.getNodes(0).getValidFrom();
+    }
+
+    private Verdict claimName(Uploader uploader, long validFrom, long planHash)
+        throws InterruptedException {
+      long bits = new Hasher().addBytes(deriveSeed(validFrom)).computeLong();
+      long homeKey = Placement.NEAR.createKey(getId().placementKey(), bits);
+      Transaction claim =
+          Transaction.newBuilder()
+              .setId(TransactionIds.create(homeKey | 1, bits | 1))
+              .addOperations(
+                  NodeContent.createExpect(
+                      getId(), "import-" + Long.toHexString(planHash), Values.ABSENT))
+              .build();
+      return uploader.uploadOrRetry(claim, 0, snapshot.getTimestamp());
     }
   }
 }

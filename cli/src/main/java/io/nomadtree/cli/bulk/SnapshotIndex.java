@@ -38,6 +38,7 @@ final class SnapshotIndex {
     this.store = store;
     store.update("CREATE TEMP TABLE parents (id PRIMARY KEY, has_rows) WITHOUT ROWID");
     store.update("CREATE TEMP TABLE children (id UNIQUE, parent, name, is_nfc, is_matched, node)");
+    store.update("CREATE TEMP TABLE selected (id PRIMARY KEY) WITHOUT ROWID");
     store.update("CREATE INDEX children_by_name ON children (parent, name, is_nfc)");
   }
 
@@ -86,14 +87,30 @@ final class SnapshotIndex {
     String sql =
         """
         SELECT node FROM children JOIN parents ON parents.id = parent
-        WHERE has_rows AND NOT is_matched ORDER BY children.rowid
+        WHERE has_rows AND NOT is_matched AND children.id NOT IN selected ORDER BY children.rowid
         """;
+    forEachNode(
+        sql,
+        node -> {
+          if (!NodeId.of(node.getId()).isEnsured()) {
+            action.accept(node);
+          }
+        });
+  }
+
+  void forEachMatched(Consumer<Node> action) {
+    forEachNode("SELECT node FROM children WHERE is_matched ORDER BY rowid", action);
+  }
+
+  /** Marks a node that a path selects as part of the input. */
+  void markSelected(NodeId node) {
+    store.update("INSERT OR IGNORE INTO selected VALUES (?)", (Object) node.toByteArray());
+  }
+
+  private void forEachNode(String sql, Consumer<Node> action) {
     try (ResultSet rows = store.prepare(sql).executeQuery()) {
       while (rows.next()) {
-        Node node = Node.parseFrom(rows.getBytes(1));
-        if (!NodeId.of(node.getId()).isEnsured()) {
-          action.accept(node);
-        }
+        action.accept(Node.parseFrom(rows.getBytes(1)));
       }
     } catch (SQLException | IOException e) {
       throw PlanStore.createFailure(e);

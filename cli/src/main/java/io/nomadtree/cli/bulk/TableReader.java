@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the rows of one table of a mapping to the plan. */
@@ -25,6 +27,9 @@ final class TableReader {
   private final Planner planner;
   private final Report report;
 
+  /** The columns that no line of a JSON Lines file has had so far. */
+  private final Set<String> absentColumns;
+
   TableReader(Mapping mapping, int tableIndex, Planner planner, Report report) {
     this.mapping = mapping;
     this.tableIndex = tableIndex;
@@ -32,6 +37,7 @@ final class TableReader {
     totalRows = table.isJsonLines() || table.keepTotalRows() ? null : new TotalRowDetector(table);
     this.planner = planner;
     this.report = report;
+    absentColumns = new HashSet<>(table.isJsonLines() ? table.columns().keySet() : Set.of());
     lastNodeFields = table.getLastNodeFields();
   }
 
@@ -45,10 +51,35 @@ final class TableReader {
           mapping.encoding(),
           (location, line) -> report.processRow(location, () -> addRow(parseJsonCells(line))));
     } else {
-      new CsvFile(file, mapping.encoding(), table, report).read(this::addRow);
+      new CsvFile(file, mapping.encoding(), table, report, this::isValidCell)
+          .read(this::addRow, this::addTitleCell);
     }
     if (report.getRowCount() == previousRowCount) {
       report.reportNote(file.toString(), "the file has no rows");
+    }
+    Updater updater = planner.getUpdater();
+    if (updater != null) {
+      checkRemovals(file, updater.takeRemovedFields());
+    }
+  }
+
+  private void addTitleCell(String cell, String location) {
+    Updater updater = planner.getUpdater();
+    if (updater != null) {
+      updater.addTitleCell(cell, location);
+    }
+  }
+
+  /** A property that no line has can be null everywhere, or left out of the file by mistake. */
+  private void checkRemovals(Path file, Set<String> removedFields) throws IOException {
+    for (String field : removedFields) {
+      for (String column : table.getColumnsOfField(field)) {
+        if (absentColumns.contains(column)) {
+          throw new IOException(
+              "%s: no line has the property %s, so --update would remove the field %s; write it as null in one line to confirm that, or remove it from the mapping"
+                  .formatted(file, BadRowException.quote(column), BadRowException.quote(field)));
+        }
+      }
     }
   }
 
@@ -64,6 +95,7 @@ final class TableReader {
                 + BadRowException.quote(column)
                 + " is repeated or not in \"columns\"; to skip it, list it with the type \"ignore\"");
       }
+      absentColumns.remove(column);
       if (type.isIgnored() || value.isNull()) {
         continue;
       }
@@ -123,6 +155,11 @@ final class TableReader {
     }
   }
 
+  private boolean isValidCell(String column, String text) {
+    ColumnType type = table.columns().get(column);
+    return type == null || isNull(type, text) || type.acceptsCell(text);
+  }
+
   private boolean isNull(ColumnType type, String text) {
     boolean isEmpty = type.isText() ? text.isEmpty() && !table.isJsonLines() : text.isBlank();
     return isEmpty || mapping.nullValues().contains(text.strip());
@@ -173,13 +210,14 @@ final class TableReader {
         rule.expandKey(row),
         parentKey,
         parent == null || parentKey != null ? null : getExistingNode(parent, row),
+        parent == null ? List.of() : parent.expandPath(row),
         path,
         name,
         new NodeContent(fields, references, nullFields));
   }
 
   private PlannedNode getExistingNode(Mapping.ForeignKey foreignKey, Map<String, Value> row) {
-    List<String> names = foreignKey.path().stream().map(name -> name.expand(row)).toList();
+    List<String> names = foreignKey.expandPath(row);
     names.forEach(TransactionFormat::checkNodeName);
     return planner.getExistingNode(names);
   }
@@ -201,9 +239,9 @@ final class TableReader {
         node.parent() == null
             ? Objects.requireNonNullElse(node.existingParent(), planner.getRoot())
             : planner.getParent(node.parent());
-    for (String name : node.path()) {
-      parent = planner.getOrEnsureChild(parent, name);
-    }
+    parent =
+        planner.getOrEnsurePath(
+            parent, node.parent() == null ? node.parentPath() : null, node.path());
     PlannedNode added =
         planner.insertNode(parent, node.name(), node.rule().placement(), node.content());
     if (node.key() != null) {
@@ -216,6 +254,7 @@ final class TableReader {
       @Nullable NodeKey key,
       @Nullable NodeKey parent,
       @Nullable PlannedNode existingParent,
+      List<String> parentPath,
       List<String> path,
       String name,
       NodeContent content) {

@@ -36,8 +36,8 @@ final class UpdateTarget implements ImportTarget {
   }
 
   @Override
-  public int getEpoch() {
-    return snapshot.getEpoch();
+  public ReadResponse getSnapshot() {
+    return snapshot;
   }
 
   @Override

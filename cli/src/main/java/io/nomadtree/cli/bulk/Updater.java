@@ -3,12 +3,16 @@ package io.nomadtree.cli.bulk;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Delete;
-import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
+import java.text.Normalizer;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the operations that bring existing nodes in line with the input. Not thread-safe. */
@@ -25,6 +29,8 @@ final class Updater {
   private final Batcher batcher;
   private final Report report;
   private final boolean deletesMissing;
+  private final Set<String> removedFields = new HashSet<>();
+  private final Map<String, String> locationsByTitleCell = new LinkedHashMap<>();
   private long changedFieldCount;
   private long deletedCount;
   private long keptCount;
@@ -43,10 +49,7 @@ final class Updater {
   /** See {@link SnapshotIndex#matchChild}. */
   @Nullable PlannedNode matchChild(PlannedNode parent, String name, boolean isRow) {
     NodeId child = parent.isExisting() ? snapshot.matchChild(parent.id(), name, isRow) : null;
-    return child == null
-        ? null
-        : PlannedNode.ofExisting(
-            child, child.placementKey() == parent.id().placementKey() ? parent.depth() + 1 : 1);
+    return child == null ? null : PlannedNode.ofExistingChild(parent, child);
   }
 
   /** Writes {@code field} to the first of {@code dependencies}, a matched node, if it differs. */
@@ -57,17 +60,39 @@ final class Updater {
       return;
     }
     changedFieldCount++;
-    Batcher.Batch batch = batcher.selectBatch(dependencies);
-    Operation set = NodeContent.createSet(node, field);
-    if (batch.isInFirstWave()) {
-      batch.addOperation(set);
-      return;
+    if (field.getValue().equals(Values.ABSENT)) {
+      removedFields.add(field.getName());
     }
-    // The base of a later wave is above the snapshot, so the set alone could overwrite an unseen
-    // edit.
-    Expect.Builder expect =
-        Expect.newBuilder().setNode(node.toBytes()).setField(field.getName()).setEquals(current);
-    batch.addOperations(List.of(Operation.newBuilder().setExpect(expect).build(), set));
+    batcher.selectBatch(dependencies).addSet(node, field, current);
+  }
+
+  /** Returns the names of the fields that the update removes, since the previous call. */
+  Set<String> takeRemovedFields() {
+    Set<String> fields = Set.copyOf(removedFields);
+    removedFields.clear();
+    return fields;
+  }
+
+  /** Records that the input has {@code node} as a parent or as the target of a reference. */
+  void keepNode(NodeId node) {
+    snapshot.markSelected(node);
+  }
+
+  /** Records a cell of a row that was skipped as a title. */
+  void addTitleCell(String cell, String location) {
+    locationsByTitleCell.put(Normalizer.normalize(cell, Normalizer.Form.NFC), location);
+  }
+
+  /**
+   * A merge writes nothing to its survivor, so no guard of a delete notices that a listed node was
+   * merged into the deleted one. The listed nodes must be read again.
+   */
+  void expectListedNodes(TreeVerifier verifier) {
+    if (deletedCount > 0) {
+      snapshot.forEachMatched(
+          node ->
+              verifier.expectNode(node.toBuilder().clearFields().build(), "which the input lists"));
+    }
   }
 
   /** Deletes or counts the nodes that the input lacks. Call it after the last row. */
@@ -75,6 +100,7 @@ final class Updater {
     snapshot.forEachUnmatched(
         node -> {
           if (deletesMissing && isDeletable(node)) {
+            checkNotInTitle(node.getName());
             deletedCount++;
             report.setLocation("the deletion of " + BadRowException.quote(node.getName()));
             batcher
@@ -85,6 +111,18 @@ final class Updater {
                         .build());
           } else {
             keptCount++;
+          }
+        });
+  }
+
+  private void checkNotInTitle(String name) {
+    locationsByTitleCell.forEach(
+        (cell, location) -> {
+          if (name.contains(cell)) {
+            report.reportError(
+                location,
+                "this row above the header can be that of %s, which --delete-missing would delete; move it below the header, or remove it"
+                    .formatted(BadRowException.quote(name)));
           }
         });
   }

@@ -4,14 +4,18 @@ import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.core.Limits;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -31,14 +35,18 @@ import java.util.stream.Stream;
 /**
  * Commits a plan wave by wave. The base of a wave is the highest commit timestamp before it.
  * Verdicts never change, so a resumed run sends identical transactions and receives the stored
- * verdicts.
+ * verdicts. It retries those that failed in an earlier run.
  */
 final class Uploader {
+  /** Under clock skew a new failure can pass for an earlier one, so the retries need a bound. */
+  private static final int MAX_RETRY_COUNT = 100;
+
   private final Settings settings;
   private final int epoch;
   private final Report report;
   private final AtomicLong committedCount = new AtomicLong();
   private volatile boolean hasFailed;
+  private volatile boolean hasWritten;
 
   /**
    * How to reach the cluster.
@@ -55,16 +63,17 @@ final class Uploader {
   }
 
   /**
-   * Returns a timestamp at which the whole import is visible. A failure ends with {@code advice}.
+   * Returns a timestamp at which the whole import is visible. {@code verifier} receives what
+   * earlier runs have committed.
    */
-  long uploadPlan(PlanStore store, Batcher batcher, long firstBase, String advice)
+  long uploadPlan(PlanStore store, Batcher batcher, ImportTarget target, TreeVerifier verifier)
       throws InterruptedException, ExecutionException {
-    long highestTimestamp = firstBase;
+    long highestTimestamp = target.begin(this);
     List<AtomicInteger> urlIndexes =
         Stream.generate(this::createUrlIndex).limit(settings.parallelism()).toList();
     try (ExecutorService executor = Executors.newFixedThreadPool(settings.parallelism())) {
       for (int i = 0; i < batcher.getWaveCount(); i++) {
-        Wave wave = new Wave(i, highestTimestamp, batcher.getBatchCount(), advice);
+        Wave wave = new Wave(i, highestTimestamp, batcher.getBatchCount(), target, verifier);
         List<Callable<Long>> workers = new ArrayList<>();
         urlIndexes.forEach(urlIndex -> workers.add(() -> uploadBatches(store, wave, urlIndex)));
         for (Future<Long> worker : executor.invokeAll(workers)) {
@@ -75,6 +84,11 @@ final class Uploader {
     return highestTimestamp;
   }
 
+  /** Returns whether a batch has committed in this run, and not in an earlier one. */
+  boolean hasWritten() {
+    return hasWritten;
+  }
+
   /** Returns the highest commit timestamp, or 0 if other workers took every batch. */
   private long uploadBatches(PlanStore store, Wave wave, AtomicInteger urlIndex)
       throws IOException, InterruptedException {
@@ -83,13 +97,7 @@ final class Uploader {
       for (PlanStore.StoredBatch batch = store.takeBatch(wave.index());
           batch != null && !hasFailed;
           batch = store.takeBatch(wave.index())) {
-        Verdict verdict = upload(batch.transaction(), wave.base(), urlIndex);
-        if (verdict.getStatus() != VerdictStatus.COMMITTED) {
-          throw new IllegalStateException(
-              "the import is incomplete, in the rows from %s on: %s; %s"
-                  .formatted(batch.location(), describeFailure(verdict), wave.advice()));
-        }
-        timestamp = Math.max(timestamp, verdict.getTimestamp());
+        timestamp = Math.max(timestamp, commitBatch(batch, wave, urlIndex));
         long count = committedCount.incrementAndGet();
         report.reportProgress(
             () -> "committed " + count + " of " + wave.planBatchCount() + " transactions");
@@ -99,6 +107,77 @@ final class Uploader {
       hasFailed = true;
       throw e;
     }
+  }
+
+  /** Returns a timestamp at which {@code batch} has committed. It is the same in every run. */
+  private long commitBatch(PlanStore.StoredBatch batch, Wave wave, AtomicInteger urlIndex)
+      throws InterruptedException {
+    long startTimestamp = wave.target().getSnapshot().getTimestamp();
+    Verdict verdict = uploadOrRetry(batch.transaction(), wave.base(), startTimestamp, urlIndex);
+    // Only the tree shows whether the inbox has retried the transaction or dismissed it.
+    boolean isResolved = verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
+    if (verdict.getStatus() != VerdictStatus.COMMITTED && !isResolved) {
+      throw new IllegalStateException(
+          "the import is incomplete, in the rows from %s on: %s; %s"
+              .formatted(
+                  batch.location(),
+                  describeFailure(verdict),
+                  wave.target().getAdviceAfterRefusal()));
+    }
+    if (isResolved || verdict.getTimestamp() <= startTimestamp) {
+      wave.verifier().expectEffects(batch, verdict);
+    } else {
+      hasWritten = true;
+    }
+    wave.target().checkCommit(this, verdict.getTimestamp());
+    return verdict.getTimestamp();
+  }
+
+  /**
+   * Like {@link #upload}, but follows each failure at or below {@code startTimestamp}, which is
+   * that of an earlier run, with a retry.
+   */
+  Verdict uploadOrRetry(Transaction planned, long base, long startTimestamp)
+      throws InterruptedException {
+    return uploadOrRetry(planned, base, startTimestamp, createUrlIndex());
+  }
+
+  private Verdict uploadOrRetry(
+      Transaction planned, long base, long startTimestamp, AtomicInteger urlIndex)
+      throws InterruptedException {
+    Verdict verdict = upload(planned, base, urlIndex);
+    for (int index = 0; index < MAX_RETRY_COUNT && isRetryable(verdict, startTimestamp); index++) {
+      verdict = upload(createRetry(planned, index), base, urlIndex);
+    }
+    return verdict;
+  }
+
+  private static boolean isRetryable(Verdict verdict, long startTimestamp) {
+    return verdict.getStatus() != VerdictStatus.COMMITTED
+        && verdict.getTimestamp() <= startTimestamp
+        && verdict.getGuardFailure() != GuardFailure.ALREADY_RESOLVED
+        && verdict.getError().getCode() != ErrorCode.ID_REUSED;
+  }
+
+  /** A retry keeps the IDs of the inserted nodes, so the rest of the plan stays valid. */
+  private static Transaction createRetry(Transaction planned, int retryIndex) {
+    TransactionId id = planned.getId();
+    long nonce = new Hasher().addLong(id.getNonce()).addLong(retryIndex).computeLong();
+    Transaction.Builder retry =
+        planned.toBuilder()
+            .setId(TransactionIds.create(id.getHomeKey(), nonce | 1))
+            .setFirstAttempt(id);
+    for (int index = 0; index < retry.getOperationsCount(); index++) {
+      Operation.Builder operation = retry.getOperationsBuilder(index);
+      if (operation.hasInsert()) {
+        NodeId node = NodeId.ofInserted(id, index, operation.getInsert());
+        operation.getInsertBuilder().setId(node.toBytes());
+      }
+    }
+    return retry
+        .addOperations(
+            0, Operation.newBuilder().setResolve(Resolve.newBuilder().setTransaction(id)))
+        .build();
   }
 
   /** Sends {@code planned} with {@code base} until it has a verdict or the timeout expires. */
@@ -118,6 +197,7 @@ final class Uploader {
             .setProtocolVersion(Limits.PROTOCOL_VERSION)
             .setHomeKey(planned.getId().getHomeKey())
             .addTransactions(applyBase(planned, base))
+            .setEpoch(epoch)
             .setSkipDownload(true)
             .build();
     Failover failover = new Failover(settings.options(), urlIndex, settings.timeout());
@@ -125,6 +205,11 @@ final class Uploader {
       try {
         return send(call, request);
       } catch (IOException | NomadtreeException e) {
+        if (e instanceof NomadtreeException error && error.getCode() == ErrorCode.EPOCH_CHANGED) {
+          throw new IllegalStateException(
+              "the cluster was restored from a backup during the import; run the same command again",
+              e);
+        }
         settings.options().clock().sleep(failover.recordFailure(e));
       }
     }
@@ -165,12 +250,13 @@ final class Uploader {
     return verdicts.getFirst();
   }
 
-  private Transaction applyBase(Transaction planned, long base) {
+  /**
+   * The transaction has no epoch, so its content is the same after a restore. The request has that
+   * of {@code base}.
+   */
+  private static Transaction applyBase(Transaction planned, long base) {
     Transaction.Builder transaction =
-        planned.toBuilder()
-            .setBase(base)
-            .setEpoch(base == 0 ? 0 : epoch)
-            .setMetadata(Metadata.newBuilder().setLabel("import"));
+        planned.toBuilder().setBase(base).setMetadata(Metadata.newBuilder().setLabel("import"));
     for (Operation.Builder operation : transaction.getOperationsBuilderList()) {
       if (operation.hasSet() && needsBase(operation.getSet().getValue())) {
         operation.getSetBuilder().getValueBuilder().getReferenceBuilder().setPinnedTimestamp(base);
@@ -191,5 +277,6 @@ final class Uploader {
     return value.getReference().getPinned() && value.getReference().getPinnedTimestamp() == 0;
   }
 
-  private record Wave(int index, long base, long planBatchCount, String advice) {}
+  private record Wave(
+      int index, long base, long planBatchCount, ImportTarget target, TreeVerifier verifier) {}
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.ServerClient;
+import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
@@ -23,7 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,6 +132,34 @@ abstract class BulkTestBase {
     device.subscribe(target, target + "-outside");
     syncDevice(device);
     return device;
+  }
+
+  /** Commits one transaction of a device that has just synced. */
+  void commitEdit(Consumer<TransactionBuilder> edit) throws IOException {
+    try (Device device = openDevice()) {
+      device.transact(edit);
+      syncDevice(device);
+    }
+  }
+
+  /** Runs the import, and commits {@code edit} before its upload number {@code uploadNumber}. */
+  int runImportWithEdit(int uploadNumber, Consumer<TransactionBuilder> edit, String... options)
+      throws Exception {
+    return InterceptedImport.runImport(
+        createClientOptions(),
+        Stream.concat(getImportArguments(), Stream.of(options)),
+        number -> {
+          if (number == uploadNumber) {
+            commitEdit(edit);
+          }
+        });
+  }
+
+  /** Returns {@code count} lines, in which {@code #} stands for the index of the line. */
+  static String createLines(int count, String template) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> template.replace("#", String.valueOf(index)) + "\n")
+        .collect(Collectors.joining());
   }
 
   static void syncDevice(Device device) {
