@@ -199,6 +199,13 @@ final class Evaluation {
     }
   }
 
+  private void checkResentPosition(Fact fact) {
+    reliesOnReceipt = resend != null && resend.keepsGuard(fact);
+    if (!reliesOnReceipt) {
+      checkNotOvertaken(GuardFailure.POSITION_CHANGED, fact);
+    }
+  }
+
   /** Fails a resend that would write {@code fact} after work that can have followed it. */
   private void checkNotOvertaken(GuardFailure kind, Fact fact) {
     if (resend != null
@@ -309,6 +316,7 @@ final class Evaluation {
 
   private Operation evaluateMove(Move move) throws InapplicableException {
     ModelNode node = requireLive(findGranted(move.getNode(), null, Permission.WRITE));
+    checkResentPosition(Fact.of(node.getId(), Aspect.PARENT));
     ModelNode parent = resolveParent(move.getParent(), node.getName());
     ModelNode oldParent = Objects.requireNonNull(node.getParent());
     checkOverwrite(
@@ -324,7 +332,10 @@ final class Evaluation {
   private Operation evaluateRename(Rename rename) throws InapplicableException {
     ModelNode node = requireLive(findGranted(rename.getNode(), null, Permission.WRITE));
     ModelNode parent = Objects.requireNonNull(node.getParent());
-    requirements.add(new Requirement(parent, rename.getName(), Permission.WRITE));
+    checkResentPosition(Fact.of(node.getId(), Aspect.NAME));
+    if (failure == null) {
+      requirements.add(new Requirement(parent, rename.getName(), Permission.WRITE));
+    }
     checkOverwrite(
         GuardFailure.POSITION_CHANGED,
         Fact.of(node.getId(), Aspect.NAME),
@@ -417,14 +428,7 @@ final class Evaluation {
 
   private void checkOverwrite(
       GuardFailure kind, Fact fact, boolean isObserved, boolean isNewValue) {
-    if (resend != null && fact.aspect() != Aspect.FIELD) {
-      reliesOnReceipt = resend.keepsGuard(fact);
-      if (reliesOnReceipt) {
-        return;
-      }
-      checkNotOvertaken(kind, fact);
-    }
-    if (isObserved || (isNewValue && !chain.isReplayed())) {
+    if (reliesOnReceipt || isObserved || (isNewValue && !chain.isReplayed())) {
       return;
     }
     readsHistory = true;
@@ -453,7 +457,12 @@ final class Evaluation {
         reference.getIsCopy()
             && ending != null
             && (ending.write().getTimestamp() <= chain.getBase() || chain.isOwn(ending.write()));
-    ModelNode target = isSeenCopy ? named : resolveNode(named);
+    boolean isEndedLater =
+        resend != null
+            && ending != null
+            && named.getLatestVersion().kind() != PositionVersion.Kind.FORWARD
+            && resend.isLater(ending.write());
+    ModelNode target = isSeenCopy || isEndedLater ? named : resolveNode(named);
     return value.toBuilder()
         .setReference(reference.toBuilder().clearIsCopy().setNode(target.getId()))
         .build();

@@ -89,7 +89,8 @@ final class ExpectedVerdict {
       addResolve(chain.getOperation().getResolve().getTransaction());
       return;
     }
-    if (!authorization.isAllowedWithoutPin(evaluation)) {
+    ResendRules resend = chain.getResendRules();
+    if ((resend == null || !resend.isSigned()) && !authorization.isAllowedWithoutPin(evaluation)) {
       addMissingGrant(authorization.checkOperation(evaluation));
     }
     if (failure != null) {
