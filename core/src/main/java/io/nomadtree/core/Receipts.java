@@ -39,7 +39,8 @@ public final class Receipts {
         Transaction.newBuilder().setFirstAttempt(Resolutions.getFirstAttempt(attempt));
     for (int index = getFirstIndex(attempt); index < attempt.getOperationsCount(); index++) {
       Operation.Builder operation = attempt.getOperations(index).toBuilder().clearIsReplayed();
-      if (operation.hasInsert()) {
+      if (operation.getInsert().getParent().size() == NodeId.BYTE_COUNT
+          && operation.getInsert().getId().isEmpty()) {
         operation
             .getInsertBuilder()
             .setId(NodeId.ofInserted(attempt.getId(), index, operation.getInsert()).toBytes());

@@ -50,9 +50,10 @@ public final class Resolutions {
         };
   }
 
-  /** Returns whether a restore lost the state that the failed transaction was made on. */
+  /** Returns whether the failure is due to a restore, so that the work is retried automatically. */
   public static boolean isBaseLost(Verdict verdict) {
-    return verdict.getError().getCode() == ErrorCode.BASE_LOST;
+    return verdict.getError().getCode() == ErrorCode.BASE_LOST
+        || (verdict.hasReceipt() && verdict.getStatus() != VerdictStatus.COMMITTED);
   }
 
   /**

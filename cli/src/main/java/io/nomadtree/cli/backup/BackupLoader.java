@@ -43,11 +43,11 @@ final class BackupLoader {
 
   /** Returns the new epoch, once every shard serves. */
   int loadBackup() throws IOException, InterruptedException {
-    // The first shard decides the epoch, so that a second run continues with that of the first.
+    // One shard decides the epoch, so that a second run continues with that of the first.
     EpochState state =
         client
             .callFirstShard(
-                BackupClient.FIRST_KEY,
+                selectDecidingShard(),
                 BackupRequest.newBuilder().setBeginRestore(proposeEpochState()))
             .response()
             .getEpochState();
@@ -71,6 +71,22 @@ final class BackupLoader {
             client.callFirstShard(BackupClient.FIRST_KEY, finish).response().getEpochState());
     client.callAllShards(KeyRange.ALL, finish.setFirstTimestamp(finished.getFirstTimestamp()));
     return epoch;
+  }
+
+  /** Returns a shard on which a restore has begun, or else the first one. */
+  private KeyRange selectDecidingShard() throws IOException {
+    List<BackupClient.Reply> shards =
+        client.callAllShards(KeyRange.ALL, BackupRequest.newBuilder().setReadState(true));
+    List<BackupClient.Reply> begun =
+        shards.stream()
+            .filter(shard -> new Epochs(shard.response().getEpochState()).isRestored())
+            .toList();
+    if (begun.size() < shards.size()
+        && begun.stream().anyMatch(shard -> !shard.response().getEpochState().getIsRestoring())) {
+      throw new IOException(
+          "a shard has lost its data since this cluster was restored; restore into a new cluster that was created with --for-restore");
+    }
+    return begun.isEmpty() ? BackupClient.FIRST_KEY : begun.getFirst().range();
   }
 
   /** The restored backup does not count as the last one, because it can be a copy. */

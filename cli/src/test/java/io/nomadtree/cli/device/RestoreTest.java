@@ -72,16 +72,16 @@ class RestoreTest extends RestoreTestBase {
 
     // Without the office's lost edit, the refused transaction would commit beside its retry.
     assertThat(verdicts.get(refused).at("/error/code").asText()).isEqualTo("FAILED_BEFORE_RESTORE");
-    assertThat(List.of(edit, secondEdit))
+    assertThat(List.of(retry, edit, secondEdit))
         .allMatch(id -> getStatus(verdicts.get(id)).equals("committed"));
-    assertThat(List.of(retry, move, delete))
+    assertThat(List.of(move, delete))
         .allMatch(id -> verdicts.get(id).at("/error/code").asText().equals("BASE_LOST"));
-    assertThat(rep.getField("/acme", "total")).isEqualTo("0");
+
     assertThat(rep.getChildNames("/old")).containsExactly("bolt");
 
-    // The retry overwrote the office's edit, so it commits once that is back.
+    // The retry overwrote the office's edit, so that has no effect when it is back.
     office.syncCommit();
-    rep.syncCommit();
+    rep.sync();
     assertThat(rep.getField("/acme", "phone")).isEqualTo("\"refused\"");
     assertThat(rep.getField("/acme", "total")).isEqualTo("100");
     assertThat(rep.device().getRefusals())
@@ -277,6 +277,31 @@ class RestoreTest extends RestoreTestBase {
         .assertFailure(1, "serves once");
     runRestore(backup).assertSuccess();
     CommandResult.runCommand("cluster", "status", "--cluster", clusterDirectory).assertSuccess();
+  }
+
+  @Test
+  void revokedAuthorDelaysOnlyItsOwnResends() throws IOException {
+    JsonDevice other = openDevice("other");
+    Path backup = createBackup("backup");
+    office.commit(formatInsert("/", "dora", "{}"));
+    rep.commit(formatAdd(1));
+    other.sync();
+    other.commit(formatInsert("/dora", "order", "{}"));
+    restoreCluster(backup, LAYOUT);
+    CommandResult.runCommand("devices", "revoke", "rep", "--cluster", clusterDirectory)
+        .assertSuccess();
+    rep.send("{'command':'sync'}");
+    other.sync();
+    office.sync();
+
+    CommandResult.runCommand("transactions", "retry-base-lost", "--cluster", clusterDirectory)
+        .assertSuccess();
+    CommandResult.runCommand("devices", "reinstate", "rep", "--cluster", clusterDirectory)
+        .assertSuccess();
+    rep.sync();
+
+    assertThat(rep.getChildNames("/dora")).containsExactly("order");
+    assertThat(rep.getField("/acme", "total")).isEqualTo("1");
   }
 
   @Test

@@ -6,11 +6,14 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.RetryConflict;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,7 +26,8 @@ import java.util.Set;
  * Retries the work that failed with {@code BASE_LOST}, since another device's resend can supply
  * what it needs. The retries consent to nothing. Work whose replay fails on the view costs no
  * attempt. Work that lacks a grant, or names a node which the view lacks, can only be tried on the
- * server, so its intervals double. All times are the server's.
+ * server, so its intervals double. So can work with a signed receipt, whose guards the view cannot
+ * judge. All times are the server's.
  */
 final class AutomaticRetries {
   private static final int MAX_ATTEMPT_COUNT = 64;
@@ -85,7 +89,15 @@ final class AutomaticRetries {
       return false;
     }
     draft.copyMetadata(latest.transaction());
-    return new Replayer(Map.of(), random).replayUnchanged(latest.transaction(), draft).isEmpty();
+    List<RetryConflict> conflicts =
+        new Replayer(Map.of(), random).replayUnchanged(latest.transaction(), draft);
+    Verdict verdict = Outbox.getVerdict(latest);
+    if (!Receipts.isSigned(verdict.getReceipt())) {
+      return conflicts.isEmpty();
+    }
+    return hasDelayElapsed
+        || conflicts.stream()
+            .noneMatch(conflict -> conflict.operationIndex() == verdict.getOperationIndex());
   }
 
   private static boolean carriesAllNodes(Transaction transaction, Observations.View view) {

@@ -3,9 +3,11 @@ package io.nomadtree.client.state;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queue of a store's transactions. In sequence order, entries are <em>covered</em> (decided at
@@ -113,6 +116,25 @@ final class Outbox {
       endSequence -= count;
     }
     return entries;
+  }
+
+  /** Returns the receipt to upload with {@code entry}, or null. */
+  @Nullable Receipt findReceipt(OutboxEntry entry) {
+    if (entry.verdict() != null) {
+      return Receipts.findReceipt(entry.verdict());
+    }
+    Transaction retry = entry.transaction();
+    if (retry.hasFirstAttempt()) {
+      for (OutboxEntry attempt : unresolved.descendingMap().values()) {
+        if (getVerdict(attempt).hasReceipt()
+            && Resolutions.getFirstAttempt(attempt.transaction()).equals(retry.getFirstAttempt())
+            && Receipts.normalizeWork(attempt.transaction())
+                .equals(Receipts.normalizeWork(retry))) {
+          return getVerdict(attempt).getReceipt();
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the transactions that a pending retry or dismissal resolves. */

@@ -10,6 +10,7 @@ import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SyncEnd;
@@ -121,6 +122,10 @@ public final class SyncState {
           SyncRequest.Builder request = createRequest();
           for (OutboxEntry entry : entries) {
             request.addTransactions(entry.transaction());
+            Receipt receipt = outbox.findReceipt(entry);
+            if (receipt != null) {
+              request.putReceipts(entry.transaction().getId().getNonce(), receipt);
+            }
             if (entry.verdict() != null && entry.verdict().getStatus() != VerdictStatus.COMMITTED) {
               request.addFailedNonces(entry.transaction().getId().getNonce());
             }

@@ -314,7 +314,9 @@ public final class RuleChecker {
       return true;
     }
     Value value = tree.isInsertedByTransaction(node) ? null : tree.readValue(node, seal.getField());
-    return value != null && FieldConstraint.containsValue(seal.getValuesList(), value);
+    return value != null
+        && FieldConstraint.containsValue(seal.getValuesList(), value)
+        && !tree.keepsOriginalRead(node, seal.getField());
   }
 
   private void checkProblem(FieldConstraint constraint, NodeId node, @Nullable String problem) {

@@ -29,6 +29,14 @@ public interface RuleTree {
 
   boolean isInsertedByTransaction(NodeId node);
 
+  /**
+   * Returns whether a resend has passed a seal on the field, and no work since the restore wrote
+   * it.
+   */
+  default boolean keepsOriginalRead(NodeId node, String field) {
+    return false;
+  }
+
   /** Returns the value of a field, which then stays unchanged until the commit. */
   @Nullable Value readValue(NodeId node, String field);
 

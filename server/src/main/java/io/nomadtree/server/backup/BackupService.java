@@ -161,6 +161,7 @@ public final class BackupService {
               applyUpdate(
                   BackupUpdate.newBuilder().setReceiptSecret(request.getBeginBackup()).build()));
       case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
+      case READ_STATE -> CompletableFuture.completedFuture(BackupResponse.newBuilder());
       case READ_PAGE -> readPage(request.getReadPage(), range);
       case SEAL -> acknowledge(seal(request.getSeal()));
       case COMPLETE -> acknowledge(recordBackup(request.getComplete(), range));

@@ -18,7 +18,9 @@ import io.nomadtree.server.proto.BackupSection;
 import io.nomadtree.server.proto.ReadBackupPage;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyBuilder;
@@ -178,6 +180,9 @@ final class PageReader {
       if (verdict.getTimestamp() > timestamp) {
         break;
       }
+      if (isDisplaced(transactions, verdict, chunk)) {
+        continue;
+      }
       copy.getChunkBuilder().addTransactions(stored);
       Resolution resolution =
           verdict.getStatus() == VerdictStatus.COMMITTED
@@ -188,6 +193,16 @@ final class PageReader {
       }
     }
     page.addRecords(BackupRecord.newBuilder().setPlacementKey(homeKey).setChunk(copy));
+  }
+
+  /** Returns whether a resend has reclaimed the ID, which happens only after a restore. */
+  private static boolean isDisplaced(
+      TransactionStore transactions, Verdict verdict, StoredChunk chunk) {
+    TransactionLocation location =
+        verdict.getEpoch() == Epochs.INITIAL.getCurrent()
+            ? null
+            : transactions.loadLocation(verdict.getTransaction());
+    return location != null && location.getChunkTimestamp() != TransactionStore.getTimestamp(chunk);
   }
 
   private static BackupRecord.Builder createRecord(byte[] key, byte[] value) {

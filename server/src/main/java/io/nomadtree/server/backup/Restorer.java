@@ -44,6 +44,11 @@ import java.util.stream.Stream;
  * Confined to the shard's scheduler, except for {@link #awaitsRestore}.
  */
 final class Restorer {
+  /**
+   * The transactions and verdicts of one upload are one record, which follows others on its page.
+   */
+  private static final int MAX_PAGE_BYTES = 4 * Limits.MAX_REQUEST_BYTES;
+
   private final Leadership leadership;
   private final ShardState state;
   private final boolean isRestoreTarget;
@@ -171,11 +176,9 @@ final class Restorer {
   private static BackupPage decodePage(ByteString compressedPage) {
     byte[] frame = compressedPage.toByteArray();
     long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
-    if (size < 0 || size > Limits.MAX_REQUEST_BYTES) {
+    if (size < 0 || size > MAX_PAGE_BYTES) {
       throw createError(
-          "restore_page is not a zstd frame that declares at most "
-              + Limits.MAX_REQUEST_BYTES
-              + " bytes");
+          "restore_page is not a zstd frame that declares at most " + MAX_PAGE_BYTES + " bytes");
     }
     try {
       return BackupPage.parseFrom(Zstd.decompress(frame, (int) size));

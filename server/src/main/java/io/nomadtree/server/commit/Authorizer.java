@@ -51,6 +51,7 @@ final class Authorizer implements AccessCheck {
   /** Whether a position that was used for a base can be another than the node's current one. */
   private boolean canPathsDiffer;
 
+  private boolean isSignedResend;
   private boolean usedRecordedGrants;
   private boolean isLimitedToOwnWrites;
 
@@ -67,7 +68,8 @@ final class Authorizer implements AccessCheck {
   }
 
   @SuppressWarnings("ReferenceEquality") // PinnedGrants returns the token's instance if it can.
-  void begin(long transactionBase) {
+  void begin(long transactionBase, boolean hasSignedReceipt) {
+    isSignedResend = hasSignedReceipt;
     usedRecordedGrants = false;
     if (transactionBase != base) {
       base = transactionBase;
@@ -92,12 +94,16 @@ final class Authorizer implements AccessCheck {
 
   @Override
   public boolean isLimitedToOwnWrites() {
-    return isLimitedToOwnWrites;
+    return isLimitedToOwnWrites && !isSignedResend;
   }
 
   @Override
   public void check(NodeId node, String childName, Grants.Right right) {
-    if (!allows(node, childName, right)) {
+    boolean isAllowed = allows(node, childName, right);
+    if (!isAllowed && isSignedResend) {
+      // The receipt proves that this subject had the grant at the first commit.
+      usedRecordedGrants = true;
+    } else if (!isAllowed) {
       String target =
           childName.isEmpty() ? "node " + node : "child \"" + childName + "\" of node " + node;
       String problem =

@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
@@ -13,6 +14,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.ShardKeys;
@@ -111,6 +113,9 @@ final class DecisionEncoder {
     int grantByteCount = 0;
     for (Evaluator.Outcome outcome : outcomes) {
       transactions.add(outcome.queued().getEnvelope());
+      if (outcome.queued().receipt() != null) {
+        removeDisplaced(outcome.verdict().getTransaction());
+      }
       StoredTransaction.Builder stored =
           StoredTransaction.newBuilder()
               .setTransaction(outcome.queued().transaction().serialized())
@@ -129,6 +134,17 @@ final class DecisionEncoder {
       chunk.addTransactions(stored);
     }
     TransactionIndexer.addDecided(homeWrites, chunk.build(), transactions);
+  }
+
+  /** Takes a failed transaction that loses {@code id} to a resend out of the inbox. */
+  private void removeDisplaced(TransactionId id) {
+    TransactionLocation location = context.loadLocation(id.getNonce());
+    if (location != null && location.getFailureTimestamp() != 0) {
+      ShardState.addDelete(homeWrites, ShardKeys.getResolutionKey(id));
+      ShardState.addDelete(
+          homeWrites,
+          ShardKeys.TransactionIndex.UNRESOLVED.getKey("", location.getFailureTimestamp()));
+    }
   }
 
   private ShardWrites.Builder getWrites(long placementKey) {

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.RenamedField;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Resolve;
@@ -28,6 +29,8 @@ import io.nomadtree.server.validation.FailedGuard;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.Guards;
 import io.nomadtree.server.validation.MissingFact;
+import io.nomadtree.server.validation.Resend;
+import io.nomadtree.server.validation.ResendOrder;
 import io.nomadtree.server.validation.TreeEffects;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,6 +72,7 @@ final class Evaluator {
   private final Authorizer authorizer;
   private final TreeEffects treeEffects;
   private final Guards guards;
+  private final Resend resend;
   private final Map<TransactionId, Resolution> chunkResolutions = new HashMap<>();
   private Map<Resolution, Long> currentResolutions = Map.of();
 
@@ -97,15 +101,17 @@ final class Evaluator {
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
-    treeEffects = selectEffects();
-    guards = new Guards(tree, treeEffects, chain, authorizer);
+    resend = new Resend(chain, upload.epochs(), upload.state().getCommutingRuns());
+    ResendOrder order = new ResendOrder(tree, chain, resend);
+    treeEffects = selectEffects(order);
+    guards = new Guards(tree, treeEffects, chain, authorizer, order);
   }
 
   /**
    * Takes the rules only now, when the attempt has its locks and timestamps. So whatever follows
    * the installation of new rules also follows each commit that the old ones judged.
    */
-  private TreeEffects selectEffects() {
+  private TreeEffects selectEffects(ResendOrder order) {
     CompiledRules rules = upload.getRules();
     if (rules.isEmpty()) {
       return tree;
@@ -113,7 +119,7 @@ final class Evaluator {
     long timestamp = rules.getSource().getCommit().getCommitTimestamp();
     return new RuleEnforcer(
         rules,
-        new RuleFacts(tree, chain, authorizer, needs, upload.sources(), timestamp),
+        new RuleFacts(tree, chain, authorizer, needs, upload.sources(), timestamp, order),
         tree,
         chain);
   }
@@ -130,6 +136,7 @@ final class Evaluator {
   Outcome evaluate(QueuedTransaction queued, long timestamp) {
     Transaction transaction = queued.getEnvelope();
     TransactionId id = transaction.getId();
+    resend.beginTransaction(queued.receipt());
     Writer writer =
         new Writer(
             id.getHomeKey(),
@@ -137,7 +144,8 @@ final class Evaluator {
             timestamp,
             0,
             OperationKind.OPERATION_KIND_UNSPECIFIED,
-            findAuthor(transaction));
+            findAuthor(transaction),
+            resend.findOriginalCommit());
     Chain.Link link =
         chain.begin(
             queued.transaction(), timestamp, upload.request().getSubject(), writer.author());
@@ -160,6 +168,7 @@ final class Evaluator {
     Verdict.Builder verdict =
         failure == null ? createCommittedVerdict(link) : failure.getVerdict().toBuilder();
     verdict.setTransaction(id).setTimestamp(timestamp).setEpoch(upload.epochs().getCurrent());
+    addReceipt(queued, verdict.clearReceipt());
     if (failure == null) {
       return new Outcome(
           queued,
@@ -194,6 +203,34 @@ final class Evaluator {
         isConflictHidden);
   }
 
+  private void addReceipt(QueuedTransaction queued, Verdict.Builder verdict) {
+    ReceiptSigner signer = upload.receipts();
+    Receipt presented = queued.receipt();
+    boolean isCommitted = verdict.getStatus() == VerdictStatus.COMMITTED;
+    if (presented != null && resend.isSigned()) {
+      verdict.setReceipt(
+          isCommitted
+              ? signer.signCommit(presented, queued.transaction())
+              : signer.signFailure(presented, queued.transaction()));
+    } else if (presented != null) {
+      verdict.setReceipt(presented);
+    } else if (isCommitted && signer.canSign()) {
+      verdict.setReceipt(signer.signCommit(resend.createReceipt(verdict), queued.transaction()));
+    } else if (!isCommitted && awaitsOtherResends(queued, verdict.getError().getCode())) {
+      verdict.setReceipt(Receipt.getDefaultInstance());
+    }
+  }
+
+  /** Returns whether work that has never committed is retried as if it had {@code BASE_LOST}. */
+  private boolean awaitsOtherResends(QueuedTransaction queued, ErrorCode code) {
+    return switch (code) {
+      case RULE_VIOLATED, NOT_FOUND -> chain.hasLostView();
+      case FAILED_BEFORE_RESTORE ->
+          upload.request().containsReceipts(queued.getEnvelope().getId().getNonce());
+      default -> false;
+    };
+  }
+
   /** A retry keeps the author of its first attempt. Its resolve fails unless that is permitted. */
   private String findAuthor(Transaction transaction) {
     TransactionFact first =
@@ -212,7 +249,7 @@ final class Evaluator {
               + TransactionIds.format(transaction.getId())
               + " is part of the ID of an existing node");
     }
-    authorizer.begin(chain.getBase());
+    authorizer.begin(chain.getBase(), resend.isSigned());
     boolean isIncomplete = false;
     for (int index = 0; index < queued.operations().size(); index++) {
       DecodedOperation operation = queued.operations().get(index);

@@ -9,6 +9,7 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.validation.Failure;
 import java.util.List;
@@ -21,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param base the base in the current epoch
  * @param operations empty if it is rejected
  * @param rejection why it is invalid whatever the tree holds, or null
+ * @param receipt the verified receipt of a commit that a restore has lost, or null
  */
 record QueuedTransaction(
     DecodedTransaction transaction,
     long base,
     List<DecodedOperation> operations,
-    @Nullable Failure rejection) {
+    @Nullable Failure rejection,
+    @Nullable Receipt receipt) {
 
   /** Throws {@code MALFORMED} if {@code serialized} is no transaction. */
   static QueuedTransaction read(
@@ -35,7 +38,15 @@ record QueuedTransaction(
     long base = context.epochs().getBase(transaction.envelope());
     Failure rejection = findRejection(transaction, base, context);
     return new QueuedTransaction(
-        transaction, base, rejection == null ? transaction.operations() : List.of(), rejection);
+        transaction,
+        base,
+        rejection == null ? transaction.operations() : List.of(),
+        rejection,
+        context
+            .receipts()
+            .verifyReceipt(
+                context.request().getReceiptsMap().get(transaction.envelope().getId().getNonce()),
+                transaction));
   }
 
   /** Returns the transaction without its operations. */
@@ -52,7 +63,7 @@ record QueuedTransaction(
   }
 
   QueuedTransaction reject(Failure failure) {
-    return new QueuedTransaction(transaction, base, List.of(), failure);
+    return new QueuedTransaction(transaction, base, List.of(), failure, receipt);
   }
 
   /** Its author may have repeated the work since it failed, so it must not commit now. */

@@ -60,14 +60,18 @@ final class ReceiptSigner {
         canSign()
             && Receipts.isSigned(receipt)
             && transaction.defects().isEmpty()
-            && (hasSignature(receipt, transaction.serialized())
-                || hasSignature(receipt, encodeWork(transaction)));
+            && (isOfCommit(receipt, transaction) || hasSignature(receipt, encodeWork(transaction)));
     return isValid
         ? receipt
         : Receipt.newBuilder()
             .setEpoch(receipt.getEpoch())
             .setTimestamp(receipt.getTimestamp())
             .build();
+  }
+
+  /** Returns whether the receipt was issued for the commit of {@code transaction} itself. */
+  boolean isOfCommit(Receipt receipt, DecodedTransaction transaction) {
+    return hasSignature(receipt, transaction.serialized());
   }
 
   private boolean hasSignature(Receipt receipt, ByteString content) {

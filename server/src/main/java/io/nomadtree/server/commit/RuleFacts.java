@@ -10,6 +10,7 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.MissingFact;
+import io.nomadtree.server.validation.ResendOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ record RuleFacts(
     Authorizer authorizer,
     Needs needs,
     SourceLoader sources,
-    long rulesTimestamp)
+    long rulesTimestamp,
+    ResendOrder order)
     implements RuleTree {
   /**
    * The nodes in a locked partition are current. Those above it come from the cache, which is at
@@ -60,6 +62,15 @@ record RuleFacts(
   }
 
   @Override
+  public boolean keepsOriginalRead(NodeId node, String field) {
+    try {
+      return order.keepsRead(new Cell(node, field));
+    } catch (MissingFact _) {
+      return true;
+    }
+  }
+
+  @Override
   public long getSourceTimestamp(Reference reference, boolean isAtBase) {
     long base = chain.getBase();
     return isAtBase ? base : Math.clamp(reference.getPinnedTimestamp(), 0, base);
@@ -82,6 +93,10 @@ record RuleFacts(
 
   @Override
   public @Nullable Source findSource(NodeId node, String field, long timestamp) {
+    if (order.isSigned()) {
+      // The first commit has compared the copy with a snapshot that the restore can have lost.
+      return null;
+    }
     Source source = sources.findSource(node, field, timestamp);
     needs.lacksSources |= source == null;
     return source;

@@ -3,9 +3,11 @@ package io.nomadtree.server.commit;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.Placeholders;
+import io.nomadtree.core.Receipts;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.Transaction;
@@ -47,7 +49,8 @@ record Upload(
     for (ByteString serialized : request.getTransactionsList()) {
       QueuedTransaction queued = QueuedTransaction.read(serialized, context, reader);
       Transaction transaction = queued.getEnvelope();
-      Verdict stored = findVerdict(context, queued.transaction());
+      Verdict stored =
+          displacesStored(context, queued) ? null : findVerdict(context, queued.transaction());
       long predecessor = transaction.getPredecessorNonce();
       if (chunk.isEmpty() && stored != null) {
         storedVerdicts.add(stored);
@@ -72,6 +75,37 @@ record Upload(
       chunk.add(queued);
     }
     return new Upload(context, storedVerdicts, chunk, false);
+  }
+
+  /**
+   * Returns whether another transaction has taken the ID while a restore had freed it. The ID
+   * belongs to the work that a signed receipt shows to have committed with it first.
+   */
+  private static boolean displacesStored(UploadContext context, QueuedTransaction queued) {
+    Receipt receipt = queued.receipt();
+    if (receipt == null || !Receipts.isSigned(receipt)) {
+      return false;
+    }
+    StoredTransaction stored = context.loadTransaction(queued.getEnvelope().getId().getNonce());
+    if (stored == null
+        || stored.getAuthor().equals(context.request().getSubject())
+        || queued.getEnvelope().getId().getHomeKey() != context.request().getHomeKey()
+        || !context.receipts().isOfCommit(receipt, queued.transaction())
+        || TransactionStore.hasContent(
+            stored, Messages.parse(Transaction.parser(), queued.transaction().serialized()))) {
+      return false;
+    }
+    Verdict verdict = stored.getVerdict();
+    Receipt other =
+        Receipts.isSigned(verdict.getReceipt())
+                && !TransactionStore.parseTransaction(stored).hasFirstAttempt()
+            ? verdict.getReceipt()
+            : Receipt.newBuilder()
+                .setEpoch(verdict.getEpoch())
+                .setTimestamp(verdict.getTimestamp())
+                .build();
+    return other.getEpoch() == context.epochs().getCurrent()
+        || other.getTimestamp() > receipt.getTimestamp();
   }
 
   private static @Nullable Verdict findVerdict(

@@ -39,6 +39,7 @@ record UploadContext(
     AncestorCache ancestors,
     SourceLoader sources,
     Epochs epochs,
+    ReceiptSigner receipts,
     long currentTimestamp) {
 
   /** A sync that changes nothing else is logged only if the recorded one is this old. */
@@ -54,6 +55,7 @@ record UploadContext(
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
     GrantSet grants = Messages.parse(GrantSet.parser(), request.getGrants());
+    Epochs epochs = state.getEpochs().withOrigins(request.getEpochOriginsList());
     return new UploadContext(
         request,
         Grants.of(grants),
@@ -64,7 +66,8 @@ record UploadContext(
         new TransactionStore(state.getStore()),
         ancestors,
         new SourceLoader(sources, request.getKnownPast()),
-        state.getEpochs().withOrigins(request.getEpochOriginsList()),
+        epochs,
+        new ReceiptSigner(epochs, request.getSubject()),
         currentTimestamp);
   }
 

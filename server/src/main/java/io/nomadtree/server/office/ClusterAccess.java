@@ -5,6 +5,7 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -293,11 +294,17 @@ record ClusterAccess(
 
   /** Uploads a queue of one store without leaving a pin, and returns its verdicts. */
   List<Verdict> uploadTransactions(List<Transaction> transactions) {
+    return uploadTransactions(transactions, Map.of());
+  }
+
+  /** {@code receipts} is as in {@link SyncRequest}. */
+  List<Verdict> uploadTransactions(List<Transaction> transactions, Map<Long, Receipt> receipts) {
     SyncRequest request =
         SyncRequest.newBuilder()
             .setProtocolVersion(Limits.PROTOCOL_VERSION)
             .setHomeKey(transactions.getFirst().getId().getHomeKey())
             .setSkipDownload(true)
+            .putAllReceipts(receipts)
             .build();
     List<SyncInput.SerializedTransaction> serialized =
         transactions.stream()

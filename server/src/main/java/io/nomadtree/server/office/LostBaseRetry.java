@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
@@ -20,9 +23,7 @@ import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.GrantSet;
-import io.nomadtree.server.proto.InspectionRequest;
-import io.nomadtree.server.proto.RecordedGrants;
-import io.nomadtree.server.proto.StoreQuery;
+import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Retries the work in one page of the inbox that failed with {@code BASE_LOST}. Nobody reviews it,
  * and that error also stands for a missing grant, so each retry consents to nothing and is uploaded
- * with the grants of its author.
+ * with the grants that its author had at the upload. Those of a download can have been withdrawn.
  */
 final class LostBaseRetry {
   private static final int MAX_RECORD_COUNT = 1000;
@@ -80,8 +81,15 @@ final class LostBaseRetry {
   /** Returns whether the retry has committed. */
   private boolean commitRetry(TransactionRecord entry) {
     long homeKey = entry.getTransaction().getId().getHomeKey();
-    Principal author = findPrincipal(entry.getAuthor(), homeKey);
-    if (author == null) {
+    Principal author = findPrincipal(entry);
+    TransactionRecord latest = Resolutions.getLatestAttempt(entry);
+    Transaction original = latest.getTransaction();
+    Receipt receipt = latest.getVerdict().getReceipt();
+    // The grants of the first attempt do not cover operations that a later attempt has added.
+    if (author == null
+        || !(Receipts.isSigned(receipt)
+            || Receipts.normalizeWork(original)
+                .equals(Receipts.normalizeWork(entry.getTransaction())))) {
       return false;
     }
 
@@ -91,10 +99,21 @@ final class LostBaseRetry {
             cluster,
             new SnapshotTree(cluster, cluster.getLatestTimestamp()),
             Placement.NEAR.createKey(homeKey, RetryQueue.RANDOM.nextLong() | 1));
-    Transaction original = Resolutions.getLatestAttempt(entry).getTransaction();
+
     Replayer replayer = new Replayer(Map.of(), RetryQueue.RANDOM);
     try {
-      queue.addRetry(original, draft -> replayer.replayUnchanged(original, draft));
+      List<RetryConflict> conflicts =
+          queue.addRetry(
+              original,
+              draft -> {
+                List<RetryConflict> found = replayer.replayUnchanged(original, draft);
+                // Only the commit can judge the guards of work with a signed receipt.
+                return Receipts.isSigned(receipt) ? List.of() : found;
+              });
+      if (!conflicts.isEmpty()) {
+        return false;
+      }
+      queue.addReceipt(receipt);
     } catch (NomadtreeException e) {
       if (e.getCode() != ErrorCode.MALFORMED && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
         throw e;
@@ -103,27 +122,34 @@ final class LostBaseRetry {
     }
 
     List<Verdict> committed =
-        queue.uploadTransactions(cluster.withPrincipal(author)).stream()
+        uploadRetry(queue, author).stream()
             .filter(verdict -> verdict.getStatus() == VerdictStatus.COMMITTED)
             .toList();
     committed.forEach(verdict -> verdicts.add(TransactionJson.formatVerdict(verdict)));
     return !committed.isEmpty();
   }
 
-  /** Returns the subject with the grants of its last download, or null if it has no pin. */
-  private @Nullable Principal findPrincipal(String subject, long homeKey) {
-    StoreQuery.Builder query = StoreQuery.newBuilder().setSubject(subject).setHomeKey(homeKey);
-    List<RecordedGrants> recorded =
-        cluster
-            .callOwner(homeKey, InspectionRequest.newBuilder().setStore(query))
-            .getStore()
-            .getGrantsList();
-    if (recorded.isEmpty() || recorded.getLast().getIsEnded()) {
+  /** Returns no verdict for a revoked {@code author}. */
+  private List<Verdict> uploadRetry(RetryQueue queue, Principal author) {
+    try {
+      return queue.uploadTransactions(cluster.withPrincipal(author));
+    } catch (NomadtreeException e) {
+      if (e.getCode() != ErrorCode.DEVICE_REVOKED) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  /** Returns the uploader with the grants of the token that uploaded {@code attempt}, or null. */
+  private @Nullable Principal findPrincipal(TransactionRecord attempt) {
+    StoredTransaction stored = cluster.findTransaction(attempt.getTransaction().getId());
+    if (stored == null || !stored.hasGrants()) {
       return null;
     }
-    GrantSet grants = Messages.parse(GrantSet.parser(), recorded.getLast().getGrants());
+    GrantSet grants = Messages.parse(GrantSet.parser(), stored.getGrants());
     return new Principal(
-            subject,
+            stored.getAuthor(),
             grants.getAdministrator(),
             grants.getReadPathsList(),
             grants.getWritePathsList(),

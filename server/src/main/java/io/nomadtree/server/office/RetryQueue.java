@@ -10,12 +10,15 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.json.TransactionJson;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The retries or dismissals of one request, each made on those before it. Not thread-safe. */
@@ -29,6 +32,7 @@ final class RetryQueue {
   private final SnapshotTree snapshot;
   private final long homeKey;
   private final List<Transaction> transactions = new ArrayList<>();
+  private final Map<Long, Receipt> receiptsByNonce = new HashMap<>();
   private DraftTree tree;
   private DraftForwarding forwarding;
 
@@ -93,6 +97,11 @@ final class RetryQueue {
     return transactions.isEmpty();
   }
 
+  /** Has the last queued retry present {@code receipt}. */
+  void addReceipt(Receipt receipt) {
+    receiptsByNonce.put(transactions.getLast().getId().getNonce(), receipt);
+  }
+
   List<Verdict> uploadTransactions(ClusterAccess uploader) {
     return uploadBatch(uploader, transactions);
   }
@@ -109,7 +118,7 @@ final class RetryQueue {
   private List<Verdict> uploadBatch(ClusterAccess uploader, List<Transaction> batch) {
     for (int attempt = 1; !batch.isEmpty(); attempt++) {
       try {
-        return uploader.uploadTransactions(batch);
+        return uploader.uploadTransactions(batch, receiptsByNonce);
       } catch (NomadtreeException e) {
         if (!e.isTransient() || attempt == MAX_UPLOAD_ATTEMPTS) {
           throw e;

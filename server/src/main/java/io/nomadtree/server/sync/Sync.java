@@ -197,7 +197,9 @@ final class Sync {
   /** An empty or idle scope has no newer commit, but its store's pin must still advance. */
   private Download.Start limitWatermarkAge(Download.Start known) {
     long oldestWatermark =
-        knownPast - Timestamps.fromDurationMillis(resources.maxWatermarkAge.toMillis());
+        Math.max(
+            knownPast - Timestamps.fromDurationMillis(resources.maxWatermarkAge.toMillis()),
+            known.epochs().getFirstTimestamp());
     return new Download.Start(
         known.epochs(),
         Math.max(known.minimumWatermark(), oldestWatermark),
@@ -216,6 +218,7 @@ final class Sync {
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getEpochOriginsList())
             .addAllFailedNonces(request.getFailedNoncesList())
+            .putAllReceipts(request.getReceiptsMap())
             // The verdict of a superseded retry must not precede the resolution.
             .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
             .setMinimumWatermark(start.minimumWatermark())

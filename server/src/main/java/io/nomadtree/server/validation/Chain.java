@@ -236,7 +236,7 @@ public final class Chain {
   }
 
   /** Returns whether a restore has lost a snapshot or a verdict that the author's view showed. */
-  boolean hasLostView() {
+  public boolean hasLostView() {
     return hasLostView;
   }
 

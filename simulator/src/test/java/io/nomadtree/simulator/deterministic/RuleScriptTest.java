@@ -102,6 +102,24 @@ class RuleScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void acknowledgedEditReturnsWhileItsSealIsStillInPlace() {
+    setRules("{'path':'/*/*','roles':'rep','sealed':{'field':'status','values':['blocked']}}");
+    commit(office, tx -> tx.set(acme, "status", "blocked"));
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.set(acme, "status", "open"));
+    rep = addDevice(Principal.createAdministrator("sealed-rep").withRoles(List.of("rep")));
+    TransactionId acknowledged = commit(rep, tx -> tx.set(contact, "phone", "2"));
+    TransactionId pending = queue(tx -> tx.set(contact, "phone", "3"));
+    restoreBackup(backup);
+
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    assertViolation(pending);
+    assertCommitted(acknowledged);
+    List.of(office, rep).forEach(this::sync);
+    assertThat(getNode("/west/acme/contact").getText("phone")).isEqualTo("3");
+  }
+
+  @Test
   void rulesSurviveRestartsSplitsAndARestore() {
     setRules("{'path':'/*/*','fields':{'stock':{'min':0}}}");
     simulation.getNodes().forEach(SimulatedNode::kill);

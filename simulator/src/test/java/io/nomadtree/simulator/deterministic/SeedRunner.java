@@ -25,11 +25,18 @@ public final class SeedRunner {
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(1);
   private static final Map<String, LongFunction<RunResult>> SCENARIOS =
       Map.of(
-          "full", Scenario::run,
-          "conflict", ConflictScenario::run,
-          "restore", RestoreScenario::run,
-          "resend", ResendScenario::run,
-          "small", SmallHistory::run);
+          "full",
+          Scenario::run,
+          "conflict",
+          ConflictScenario::run,
+          "restore",
+          RestoreScenario::run,
+          "resend",
+          ResendScenario::run,
+          "reorder",
+          ReorderScenario::run,
+          "small",
+          SmallHistory::run);
 
   private record ActiveSeed(long seed, Instant deadline) {}
 
@@ -45,7 +52,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|conflict|restore|resend|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|conflict|restore|resend|reorder|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);

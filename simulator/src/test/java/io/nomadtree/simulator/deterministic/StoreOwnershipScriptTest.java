@@ -148,6 +148,38 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
     assertThat(sync).isCompleted();
   }
 
+  @Test
+  void cannotTakeTheIdOfALostCommit() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId victim = commit(rep, tx -> tx.add(acme, "stock", -1));
+    restoreBackup(backup);
+    upload(INTRUDER, Transaction.newBuilder().setId(victim).build());
+
+    assertCommitted(victim);
+    restoreBackup(createBackup());
+    assertCommitted(victim);
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(9);
+  }
+
+  @Test
+  void cannotUseTheReceiptOfAnotherTransaction() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId id = commit(rep, tx -> tx.add(acme, "stock", -1));
+    Verdict verdict = getVerdict(id);
+    restoreBackup(backup);
+    sync(rep);
+    Transaction edit = createSuccessor(id, verdict.getTimestamp(), acme);
+
+    VerdictBatch reply =
+        sendSync(
+            rep.getPrincipal(),
+            createRequest(id)
+                .addTransactions(edit)
+                .putReceipts(edit.getId().getNonce(), verdict.getReceipt()));
+
+    assertThat(reply.getVerdicts(0).getError().getCode()).isEqualTo(ErrorCode.BASE_LOST);
+  }
+
   private static Transaction createSuccessor(TransactionId predecessor, long base, NodeId node) {
     SetField.Builder set =
         SetField.newBuilder()

@@ -1,0 +1,178 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.Simulation;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+
+/**
+ * Devices commit conflicting work of every kind, with recurring values, partial scopes and retries
+ * by others. One or two restores lose it, and they sync in a random order. The tree must become
+ * what it was, unless acknowledged work is in the inbox or a verdict reports a new fallback.
+ */
+final class ReorderScenario {
+  private static final ReadRequest WHOLE_TREE =
+      ReadRequest.newBuilder().setPath("/").setMaxNodeCount(100_000).build();
+
+  private final Random random;
+  private final RandomTransactions transactions;
+  private final RandomRepairs repairs;
+  private final SimulatedFleet fleet;
+  private final List<SimulatedDevice> devices;
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+
+  private ReorderScenario(long seed) {
+    random = new Random(new Simulation(seed).getRandom().nextLong());
+    transactions = new RandomTransactions(random);
+    repairs = new RandomRepairs(random, transactions);
+    startCluster(/* isRestoreTarget= */ false);
+    fleet = new SimulatedFleet(simulation, cluster);
+    devices = fleet.getDevices();
+    for (int i = 2 + random.nextInt(3); i > 0; i--) {
+      Subscription.Builder scope = Subscription.newBuilder().setPath("/");
+      if (!devices.isEmpty() && random.nextInt(3) == 0) {
+        scope.setDepth(1 + random.nextInt(2));
+      }
+      fleet
+          .addDevice(Principal.createAdministrator("rep" + i), new MemoryStore())
+          .getDevice()
+          .subscribe(List.of(scope.build()));
+    }
+  }
+
+  static RunResult run(long seed) {
+    return new ReorderScenario(seed).runRestores();
+  }
+
+  private RunResult runRestores() {
+    devices.getFirst().getDevice().transact(transactions::populate);
+    fleet.drainAll();
+    commitWork();
+    BackupOperator.Backup backup = new BackupOperator(simulation, cluster).createBackup();
+    commitWork();
+    fleet.drainAll();
+    List<Node> expectedTree = readTree();
+    Map<TransactionId, Verdict> expectedCommits = findCommits();
+    for (int count = random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
+      restoreBackup(backup);
+    }
+
+    RunResult result = fleet.finishRun();
+    Map<TransactionId, Verdict> commits = findCommits();
+    assertThat(commits.keySet()).isSubsetOf(expectedCommits.keySet());
+    List<TransactionRecord> inbox =
+        findRecords(FindTransactionsRequest.newBuilder().setUnresolvedOnly(true)).stream()
+            .filter(entry -> expectedCommits.containsKey(entry.getTransaction().getId()))
+            .toList();
+    assertThat(commits.size() + inbox.size())
+        .as(
+            () ->
+                "acknowledged work that is committed or in the inbox\n"
+                    + HistoryPrinter.formatHistory(result.events()))
+        .isEqualTo(expectedCommits.size());
+    if (!inbox.isEmpty()) {
+      result.counts().put("seedsInInbox", 1L);
+      result.counts().put("seedsInInboxFor" + findFirstFailure(inbox).getGuardFailure(), 1L);
+    } else if (commits.values().stream()
+        .anyMatch(
+            commit ->
+                commit.hasReceipt()
+                    && commit.getFallbackIndexesCount()
+                        > commit.getReceipt().getFallbackIndexesCount())) {
+      result.counts().put("seedsWithNewFallback", 1L);
+    } else {
+      assertThat(readTree())
+          .as(() -> "silent difference\n" + HistoryPrinter.formatHistory(result.events()))
+          .containsExactlyInAnyOrderElementsOf(expectedTree);
+      result.counts().put("seedsRebuilt", 1L);
+    }
+    return result;
+  }
+
+  private void startCluster(boolean isRestoreTarget) {
+    simulation = new Simulation(random.nextLong());
+    cluster =
+        new SimulatedCluster(
+            simulation, 1, 1 + random.nextInt(2), RetentionPolicy.DEFAULT, isRestoreTarget);
+  }
+
+  private void commitWork() {
+    for (int step = 3 + random.nextInt(15); step > 0; step--) {
+      SimulatedDevice device = pickDevice();
+      if (random.nextInt(3) > 0) {
+        fleet.drain(List.of(device));
+      }
+      if (random.nextInt(6) == 0) {
+        repairs.resolveRefusal(device, pickDevice());
+      } else {
+        transactions.transact(device.getDevice());
+      }
+      if (random.nextInt(3) > 0) {
+        fleet.drain(List.of(device));
+      }
+    }
+  }
+
+  private void restoreBackup(BackupOperator.Backup backup) {
+    startCluster(/* isRestoreTarget= */ true);
+    fleet.restoreBackup(backup, simulation, cluster);
+    for (int step = random.nextInt(8); step > 0; step--) {
+      fleet.drain(List.of(pickDevice()));
+    }
+  }
+
+  /** The work that had committed first can be what the rest waits for. */
+  private static Verdict findFirstFailure(List<TransactionRecord> inbox) {
+    return inbox.stream()
+        .map(entry -> Resolutions.getLatestAttempt(entry).getVerdict())
+        .min(Comparator.comparingLong(verdict -> verdict.getReceipt().getTimestamp()))
+        .orElseThrow();
+  }
+
+  /** Returns the verdicts by first attempt, and fails if any work has committed twice. */
+  private Map<TransactionId, Verdict> findCommits() {
+    return findRecords(FindTransactionsRequest.newBuilder()).stream()
+        .filter(record -> record.getVerdict().getStatus() == VerdictStatus.COMMITTED)
+        .collect(
+            Collectors.toMap(
+                record -> Resolutions.getFirstAttempt(record.getTransaction()),
+                TransactionRecord::getVerdict));
+  }
+
+  private List<TransactionRecord> findRecords(FindTransactionsRequest.Builder request) {
+    return cluster
+        .call(
+            (node, operator) ->
+                node.findTransactions(operator, request.setMaxRecordCount(10_000).build()))
+        .getRecordsList();
+  }
+
+  /** Leaves out the timestamps, which the resends change. */
+  private List<Node> readTree() {
+    return new BackupOperator(simulation, cluster)
+        .readTree(WHOLE_TREE).stream()
+            .map(node -> node.toBuilder().clearValidFrom().build())
+            .toList();
+  }
+
+  private SimulatedDevice pickDevice() {
+    return devices.get(random.nextInt(devices.size()));
+  }
+}
