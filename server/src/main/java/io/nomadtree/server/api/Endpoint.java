@@ -6,10 +6,13 @@ import io.nomadtree.protocol.LocateRequest;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.RegisterRequest;
 import io.nomadtree.protocol.UpdateDeviceRequest;
+import io.nomadtree.protocol.UpdateDeviceResponse;
+import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.sync.NodeService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /**
@@ -34,6 +37,20 @@ public record Endpoint<T extends Message>(
             FindTransactionsRequest.getDefaultInstance(),
             service::findTransactions),
         new Endpoint<>(
-            "/v1/devices/update", UpdateDeviceRequest.getDefaultInstance(), service::updateDevice));
+            "/v1/devices/update",
+            UpdateDeviceRequest.getDefaultInstance(),
+            (principal, request) -> updateDevice(service, principal, request)));
+  }
+
+  /** Completes once a revocation or reinstatement holds on every node. */
+  private static CompletableFuture<UpdateDeviceResponse> updateDevice(
+      NodeService service, Principal principal, UpdateDeviceRequest request) {
+    CompletableFuture<UpdateDeviceResponse> logged = service.updateDevice(principal, request);
+    return request.getAction() == UpdateDeviceRequest.Action.RETIRE
+        ? logged
+        : logged.thenApplyAsync(
+            response -> response,
+            CompletableFuture.delayedExecutor(
+                EndedTokens.PROPAGATION_MILLIS, TimeUnit.MILLISECONDS));
   }
 }

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.WatchRequest;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.auth.TokenUse;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.metrics.ApiMetrics;
@@ -218,8 +219,14 @@ final class Exchange {
           new NomadtreeException(
               ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing"));
     }
-    return resources.tokenVerifier.verifyToken(
-        getToken(), DIAGNOSTIC_PATHS.matcher(request.path()).matches());
+    return resources.tokenVerifier.verifyToken(getToken(), getTokenUse(request.path()));
+  }
+
+  private static TokenUse getTokenUse(String path) {
+    if (path.equals("/v1/sync")) {
+      return TokenUse.SYNC;
+    }
+    return DIAGNOSTIC_PATHS.matcher(path).matches() ? TokenUse.DIAGNOSTIC : TokenUse.DEFAULT;
   }
 
   private String getToken() {

@@ -2,11 +2,14 @@ package io.nomadtree.server.auth;
 
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.proto.TokenEndingList;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -15,24 +18,58 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's copy of the tokens that administrators have ended. A token is accepted only by a copy
- * that was requested within the last {@link #LEASE_MILLIS}, so an ending holds on every node that
- * long after all shards have logged it. Thread-safe.
+ * A node's copy of the tokens that administrators have ended, and of the subjects that they have
+ * revoked. A token is accepted only by a copy that was requested within the last {@link
+ * #LEASE_MILLIS}, so a change holds on every node that long after all shards have logged it.
+ * Thread-safe.
  */
 public final class EndedTokens {
   public static final long LEASE_MILLIS = 2000;
 
+  /** Exceeds the lease by slack for the different rates of the nodes' monotonic clocks. */
+  public static final long PROPAGATION_MILLIS = LEASE_MILLIS * 11 / 10;
+
   /** How long a request that must work without any shard waits for a current copy. */
   private static final long DIAGNOSTIC_TIMEOUT_MILLIS = 250;
 
+  /** It also waits until this long after the node's start, for the copies of other nodes. */
+  private static final long STARTUP_MILLIS = 1000;
+
+  /**
+   * @param requestMillis when its lease began
+   */
   private record Copy(
-      long requestMillis, long digest, Map<String, List<TokenEnding>> endingsBySubject) {}
+      long requestMillis,
+      TokenEndingList list,
+      Map<String, List<TokenEnding>> endingsBySubject,
+      Set<String> revokedSubjects) {
+
+    /** Keeps the known endings, which a shard can lack after a forced rejoin. */
+    Copy withList(long newRequestMillis, TokenEndingList received) {
+      if (received.getDigest() == list.getDigest()) {
+        return new Copy(
+            newRequestMillis,
+            list.toBuilder().setTimestamp(received.getTimestamp()).build(),
+            endingsBySubject,
+            revokedSubjects);
+      }
+      Set<TokenEnding> endings = new LinkedHashSet<>(list.getEndingsList());
+      endings.addAll(received.getEndingsList());
+      return new Copy(
+          newRequestMillis,
+          received.toBuilder().clearEndings().addAllEndings(endings).build(),
+          endings.stream().collect(Collectors.groupingBy(TokenEnding::getSubject)),
+          Set.copyOf(received.getRevokedSubjectsList()));
+    }
+  }
 
   private record Refresh(long requestMillis, CompletableFuture<Copy> result) {}
 
   private final LongFunction<CompletableFuture<TokenEndingList>> source;
   private final LongSupplier monotonicMillis;
-  private volatile Copy copy = new Copy(Long.MIN_VALUE, 0, Map.of());
+  private final long startMillis;
+  private volatile Copy copy =
+      new Copy(Long.MIN_VALUE, TokenEndingList.getDefaultInstance(), Map.of(), Set.of());
   private @Nullable Refresh lastRefresh;
 
   /** {@code source} takes the digest of the known list, and answers with a linearizable read. */
@@ -40,30 +77,59 @@ public final class EndedTokens {
       LongFunction<CompletableFuture<TokenEndingList>> source, LongSupplier monotonicMillis) {
     this.source = source;
     this.monotonicMillis = monotonicMillis;
+    startMillis = monotonicMillis.getAsLong();
+  }
+
+  TokenEndingList getList() {
+    return copy.list;
+  }
+
+  /** Takes a list from the disk or from another node, if it is newer. That gives no lease. */
+  synchronized void adoptList(TokenEndingList list) {
+    if (!hasLease() && list.getTimestamp() > copy.list.getTimestamp()) {
+      copy = copy.withList(copy.requestMillis, list);
+    }
+  }
+
+  boolean hasLease() {
+    return copy.requestMillis > monotonicMillis.getAsLong() - LEASE_MILLIS;
+  }
+
+  /** Completes once a shard has answered. */
+  CompletableFuture<?> refreshCopy() {
+    return startRefresh(monotonicMillis.getAsLong());
   }
 
   /**
-   * The future fails with {@code UNAUTHENTICATED} if {@code token} is ended.
-   *
-   * @param isDiagnostic whether the last copy suffices while no shard answers. Otherwise the future
-   *     then fails with {@code UNAVAILABLE}
+   * The future fails with {@code UNAUTHENTICATED} if {@code token} is ended, {@code DEVICE_REVOKED}
+   * if its subject is revoked, and {@code UNAVAILABLE} if no shard answers, unless {@code use}
+   * exempts it.
    */
-  CompletableFuture<Void> checkToken(TokenIdentity token, boolean isDiagnostic) {
+  CompletableFuture<Void> checkToken(TokenIdentity token, TokenUse use) {
     long nowMillis = monotonicMillis.getAsLong();
     Copy known = copy;
     CompletableFuture<Copy> usable = CompletableFuture.completedFuture(known);
     if (known.requestMillis <= nowMillis - LEASE_MILLIS) {
       usable = startRefresh(nowMillis);
-      if (isDiagnostic) {
+      if (use == TokenUse.DIAGNOSTIC) {
+        long timeoutMillis =
+            Math.max(DIAGNOSTIC_TIMEOUT_MILLIS, startMillis + STARTUP_MILLIS - nowMillis);
         usable =
             usable
                 .exceptionally(_ -> known)
-                .completeOnTimeout(known, DIAGNOSTIC_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                .completeOnTimeout(known, timeoutMillis, TimeUnit.MILLISECONDS)
+                .thenApply(_ -> copy);
       }
     } else if (known.requestMillis <= nowMillis - LEASE_MILLIS / 2) {
       var _ = startRefresh(nowMillis);
     }
-    return usable.thenAccept(current -> checkEndings(token, current));
+    return usable.thenAccept(
+        current -> {
+          checkEndings(token, current);
+          if (use != TokenUse.SYNC && current.revokedSubjects.contains(token.subject())) {
+            throw ScanService.createRevokedError(token.subject());
+          }
+        });
   }
 
   private synchronized CompletableFuture<Copy> startRefresh(long nowMillis) {
@@ -75,21 +141,16 @@ public final class EndedTokens {
       refresh =
           new Refresh(
               nowMillis,
-              source.apply(known.digest).thenApply(list -> installCopy(nowMillis, known, list)));
+              source
+                  .apply(known.list.getDigest())
+                  .thenApply(list -> installCopy(nowMillis, known, list)));
       lastRefresh = refresh;
     }
     return refresh.result;
   }
 
   private synchronized Copy installCopy(long requestMillis, Copy known, TokenEndingList list) {
-    Copy received =
-        new Copy(
-            requestMillis,
-            list.getDigest(),
-            list.getDigest() == known.digest
-                ? known.endingsBySubject
-                : list.getEndingsList().stream()
-                    .collect(Collectors.groupingBy(TokenEnding::getSubject)));
+    Copy received = known.withList(requestMillis, list);
     if (requestMillis > copy.requestMillis && !list.getAwaitsRestore()) {
       copy = received;
     }

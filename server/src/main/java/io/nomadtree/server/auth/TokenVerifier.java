@@ -74,26 +74,26 @@ public final class TokenVerifier {
     this.clock = clock;
     clusterTokens = new ClusterTokens(clusterKey);
     keyRetriever = new KeyRetriever(clock);
-    oidcProcessor = oidc == null ? null : createOidcProcessor(oidc, keyRetriever);
+    oidcProcessor = oidc == null ? null : createOidcProcessor(oidc, keyRetriever, clock);
   }
 
   /**
-   * Returns the principal of {@code token}. The future fails with {@code UNAUTHENTICATED}, or with
-   * {@code UNAVAILABLE} if the provider's keys or the ended tokens cannot be fetched.
+   * Returns the principal of {@code token}. The future fails with {@code UNAUTHENTICATED} or {@code
+   * DEVICE_REVOKED}, or with {@code UNAVAILABLE} if the provider's keys or the ended tokens cannot
+   * be fetched.
    */
   public CompletableFuture<Principal> verifyToken(String token) {
-    return verifyToken(token, /* isDiagnostic= */ false);
+    return verifyToken(token, TokenUse.DEFAULT);
   }
 
-  /** With {@code isDiagnostic}, it uses the last known ended tokens while no shard answers. */
-  public CompletableFuture<Principal> verifyToken(String token, boolean isDiagnostic) {
+  public CompletableFuture<Principal> verifyToken(String token, TokenUse use) {
     return verifyClaims(token)
         .thenCompose(
             verified ->
                 endedTokens == null
                     ? CompletableFuture.completedFuture(verified.principal)
                     : endedTokens
-                        .checkToken(verified.identity, isDiagnostic)
+                        .checkToken(verified.identity, use)
                         .thenApply(_ -> verified.principal));
   }
 
@@ -181,18 +181,18 @@ public final class TokenVerifier {
   }
 
   private static JWTProcessor<SecurityContext> createOidcProcessor(
-      OidcConfiguration oidc, KeyRetriever retriever) {
+      OidcConfiguration oidc, KeyRetriever retriever, InstantSource clock) {
     try {
       JWKSource<SecurityContext> keys =
           JWKSourceBuilder.create(oidc.jwksUrl().toURL(), retriever).outageTolerant(true).build();
-      return createProcessor(keys, oidc);
+      return createProcessor(keys, oidc, clock);
     } catch (MalformedURLException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private static JWTProcessor<SecurityContext> createProcessor(
-      JWKSource<SecurityContext> keys, OidcConfiguration oidc) {
+      JWKSource<SecurityContext> keys, OidcConfiguration oidc, InstantSource clock) {
     DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
     // Providers label access tokens "JWT", "at+jwt" or not at all; the audience identifies them.
     processor.setJWSTypeVerifier((_, _) -> {});
@@ -202,7 +202,12 @@ public final class TokenVerifier {
         new DefaultJWTClaimsVerifier<>(
             oidc.audience(),
             new JWTClaimsSet.Builder().issuer(oidc.issuer()).build(),
-            Set.of("sub", "exp")));
+            Set.of("sub", "exp")) {
+          @Override
+          protected Date currentTime() {
+            return Date.from(clock.instant());
+          }
+        });
     return processor;
   }
 }

@@ -70,10 +70,7 @@ public final class InspectionService {
   }
 
   public CompletableFuture<InspectionResponse> handle(InspectionRequest request) {
-    // Only administrators list devices. A revoked one must still find the entry to reinstate.
-    if (!request.hasDevices()
-        && !request.getSubject().isEmpty()
-        && leadership.getState().isRevoked(request.getSubject())) {
+    if (!request.getSubject().isEmpty() && leadership.getState().isRevoked(request.getSubject())) {
       return CompletableFuture.failedFuture(ScanService.createRevokedError(request.getSubject()));
     }
     return dispatch(request, InspectionResponse.newBuilder())
@@ -140,9 +137,12 @@ public final class InspectionService {
       case TOKEN_ENDINGS -> {
         boolean isProvisional = awaitsRestore.getAsBoolean();
         TokenEndings endings = leadership.getState().getTokenEndings();
+        long timestamp =
+            Math.max(leadership.getLogicalClock(), leadership.getTime().getCurrentTimestamp());
         yield leadership
             .confirm()
-            .thenApply(_ -> endings.getList(request.getTokenEndings()).toBuilder())
+            .thenApply(
+                _ -> endings.getList(request.getTokenEndings()).toBuilder().setTimestamp(timestamp))
             .thenApply(list -> response.setTokenEndings(list.setAwaitsRestore(isProvisional)));
       }
       case END_TOKENS -> {

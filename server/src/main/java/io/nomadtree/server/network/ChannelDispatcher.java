@@ -16,7 +16,13 @@ import org.slf4j.LoggerFactory;
 final class ChannelDispatcher {
   /** The channels whose small messages take the connection of {@code RAFT}. */
   static final Set<Channel> SHARING_CHANNELS =
-      EnumSet.of(Channel.RAFT, Channel.COMMIT, Channel.BULK, Channel.CLOCK, Channel.RELAY);
+      EnumSet.of(
+          Channel.RAFT,
+          Channel.COMMIT,
+          Channel.BULK,
+          Channel.CLOCK,
+          Channel.RELAY,
+          Channel.TOKEN_ENDINGS);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ChannelDispatcher.class);
 

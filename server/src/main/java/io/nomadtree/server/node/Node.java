@@ -1,6 +1,7 @@
 package io.nomadtree.server.node;
 
 import io.nomadtree.protocol.ClusterMap;
+import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.api.ApiServer;
@@ -8,6 +9,7 @@ import io.nomadtree.server.api.CorsPolicy;
 import io.nomadtree.server.api.Routes;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.EndedTokens;
+import io.nomadtree.server.auth.TokenEndingReplicator;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.inspection.TokenEndingSource;
 import io.nomadtree.server.live.WatchService;
@@ -171,9 +173,7 @@ final class Node implements AutoCloseable {
                     key,
                     configuration.oidc(),
                     () -> Instant.ofEpochMilli(service.getTime().estimateUnixMillis()),
-                    new EndedTokens(
-                        new TokenEndingSource(service.getReadServices().router())::readEndings,
-                        environment::getMonotonicMillis)),
+                    startEndedTokens(service, environment, transport)),
                 Objects.requireNonNullElseGet(configuration.limits(), ApiLimits::createDefault)));
     api.getMetrics()
         .addProcess(
@@ -196,6 +196,28 @@ final class Node implements AutoCloseable {
             peer ->
                 transport.setPeerAddress(
                     peer.getId(), configuration.resolveAddedNode(peer).getPeerAddress()));
+  }
+
+  private EndedTokens startEndedTokens(
+      NodeCore service, SystemEnvironment environment, RelayTransport transport) {
+    EndedTokens tokens =
+        new EndedTokens(
+            new TokenEndingSource(service.getReadServices().router())::readEndings,
+            environment::getMonotonicMillis);
+    Supplier<List<Integer>> peerNodeIds =
+        () ->
+            service.getTopology().getMap().getNodesList().stream()
+                .filter(
+                    peer ->
+                        peer.getId() != configuration.nodeId()
+                            && peer.getState() != ClusterNode.State.REMOVED)
+                .map(ClusterNode::getId)
+                .toList();
+    closeAtShutdown(
+            new TokenEndingReplicator(
+                tokens, configuration.dataDirectory(), transport, peerNodeIds))
+        .start();
+    return tokens;
   }
 
   private <T extends AutoCloseable> T closeAtShutdown(T component) {

@@ -17,9 +17,6 @@ final class TokenRequests {
   /** An ending cannot be undone, so one in the future would lock the subject out until then. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(1);
 
-  /** Leaves slack for the different rates of the nodes' monotonic clocks. */
-  private static final long PROPAGATION_MILLIS = EndedTokens.LEASE_MILLIS * 11 / 10;
-
   private TokenRequests() {}
 
   /** Returns once no node accepts the tokens. */
@@ -32,7 +29,7 @@ final class TokenRequests {
               .formatted(ending.getSubject()));
     }
     cluster.callAll(InspectionRequest.newBuilder().setEndTokens(ending));
-    cluster.sleep(PROPAGATION_MILLIS);
+    cluster.sleep(EndedTokens.PROPAGATION_MILLIS);
     return Json.createObject()
         .put("subject", ending.getSubject())
         .put(

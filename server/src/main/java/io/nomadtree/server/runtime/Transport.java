@@ -20,7 +20,8 @@ public interface Transport {
     CLUSTER,
     MONITORING,
     CLOCK,
-    RELAY
+    RELAY,
+    TOKEN_ENDINGS
   }
 
   /** Called by the thread that reads all sockets, so it must not block. */

@@ -36,7 +36,7 @@ public final class ShardState {
   private final KeyValueStore store;
 
   private final HomeCache homeCache;
-  private final Revocations revocations;
+
   private final CommutingRuns commutingRuns = new CommutingRuns();
   private final TokenEndings tokenEndings;
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
@@ -50,7 +50,6 @@ public final class ShardState {
     this.store = store;
 
     homeCache = new HomeCache(store, caches);
-    revocations = new Revocations(store);
     tokenEndings = new TokenEndings(store);
     rules = InstalledRules.load(store);
     EpochState epochState = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
@@ -105,7 +104,7 @@ public final class ShardState {
   }
 
   public boolean isRevoked(String subject) {
-    return revocations.isRevoked(subject);
+    return tokenEndings.isRevoked(subject);
   }
 
   public InstalledRules getRules() {
@@ -214,7 +213,6 @@ public final class ShardState {
       byte[] key = writes.getPutKeys(i).toByteArray();
       batch.put(key, writes.getPutValues(i));
       tree.recordPut(key, batch);
-      revocations.recordWrite(key, true);
       tokenEndings.recordPut(key);
       if (key[0] == ShardKeys.RULES) {
         installRules(writes.getPutValues(i));
@@ -223,7 +221,7 @@ public final class ShardState {
     for (ByteString deleted : writes.getDeletedKeysList()) {
       byte[] key = deleted.toByteArray();
       batch.delete(key);
-      revocations.recordWrite(key, false);
+      tokenEndings.recordDelete(key);
     }
     homeCache.recordWrites(batch, firstIndex);
   }

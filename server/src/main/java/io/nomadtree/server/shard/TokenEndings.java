@@ -9,24 +9,30 @@ import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A copy of a shard's token endings in the heap, since every node polls them. None is ever deleted.
- * Thread-safe.
+ * A copy of a shard's token endings and revocations in the heap, since every node polls them, and
+ * every upload and scan checks the revocations. No ending is ever deleted. Thread-safe.
  */
 public final class TokenEndings {
   private static final byte[] PREFIX = ShardKeys.getTokenEndingPrefix();
+  private static final byte[] REVOCATION_PREFIX = ShardKeys.getRevocationPrefix();
 
   private final Set<TokenEnding> endings = new LinkedHashSet<>();
+  private final Set<String> revokedSubjects = ConcurrentHashMap.newKeySet();
 
   /** A sum, so that it is the same on shards that logged the endings in another order. */
   private long digest;
 
   TokenEndings(KeyValueStore store) {
     try (RangeCursor cursor = new RangeCursor(store)) {
-      for (cursor.seek(PREFIX); cursor.isWithin(PREFIX); cursor.next()) {
-        addEnding(cursor.getKey());
+      for (byte[] prefix : List.of(REVOCATION_PREFIX, PREFIX)) {
+        for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+          recordPut(cursor.getKey());
+        }
       }
     }
   }
@@ -34,20 +40,52 @@ public final class TokenEndings {
   /** Returns the list, without its entries if its digest is {@code knownDigest}. */
   public synchronized TokenEndingList getList(long knownDigest) {
     TokenEndingList.Builder list = TokenEndingList.newBuilder().setDigest(digest);
-    return (digest == knownDigest ? list : list.addAllEndings(endings)).build();
+    return (digest == knownDigest
+            ? list
+            : list.addAllEndings(endings).addAllRevokedSubjects(revokedSubjects))
+        .build();
+  }
+
+  boolean isRevoked(String subject) {
+    return revokedSubjects.contains(subject);
   }
 
   /** Takes note of a put of any key. */
   void recordPut(byte[] key) {
     if (key[0] == PREFIX[0]) {
       addEnding(key);
+    } else if (key[0] == REVOCATION_PREFIX[0]) {
+      addRevocation(key);
+    }
+  }
+
+  /** Takes note of a delete of any key. */
+  void recordDelete(byte[] key) {
+    if (key[0] == REVOCATION_PREFIX[0]) {
+      removeRevocation(key);
+    }
+  }
+
+  private synchronized void addRevocation(byte[] key) {
+    if (revokedSubjects.add(ShardKeys.getSubject(key))) {
+      digest += hashKey(key);
+    }
+  }
+
+  private synchronized void removeRevocation(byte[] key) {
+    if (revokedSubjects.remove(ShardKeys.getSubject(key))) {
+      digest -= hashKey(key);
     }
   }
 
   private synchronized void addEnding(byte[] key) {
     ByteString serialized = ByteString.copyFrom(key).substring(PREFIX.length);
     if (endings.add(Messages.parse(TokenEnding.parser(), serialized))) {
-      digest += ByteBuffer.wrap(Hashes.createSha256().digest(key)).getLong();
+      digest += hashKey(key);
     }
+  }
+
+  private static long hashKey(byte[] key) {
+    return ByteBuffer.wrap(Hashes.createSha256().digest(key)).getLong();
   }
 }

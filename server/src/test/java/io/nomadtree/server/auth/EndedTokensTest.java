@@ -32,35 +32,37 @@ class EndedTokensTest {
 
   @Test
   void acceptsNothingByReplyThatWasRequestedBeforeTheLease() {
-    CompletableFuture<Void> early = tokens.checkToken(TOKEN, false);
+    CompletableFuture<Void> early = tokens.checkToken(TOKEN, TokenUse.DEFAULT);
     nowMillis += EndedTokens.LEASE_MILLIS;
     reads.getFirst().complete(EMPTY);
-    CompletableFuture<Void> late = tokens.checkToken(TOKEN, false);
+    CompletableFuture<Void> late = tokens.checkToken(TOKEN, TokenUse.DEFAULT);
 
     assertThat(early).isCompleted();
     assertThat(late).isNotDone();
     reads.getLast().complete(ENDED);
     assertThatThrownBy(late::join).hasMessageContaining("issued before");
-    assertThat(tokens.checkToken(new TokenIdentity("rep", 1001, "other"), false)).isCompleted();
+    assertThat(tokens.checkToken(new TokenIdentity("rep", 1001, "other"), TokenUse.DEFAULT))
+        .isCompleted();
   }
 
   @Test
   void refreshesWithoutDelayingRequestsAndKeepsListWithSameDigest() {
-    var _ = tokens.checkToken(TOKEN, false);
+    var _ = tokens.checkToken(TOKEN, TokenUse.DEFAULT);
     reads.getFirst().complete(ENDED);
     nowMillis += EndedTokens.LEASE_MILLIS / 2;
 
-    assertThat(tokens.checkToken(new TokenIdentity("other", 0, "other"), false)).isCompleted();
-    assertThat(tokens.checkToken(TOKEN, false)).isCompletedExceptionally();
+    assertThat(tokens.checkToken(new TokenIdentity("other", 0, "other"), TokenUse.DEFAULT))
+        .isCompleted();
+    assertThat(tokens.checkToken(TOKEN, TokenUse.DEFAULT)).isCompletedExceptionally();
     assertThat(reads).hasSize(2);
     reads.getLast().complete(ENDED.toBuilder().clearEndings().build());
-    assertThat(tokens.checkToken(TOKEN, false)).isCompletedExceptionally();
+    assertThat(tokens.checkToken(TOKEN, TokenUse.DEFAULT)).isCompletedExceptionally();
   }
 
   @Test
   void admitsOnlyDiagnosticRequestsWhileNoShardAnswers() {
-    CompletableFuture<Void> sync = tokens.checkToken(TOKEN, false);
-    tokens.checkToken(TOKEN, /* isDiagnostic= */ true).join();
+    CompletableFuture<Void> sync = tokens.checkToken(TOKEN, TokenUse.DEFAULT);
+    tokens.checkToken(TOKEN, TokenUse.DIAGNOSTIC).join();
 
     assertThat(sync).isNotDone();
     reads.getFirst().completeExceptionally(Futures.createUnavailable("no leader"));

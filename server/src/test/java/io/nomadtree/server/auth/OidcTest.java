@@ -25,7 +25,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +45,7 @@ class OidcTest {
       CompletableFuture.completedFuture(new JWKSet(KEY));
   private HttpServer provider;
   private TokenVerifier verifier;
+  private volatile Duration clusterClockOffset = Duration.ZERO;
 
   private final TokenEndingList.Builder endings = TokenEndingList.newBuilder();
 
@@ -66,13 +66,29 @@ class OidcTest {
         new TokenVerifier(
             clusterKey,
             new OidcConfiguration(url, ISSUER, AUDIENCE),
-            InstantSource.system(),
+            () -> Instant.now().plus(clusterClockOffset),
             new EndedTokens(_ -> CompletableFuture.completedFuture(endings.build()), () -> 0));
   }
 
   @AfterEach
   void stopProvider() {
     provider.stop(0);
+  }
+
+  @Test
+  void checksValidityByTheClusterTime() throws Exception {
+    for (int offsetHours : List.of(-1, 1)) {
+      clusterClockOffset = Duration.ofHours(offsetHours);
+      Instant now = Instant.now().plus(clusterClockOffset);
+      JWTClaimsSet.Builder claims =
+          createClaims()
+              .notBeforeTime(Date.from(now))
+              .expirationTime(Date.from(now.plus(Duration.ofMinutes(15))));
+
+      assertThat(verifier.verifyToken(signToken(KEY, claims)).get().subject()).isEqualTo("rep-1");
+      assertClaimsRejected(
+          claims.notBeforeTime(Date.from(now.plus(Duration.ofMinutes(10)))), "before use time");
+    }
   }
 
   @Test
