@@ -15,6 +15,9 @@ been changed to accept the result.
 
 A failing transaction locks its own resolution. The exception is gone from the contract and the checker.
 
+The stricter checker then found a second cause: a clone uploaded a transaction and its retry in one chunk, and the `resolve` read only stored verdicts.
+It now also sees the failures of its own chunk.
+
 ## Cost
 
 A chunk with a failure can need one more round, on its home shard. Speed was not measured.

@@ -73,6 +73,7 @@ final class Evaluator {
   private final TreeEffects treeEffects;
   private final Guards guards;
   private final Resend resend;
+  private final Map<TransactionId, TransactionFact> chunkFailures = new HashMap<>();
   private final Map<TransactionId, Resolution> chunkResolutions = new HashMap<>();
   private Map<Resolution, Long> currentResolutions = Map.of();
 
@@ -184,6 +185,12 @@ final class Evaluator {
     }
     // This verdict changes what a concurrent resolve of the transaction has read.
     needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
+    chunkFailures.put(
+        id,
+        TransactionFact.newBuilder()
+            .setVerdict(verdict)
+            .setAuthor(upload.request().getSubject())
+            .build());
     tree.rollBack();
     currentResolutions
         .keySet()
@@ -315,7 +322,7 @@ final class Evaluator {
 
   private void resolve(Resolve resolve, Writer writer) {
     TransactionId id = resolve.getTransaction();
-    TransactionFact original = tree.getTransaction(id);
+    TransactionFact original = chunkFailures.getOrDefault(id, tree.getTransaction(id));
     boolean isVisible =
         upload.isAdministrator()
             || upload.claims().getIsDelegate()

@@ -286,15 +286,12 @@ class CauseSearchTest {
   }
 
   @Test
-  void acceptsMissingTargetOfResolveOnlyBeforeItsVerdictIsAcknowledged() {
+  void rejectsMissingTargetOfResolveAlsoBeforeItsVerdictIsAcknowledged() {
     Scenario.Upload unseen = office.commit(set(ACME, "phone", "3"));
     Scenario.Upload edit = rep.send(set(ACME, "phone", "2"));
     Scenario.Upload early = office.send(resolve(edit.transaction.getId()));
     edit.refuse(VALUE_CHANGED, unseen.getOperation(0));
     early.reject(ErrorCode.NOT_FOUND);
-    scenario.assertPasses();
-
-    office.send(resolve(edit.transaction.getId())).reject(ErrorCode.NOT_FOUND);
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
   }
 

@@ -14,6 +14,13 @@ import org.junit.jupiter.api.Test;
 /** A {@code resolve} that runs at the same time as the transaction that it resolves. */
 class ResolveOrderScriptTest extends ScriptedTestBase {
   @Test
+  void findsATargetThatFailsEarlierInTheSameUpload() {
+    TransactionId failed = queueRefused(_ -> {});
+
+    assertCommitted(queue(tx -> tx.append(Resolutions.createResolve(failed, true))));
+  }
+
+  @Test
   void findsItsTargetExactlyIfThatHasTheEarlierTimestamp() {
     List<NodeId> counters =
         List.of(insertOnShard(1, west), insertOnShard(2, west), insertOnShard(3, west));
