@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,12 +26,27 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
   private final ConnectionTable connections;
   private final int capacity;
   private final Deque<Accepted> queue = new ArrayDeque<>();
+  private final CompletableFuture<Void> listening;
   private int remainingWindow;
 
-  AcceptQueue(ConnectionTable connections, int maxConnectionCount, int eventLoopCount) {
+  /**
+   * Connections wait for {@code listening}, because Vert.x binds before it has an event loop for
+   * them.
+   */
+  AcceptQueue(
+      ConnectionTable connections,
+      int maxConnectionCount,
+      int eventLoopCount,
+      CompletableFuture<Void> listening) {
+    this.listening = listening;
     this.connections = connections;
     capacity = Math.max(MIN_CAPACITY, maxConnectionCount / 8);
     remainingWindow = WINDOW_PER_EVENT_LOOP * eventLoopCount;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    var _ = listening.thenRunAsync(() -> dispatchConnections(context), context.executor());
   }
 
   @Override
@@ -53,7 +69,7 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
             || System.nanoTime() - queue.getFirst().acceptNanos > MAX_WAIT_NANOS)) {
       closeOldest();
     }
-    while (remainingWindow > 0 && !queue.isEmpty()) {
+    while (listening.isDone() && remainingWindow > 0 && !queue.isEmpty()) {
       Channel channel = queue.removeLast().channel;
       // After a pause, the kernel's backlog is full of these.
       if (SocketTransport.isClosedByClient(channel)) {

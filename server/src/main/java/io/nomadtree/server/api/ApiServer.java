@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +46,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int MAX_BODY_PART_BYTES = 64 << 10;
 
   private final int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+  private final CompletableFuture<Void> listening = new CompletableFuture<>();
   private final Vertx vertx;
   private final ExecutorService codecPool;
   private final ApiLimits limits;
@@ -61,7 +63,9 @@ public final class ApiServer implements AutoCloseable {
         Vertx.builder()
             .withTransport(
                 SocketTransport.createTransport(
-                    () -> new AcceptQueue(connections, limits.maxConnections(), threadCount)))
+                    () ->
+                        new AcceptQueue(
+                            connections, limits.maxConnections(), threadCount, listening)))
             .with(
                 new VertxOptions()
                     .setEventLoopPoolSize(threadCount)
@@ -95,6 +99,7 @@ public final class ApiServer implements AutoCloseable {
       awaitResult(
           vertx.deployVerticle(
               () -> new Listener(options), new DeploymentOptions().setInstances(threadCount)));
+      listening.complete(null);
     } catch (CompletionException e) {
       throw new ListenException(address, e);
     }
