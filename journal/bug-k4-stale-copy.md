@@ -20,6 +20,9 @@ message, and so rejoins. The node itself compares, so a delayed message causes n
 would not do: the copy passes it after a few restarts. Followers exchange no messages, so each run is
 announced to all voters.
 
+A disk that is proven old at its start also counts as [incomplete](bug-k3-two-empty-disks.md), so two of them wait
+for the operator (`waitsIfAPeerProvesTwoDisksOldAfterAReboot`).
+
 A quarantined store now raises the alert `StoreQuarantined`.
 
 ## What remains

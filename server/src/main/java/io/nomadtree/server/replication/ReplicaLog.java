@@ -38,6 +38,7 @@ final class ReplicaLog {
   private final Deque<Write> submittedWrites = new ArrayDeque<>();
   private @Nullable Write openWrite;
   private long durableIndex;
+  private boolean isSavingRejoin;
 
   ReplicaLog(int groupId, SharedLog sharedLog, Executor scheduler) {
     this.groupId = groupId;
@@ -185,7 +186,14 @@ final class ReplicaLog {
     }
     if (record.getCaughtUpEpoch() != record.getVerifiedEpoch()) {
       edit().setCaughtUpEpoch(record.getVerifiedEpoch()).setCaughtUpIndex(getLast().getIndex());
+      isSavingRejoin = true;
+      runWhenDurable(() -> isSavingRejoin = false);
     }
+  }
+
+  /** Returns whether the replica has caught up, but a crash would still undo that. */
+  boolean isSavingRejoin() {
+    return isSavingRejoin;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.nomadtree.server.replication;
 import com.google.protobuf.Parser;
 import io.nomadtree.server.replication.proto.DiskHistoryRecord;
 import io.nomadtree.server.replication.proto.DiskRecord;
+import io.nomadtree.server.replication.proto.DiskStamp;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.storage.CorruptionException;
@@ -46,8 +47,10 @@ final class SharedLog {
   private final LogStore store;
   private final LogLatencyMeter latencyMeter = new LogLatencyMeter();
   private final DiskHistory history;
+  private final long initialCommitCount;
   private final AtomicLong epoch;
-  private final long rollbackEpoch;
+  private volatile long rollbackEpoch;
+  private volatile boolean hasWrittenMarker;
 
   /** The groups that are known to have been created after the last rollback. */
   private final Set<Integer> laterGroupIds = ConcurrentHashMap.newKeySet();
@@ -80,6 +83,7 @@ final class SharedLog {
     boolean beginsEpoch = isRolledBack || !isCurrent;
     epoch = new AtomicLong(record.getEpoch() + (beginsEpoch ? 1 : 0));
     rollbackEpoch = isRolledBack ? epoch.get() : record.getRollbackEpoch();
+    initialCommitCount = record.getCommitCount();
     history =
         new DiskHistory(
             environment,
@@ -107,9 +111,17 @@ final class SharedLog {
     return epoch.get();
   }
 
-  /** Makes every group rejoin. The running replicas must then be restarted. */
-  void beginEpoch() {
-    epoch.incrementAndGet();
+  /**
+   * Makes every group rejoin, because the disk lacks the stamp {@code issued}. The running replicas
+   * must then be restarted.
+   */
+  void beginEpoch(DiskStamp issued) {
+    long newEpoch = epoch.incrementAndGet();
+    // Once replicas have run, the stamp is usually that of a disk whose loss they have repaired.
+    if (!hasWrittenMarker && issued.getCommitCount() > initialCommitCount) {
+      rollbackEpoch = newEpoch;
+      laterGroupIds.clear();
+    }
     saveHistory();
   }
 
@@ -196,6 +208,7 @@ final class SharedLog {
     // Otherwise a start on an unmounted volume's empty directory would invalidate the real disk.
     if (hasGroupWrites) {
       marker.write(token);
+      hasWrittenMarker = true;
     }
   }
 }

@@ -59,7 +59,7 @@ final class StampExchange {
       LOGGER.warn(
           "Node {} has seen a later state of this node's disk; all replicas on this node will rejoin",
           senderNodeId);
-      sharedLog.beginEpoch();
+      sharedLog.beginEpoch(message.getTargetStamp());
       replicas.forEach(Replica::requestRestart);
     }
     if (history.addPeerStamp(senderNodeId, message.getSenderStamp())) {
