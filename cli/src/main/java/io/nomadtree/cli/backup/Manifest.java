@@ -41,14 +41,22 @@ record Manifest(
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
 
   /** An {@link EpochOrigin}. */
-  record Origin(int epoch, int parentEpoch, String timestamp) {
+  record Origin(int epoch, int parentEpoch, String timestamp, boolean forcedRejoin) {
+    Origin(int epoch, int parentEpoch, String timestamp) {
+      this(epoch, parentEpoch, timestamp, false);
+    }
+
     static Origin of(EpochOrigin origin) {
       return new Origin(
-          origin.getEpoch(), origin.getParentEpoch(), Timestamps.format(origin.getTimestamp()));
+          origin.getEpoch(),
+          origin.getParentEpoch(),
+          Timestamps.format(origin.getTimestamp()),
+          origin.getIsForcedRejoin());
     }
 
     EpochOrigin toMessage() {
       return EpochOrigin.newBuilder()
+          .setIsForcedRejoin(forcedRejoin)
           .setEpoch(epoch)
           .setParentEpoch(parentEpoch)
           .setTimestamp(Timestamps.parse(timestamp))

@@ -56,6 +56,7 @@ final class HttpErrors {
           GUARD_FALSE_AT_BASE,
           EPOCH_CHANGED,
           FAILED_BEFORE_RESTORE,
+          PARTLY_LOST,
           BASE_LOST,
           RULE_VIOLATED ->
           409;

@@ -33,6 +33,7 @@ public final class AncestorCache {
 
   public AncestorCache(ShardRouter router) {
     this.router = router;
+    router.getEpochWatcher().addListener(entries::invalidateAll);
   }
 
   @Nullable Entry get(NodeId node) {

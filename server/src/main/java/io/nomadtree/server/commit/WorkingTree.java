@@ -54,6 +54,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private final Facts facts;
   private final Needs needs;
   private final LongPredicate isChunkNonce;
+
+  /** Whether a forced rejoin can have lost one end of an edge between two shards. */
+  private final boolean canHaveBrokenEdges;
+
   private final Map<Cell, Slot> slots = new HashMap<>();
 
   private final OverlayIndex overlay = new OverlayIndex(this);
@@ -70,8 +74,13 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   /** How many of the entries of {@link Facts#nodes} hold the state of this evaluation. */
   private int initializedNodeCount;
 
-  /** Discards the overlay of an earlier evaluation, which the entries of {@code facts} hold. */
   WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce) {
+    this(facts, needs, isChunkNonce, false);
+  }
+
+  /** Discards the overlay of an earlier evaluation, which the entries of {@code facts} hold. */
+  WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce, boolean canHaveBrokenEdges) {
+    this.canHaveBrokenEdges = canHaveBrokenEdges;
     this.facts = facts;
     this.needs = needs;
     this.isChunkNonce = isChunkNonce;
@@ -242,6 +251,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
               ? holder
               : require(facts.slots, slot, () -> needs.addQuery(new Query.Slot(slot)));
     }
+    if (holder != null && isBrokenEdge(slot, holder)) {
+      return Slot.UNUSED;
+    }
     // An edge from an earlier validity interval of an ensured parent has ended with it.
     boolean isStale =
         holder != null
@@ -249,6 +261,20 @@ final class WorkingTree implements TreeFacts, TreeEffects {
             && slot.node().isEnsured()
             && getHeader(slot.node()).creator().isAfter(getHeader(holder.child()).writer());
     return holder == null || isStale ? Slot.UNUSED : holder;
+  }
+
+  private boolean isBrokenEdge(Cell slot, Slot holder) {
+    NodeId child = holder.child();
+    return child != null && child.placementKey() != slot.node().placementKey() && isLost(child);
+  }
+
+  /** Returns whether {@code child}, which an edge names, was lost in a forced rejoin. */
+  boolean isLost(NodeId child) {
+    if (!canHaveBrokenEdges || !getHistory(child).isEmpty()) {
+      return false;
+    }
+    confirmAbsent(child);
+    return true;
   }
 
   @Override
@@ -292,6 +318,16 @@ final class WorkingTree implements TreeFacts, TreeEffects {
       live.remove(child);
       if (isLiveChild(child, parent)) {
         live.add(child);
+      }
+    }
+    if (canHaveBrokenEdges) {
+      for (Set<NodeId> children : List.of(live, changed)) {
+        List<NodeId> linked =
+            children.stream()
+                .filter(child -> child.placementKey() != parent.placementKey())
+                .toList();
+        requireHistories(linked);
+        linked.stream().filter(this::isLost).forEach(children::remove);
       }
     }
     return new Children(live, changed);

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the cluster's epochs, which cannot change once a shard serves. Its backup
- * timestamps can be out of date. Thread-safe.
+ * This node's copy of the cluster's epochs, which lasts until a shard reports a later one. Its
+ * backup timestamps can be out of date. Thread-safe.
  */
 final class EpochCache {
   private final ShardRouter router;
@@ -20,10 +20,11 @@ final class EpochCache {
     this.router = router;
   }
 
-  /** The first call asks all shards, and needs an answer from only one. */
+  /** Without a current copy, it asks all shards, and needs an answer from only one. */
   CompletableFuture<Epochs> getEpochs() {
     Epochs cached = epochs;
-    if (cached != null) {
+    if (cached != null
+        && cached.getState().getOriginsCount() >= router.getEpochWatcher().getOriginCount()) {
       return CompletableFuture.completedFuture(cached);
     }
     CompletableFuture<Epochs> result = new CompletableFuture<>();

@@ -25,6 +25,11 @@ final class LruCache<K, V> {
     return slot == null ? null : slot.value;
   }
 
+  synchronized void clear() {
+    slots.clear();
+    totalBytes = 0;
+  }
+
   /** Does nothing if {@code byteCount} exceeds the size of the cache. */
   synchronized void put(K key, V value, long byteCount) {
     if (byteCount > maxBytes) {

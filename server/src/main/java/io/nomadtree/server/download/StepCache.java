@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The compressed results of the download steps that many devices need, such as a page of the price
  * list or its changes since a commit, so that a leader reads and compresses each once. A key names
- * a final snapshot, so an entry never goes stale. One for each node; thread-safe.
+ * a final snapshot, so an entry stays valid until the epoch ends. One for each node; thread-safe.
  */
 public final class StepCache {
   /**
@@ -72,6 +72,10 @@ public final class StepCache {
   /** Returns a new ID for one term of one shard's leader. */
   long createLeadershipId() {
     return leadershipCount.incrementAndGet();
+  }
+
+  public void clear() {
+    List.of(entries, walkPages, fieldPages, deltaPlans).forEach(LruCache::clear);
   }
 
   /** The scopes of an entry's next tasks are parts of those in its key. */

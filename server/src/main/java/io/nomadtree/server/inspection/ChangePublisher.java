@@ -68,8 +68,11 @@ final class ChangePublisher {
     RecentChanges recent = leadership.getState().getTree().getRecentChanges();
     long after = query.getBatchNumber();
     ChangedPaths.Builder reply =
-        ChangedPaths.newBuilder().setBatchNumber(Math.max(after, recent.getLastBatchNumber()));
-    if (!query.hasBatchNumber() || !coverBatches(after, recent)) {
+        ChangedPaths.newBuilder().setBatchNumber(recent.getLastBatchNumber());
+    // The numbers go back after an override of the rejoin rule.
+    if (!query.hasBatchNumber()
+        || after > recent.getLastBatchNumber()
+        || !coverBatches(after, recent)) {
       return CompletableFuture.completedFuture(reply.setHasGap(true).build());
     }
     return Futures.collect(

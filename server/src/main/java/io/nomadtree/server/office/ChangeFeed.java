@@ -12,6 +12,7 @@ import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,6 +64,7 @@ final class ChangeFeed {
   static ObjectNode readPage(ClusterAccess cluster, Arguments request) {
     long waitMillis = Math.min(request.getCount("waitMillis", 0), MAX_WAIT_MILLIS);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    int epoch = cluster.getEpoch();
     ChangeFeed feed = new ChangeFeed(cluster, request);
     feed.readEvents();
     while (feed.events.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
@@ -73,10 +75,12 @@ final class ChangeFeed {
     if (feed.lostAfter != Epochs.UNLIMITED) {
       reply.put("lostAfter", Timestamps.format(feed.lostAfter));
     }
-    return reply
-        .put("cursor", feed.formatCursor(feed.position))
-        .put("hasMore", feed.hasMore)
-        .set("events", feed.events);
+    reply.put("cursor", feed.formatCursor(feed.position)).put("hasMore", feed.hasMore);
+    // The cursors of the new epoch would hide the loss from the consumer.
+    if (cluster.getEpoch() != epoch) {
+      throw Futures.createUnavailable("a new epoch began during the request; send it again");
+    }
+    return reply.set("events", feed.events);
   }
 
   private static FeedCursor findStart(ClusterAccess cluster, Arguments request) {

@@ -43,7 +43,7 @@ record FeedCursor(int epoch, long timestamp) {
     if (timestamp > sharedThrough) {
       throw new NomadtreeException(
           ErrorCode.CURSOR_INVALID,
-          "cursor %s is from before a restore; start again with \"from\": \"%s\", and replace each record whose \"firstAttempt\" you have"
+          "cursor %s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", and replace each record whose \"firstAttempt\" you have"
               .formatted(format(), Timestamps.format(sharedThrough)));
     }
     return this;

@@ -11,6 +11,7 @@ import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Metadata;
+import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -138,7 +139,8 @@ final class OnlineTransaction {
 
   private ObjectNode formatStored(StoredTransaction stored) {
     Transaction transaction = TransactionStore.parseTransaction(stored);
-    if (!transaction.getMetadata().getRequestHash().equals(requestHash)
+    if ((transaction.getOmission() != Omission.FORCED_REJOIN
+            && !transaction.getMetadata().getRequestHash().equals(requestHash))
         || !stored.getAuthor().equals(cluster.principal().subject())) {
       throw new NomadtreeException(
           ErrorCode.ID_REUSED,

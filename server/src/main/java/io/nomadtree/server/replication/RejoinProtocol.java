@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A new replica of an existing group follows the same rule.
  */
 final class RejoinProtocol {
-  /** An override skips this many terms, to pass those that the missing members may have used. */
-  private static final int OVERRIDE_TERM_INCREMENT = 1000;
 
   private final ReplicaContext context;
   private final ReplicaLog log;
@@ -66,6 +64,9 @@ final class RejoinProtocol {
 
   /** Returns why the replica is not caught up, or an empty string. */
   String describeWait() {
+    if (log.isSavingRejoin()) {
+      return "the next sync of its log";
+    }
     if (isCaughtUp()) {
       return lacksAllData() ? "a copy of the data from another member" : "";
     }
@@ -153,7 +154,10 @@ final class RejoinProtocol {
 
   /** Continues with the answers so far. Entries that only the missing members hold are lost. */
   void override() {
-    forfeitVotesUpTo(round.getHighestTerm() + OVERRIDE_TERM_INCREMENT);
+    forfeitVotesUpTo(
+        Math.multiplyExact(
+            round.getHighestTerm() / ReplicatedLog.TERMS_PER_OVERRIDE + 1,
+            ReplicatedLog.TERMS_PER_OVERRIDE));
     log.clearVoteFloor();
     finishRound();
   }

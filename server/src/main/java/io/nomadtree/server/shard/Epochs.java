@@ -88,7 +88,12 @@ public final class Epochs {
     }
   }
 
-  /** Returns whether a restore has begun in this cluster. */
+  /** Returns whether one shard can have lost its part of transactions that others have kept. */
+  public boolean hasForcedRejoin() {
+    return isRestored() && state.getOriginsList().stream().anyMatch(EpochOrigin::getIsForcedRejoin);
+  }
+
+  /** Returns whether a restore or a forced rejoin has begun an epoch. */
   public boolean isRestored() {
     return state.getOriginsCount() > 0;
   }

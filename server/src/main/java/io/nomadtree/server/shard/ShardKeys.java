@@ -29,6 +29,7 @@ import java.util.List;
  * 30                            EpochState
  * 32                            SplitRecord
  * 33                            the last SplitRecord whose foreign records are deleted
+ * 34                            LossRecord
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
@@ -186,6 +187,10 @@ public final class ShardKeys {
 
   static byte[] getEpochKey() {
     return new byte[] {30};
+  }
+
+  public static byte[] getLossKey() {
+    return new byte[] {34};
   }
 
   public static byte[] getSplitKey() {

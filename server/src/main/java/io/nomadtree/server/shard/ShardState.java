@@ -103,6 +103,15 @@ public final class ShardState {
     return preparedAttemptCount;
   }
 
+  /**
+   * Returns a lower bound for the timestamps of the prepared attempts, or {@code Long.MAX_VALUE}.
+   */
+  public long getLowestPreparedToken() {
+    return preparedRounds.values().stream()
+        .mapToLong(rounds -> rounds.getFirst().getToken())
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   public boolean isRevoked(String subject) {
     return tokenEndings.isRevoked(subject);
   }
@@ -162,6 +171,14 @@ public final class ShardState {
     }
     if (entry.hasCounters()) {
       raiseCounters(entry.getCounters(), batch);
+    }
+    if (entry.getEpochOriginsCount() > epochs.getState().getOriginsCount()) {
+      applyEpochState(
+          epochs.getState().toBuilder()
+              .clearOrigins()
+              .addAllOrigins(entry.getEpochOriginsList())
+              .build(),
+          batch);
     }
     if (entry.hasEpochState()) {
       applyEpochState(entry.getEpochState(), batch);

@@ -5,6 +5,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.backup.BackupService;
+import io.nomadtree.server.backup.LossRecovery;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.commit.DecisionListeners;
@@ -49,9 +50,14 @@ final class ShardLeader {
       StepCache stepCache,
       TreeCaches treeCaches,
       RetentionPolicy retention,
-      boolean isRestoreTarget) {}
+      boolean isRestoreTarget) {
+    Shared {
+      router.getEpochWatcher().addListener(stepCache::clear);
+    }
+  }
 
   private final Leadership leadership;
+  private final LossRecovery lossRecovery;
   private final Participant participant;
   private final Coordinator coordinator;
   private final ScanService scans;
@@ -75,10 +81,12 @@ final class ShardLeader {
     devices = new DeviceRegistry(leadership, gate);
     pruner = new Pruner(leadership);
     logMaintainer = new LogMaintainer(leadership, gate);
+    lossRecovery = new LossRecovery(leadership, router);
     backups = new BackupService(leadership, gate, shared.isRestoreTarget);
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
+    lossRecovery.start(backups.awaitsRestore() && !leadership.getState().getEpochs().isRestored());
     if (!backups.awaitsRestore()) {
       new LogPreloader(leadership).start();
     }
@@ -122,7 +130,7 @@ final class ShardLeader {
     leadership.execute(
         () -> {
           meter.update();
-          if (!backups.awaitsRestore()) {
+          if (!backups.awaitsRestore() && !lossRecovery.isPending()) {
             splitter.followMap();
           }
         });
@@ -131,6 +139,9 @@ final class ShardLeader {
   /** Any thread can call it. */
   void describe(ReplicaStatus.Builder status) {
     meter.describe(status);
+    if (lossRecovery.isPending()) {
+      status.setWaitingFor("a leader of every shard, which must learn of the override");
+    }
     status.setOldestPin(devices.getOldestPin()).setAwaitsRestore(backups.awaitsRestore());
   }
 
@@ -167,6 +178,15 @@ final class ShardLeader {
         && !request.getInspection().hasTokenEndings()) {
       return CompletableFuture.failedFuture(
           Futures.createUnavailable("the cluster serves once its restore has finished"));
+    }
+    if (lossRecovery.isPending()
+        && !request.hasLoss()
+        && !request.hasFinish()
+        && !request.hasResolve()
+        && !request.getInspection().hasTokenEndings()) {
+      return CompletableFuture.failedFuture(
+          Futures.createUnavailable(
+              "the shard serves once all others have learned of its override"));
     }
     ShardResponse.Builder response = ShardResponse.newBuilder();
     return switch (request.getKindCase()) {
@@ -228,6 +248,10 @@ final class ShardLeader {
           backups
               .handle(request.getBackup())
               .thenApply(backup -> response.setBackup(backup).build());
+      case LOSS ->
+          lossRecovery
+              .handleRequest(request.getLoss())
+              .thenApply(loss -> response.setLoss(loss).build());
       case READ_EPOCH_STATE ->
           CompletableFuture.completedFuture(
               response.setEpochState(leadership.getState().getEpochs().getState()).build());

@@ -38,6 +38,7 @@ final class ShardReplica extends GroupReplica {
   @Override
   public void apply(ByteString entry, WriteBatch batch) {
     Objects.requireNonNull(state).apply(entry, batch);
+    shared.router().getEpochWatcher().observeOriginCount(getEpochOriginCount());
   }
 
   @Override
@@ -67,7 +68,15 @@ final class ShardReplica extends GroupReplica {
 
   @Override
   protected CompletableFuture<ShardResponse> serve(ShardRequest request) {
-    return Objects.requireNonNull(leader).admit(request);
+    CompletableFuture<ShardResponse> response = Objects.requireNonNull(leader).admit(request);
+    int originCount = getEpochOriginCount();
+    return originCount == 0
+        ? response
+        : response.thenApply(result -> result.toBuilder().setEpochOriginCount(originCount).build());
+  }
+
+  private int getEpochOriginCount() {
+    return Objects.requireNonNull(state).getEpochs().getState().getOriginsCount();
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.nomadtree.protocol.AddNodeRequest;
 import io.nomadtree.protocol.ChangeClusterResponse;
 import io.nomadtree.protocol.ClusterMap;
@@ -13,6 +15,7 @@ import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.replication.ReplicationOptions;
+import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Transport;
@@ -32,6 +35,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,7 +47,7 @@ final class SimulatedCluster {
 
   static final Principal OPERATOR = Principal.createAdministrator("operator");
 
-  private record Program(SimulatedProcess process, NodeCore core) {}
+  private record Program(SimulatedProcess process, NodeCore core, RaftReplication replication) {}
 
   private final Simulation simulation;
   private final ClusterMap foundingMap;
@@ -54,6 +58,7 @@ final class SimulatedCluster {
   private final Coverage coverage = new Coverage();
   private final TrafficRecorder traffic = new TrafficRecorder();
   private final Map<Integer, Program> programsByNodeId = new TreeMap<>();
+  private BiPredicate<Integer, ReplicaMessage> raftFilter = (_, _) -> true;
 
   SimulatedCluster(
       Simulation simulation, int nodeCount, int shardCount, RetentionPolicy retention) {
@@ -88,7 +93,12 @@ final class SimulatedCluster {
     Transport transport = traffic.wrap(nodeId, RelayTransport.start(nodeId, process, process));
     RaftReplication replication =
         new RaftReplication(
-            nodeId, process, transport, process.getStorage(), process.getMarker(), options);
+            nodeId,
+            process,
+            new FilteredTransport(transport),
+            process.getStorage(),
+            process.getMarker(),
+            options);
     NodeCore core =
         new NodeCore(
             new NodeResources(
@@ -102,7 +112,7 @@ final class SimulatedCluster {
             new byte[32],
             settings);
     coverage.addPageCache(core.getReadServices().pages());
-    programsByNodeId.put(nodeId, new Program(process, core));
+    programsByNodeId.put(nodeId, new Program(process, core, replication));
   }
 
   private static ClusterNode describeNode(int nodeId) {
@@ -128,6 +138,43 @@ final class SimulatedCluster {
   /** As {@link #call}. */
   ChangeClusterResponse change(ClusterChange.Builder change) {
     return call((node, _) -> node.getTopology().changeCluster(change.build()));
+  }
+
+  /** Only the Raft messages for which {@code filter} accepts the target's ID are sent. */
+  void setRaftFilter(BiPredicate<Integer, ReplicaMessage> filter) {
+    raftFilter = filter;
+  }
+
+  private final class FilteredTransport implements Transport {
+    private final Transport delegate;
+
+    FilteredTransport(Transport delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void send(int targetNodeId, Channel channel, ByteString message) {
+      delegate.send(targetNodeId, channel, message);
+    }
+
+    @Override
+    public void send(int targetNodeId, Channel channel, MessageLite message) {
+      if (!(message instanceof ReplicaMessage raft) || raftFilter.test(targetNodeId, raft)) {
+        delegate.send(targetNodeId, channel, message);
+      }
+    }
+
+    @Override
+    public void setReceiver(Channel channel, Receiver receiver) {
+      delegate.setReceiver(channel, receiver);
+    }
+  }
+
+  /** Overrides the rejoin rule in each group whose replica on the node waits. */
+  void forceRejoin(int nodeId) {
+    for (ClusterShard shard : getMap().getShardsList()) {
+      simulation.await(programsByNodeId.get(nodeId).replication.forceRejoin(shard.getId()), 1000);
+    }
   }
 
   /** Starts a machine with the next ID, which the map need not have yet. */

@@ -1,0 +1,285 @@
+package io.nomadtree.server.backup;
+
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.Omission;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.LossRecord;
+import io.nomadtree.server.proto.LossRequest;
+import io.nomadtree.server.proto.LossResponse;
+import io.nomadtree.server.proto.ShardCounters;
+import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.proto.StoredChunk;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.proto.WriterQuery;
+import io.nomadtree.server.replication.ReplicatedLog;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.ShardKeys;
+import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.shard.TransactionIndexer;
+import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.tree.LostEdges;
+import io.nomadtree.server.tree.WriterScanner;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reconciles a shard with the others after an override of the rejoin rule, which can have lost the
+ * end of its log. The shard serves nothing until it has done the following. Confined to the shard's
+ * scheduler, except for {@link #isPending}.
+ *
+ * <ol>
+ *   <li>It begins an epoch on all shards, so that devices and feed consumers act as after a
+ *       restore.
+ *   <li>It stores an invalid verdict for each transaction whose verdict it has lost while another
+ *       shard has kept effects, so that no resend applies those again.
+ *   <li>It recreates its edges to the nodes that have moved below it from other shards.
+ * </ol>
+ */
+public final class LossRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LossRecovery.class);
+  private static final long MAX_RETRY_DELAY_MILLIS = 500;
+
+  /**
+   * An attempt gets its timestamps before its evaluation, so later ones can precede it in the log.
+   */
+  private static final long EVALUATION_MARGIN = Timestamps.fromDurationMillis(60_000);
+
+  private final Leadership leadership;
+  private final ShardRouter router;
+  private final ShardState state;
+  private volatile LossRecord record;
+
+  public LossRecovery(Leadership leadership, ShardRouter router) {
+    this.leadership = leadership;
+    this.router = router;
+    state = leadership.getState();
+    record =
+        Objects.requireNonNullElse(
+            Messages.load(LossRecord.parser(), state.getStore(), ShardKeys.getLossKey()),
+            LossRecord.newBuilder().setIsRecovered(true).build());
+  }
+
+  /**
+   * Call it in the term's first task, before an entry can raise the shard's counters.
+   *
+   * @param isUnused whether the shard has never accepted data, and so has lost nothing
+   */
+  public void start(boolean isUnused) {
+    long overrideCount = leadership.getTerm() / ReplicatedLog.TERMS_PER_OVERRIDE;
+    if (overrideCount > record.getOverrideCount()) {
+      record =
+          LossRecord.newBuilder()
+              .setOverrideCount(overrideCount)
+              .setCompleteThrough(
+                  isPending() ? record.getCompleteThrough() : computeCompleteThrough())
+              .setIsRecovered(isUnused)
+              .build();
+      var _ = leadership.append(createEntry(record));
+    }
+    if (isPending()) {
+      beginEpoch();
+    }
+  }
+
+  public boolean isPending() {
+    return !record.getIsRecovered();
+  }
+
+  /** Answers a shard that recovers, which can be this one. */
+  public CompletableFuture<LossResponse> handleRequest(LossRequest request) {
+    if (request.hasWriterQuery()) {
+      long lastKey = leadership.getRange().lastKey();
+      return leadership
+          .confirm()
+          .thenApplyAsync(
+              _ ->
+                  WriterScanner.readPage(
+                      state.getStore(), state.getTree(), request.getWriterQuery(), lastKey),
+              leadership.getEnvironment().getBulkPool());
+    }
+    CompletableFuture<Void> logged =
+        request.getOriginsCount() == 0
+            ? leadership.confirm()
+            : leadership.append(
+                ShardEntry.newBuilder().addAllEpochOrigins(request.getOriginsList()));
+    return logged.thenApply(
+        _ ->
+            LossResponse.newBuilder()
+                .addAllOrigins(state.getEpochs().getState().getOriginsList())
+                .setLogicalClock(
+                    Math.max(leadership.getLogicalClock(), state.getCounters().getClock()))
+                .build());
+  }
+
+  private long computeCompleteThrough() {
+    ShardCounters counters = state.getCounters();
+    long logged = Math.max(counters.getClock(), counters.getCeiling()) - EVALUATION_MARGIN;
+    return Math.max(counters.getHorizon(), Math.min(logged, state.getLowestPreparedToken() - 1));
+  }
+
+  /** Extends the longest list of origins. Another shard can do the same at the same time. */
+  private void beginEpoch() {
+    callUntilAnswered(
+        () -> router.callAll(wrapRequest(LossRequest.newBuilder())),
+        responses -> {
+          List<EpochOrigin> origins = new ArrayList<>();
+          for (ShardResponse response : responses) {
+            leadership.observe(response.getLoss().getLogicalClock());
+            if (response.getLoss().getOriginsCount() > origins.size()) {
+              origins = new ArrayList<>(response.getLoss().getOriginsList());
+            }
+          }
+          origins.add(
+              EpochOrigin.newBuilder()
+                  .setEpoch(2 + Math.floorMod(getRandomLong(), Integer.MAX_VALUE - 2))
+                  .setParentEpoch(
+                      new Epochs(EpochState.newBuilder().addAllOrigins(origins).build())
+                          .getCurrent())
+                  .setTimestamp(record.getCompleteThrough())
+                  .setIsForcedRejoin(true)
+                  .build());
+          installOrigins(origins);
+        });
+  }
+
+  private void installOrigins(List<EpochOrigin> origins) {
+    callUntilAnswered(
+        () -> router.callAll(wrapRequest(LossRequest.newBuilder().addAllOrigins(origins))),
+        responses -> {
+          if (responses.stream()
+              .allMatch(
+                  response -> response.getLoss().getOriginsList().contains(origins.getLast()))) {
+            scanChanges(
+                WriterQuery.newBuilder()
+                    .setFirstKey(leadership.getRange().firstKey())
+                    .setLastKey(leadership.getRange().lastKey())
+                    .setAfter(record.getCompleteThrough())
+                    .build());
+          } else {
+            scheduleRetry(this::beginEpoch);
+          }
+        });
+  }
+
+  private void scanChanges(WriterQuery query) {
+    callUntilAnswered(
+        () ->
+            router.callOwner(
+                query.getPlacementKey(),
+                wrapRequest(LossRequest.newBuilder().setWriterQuery(query))),
+        response -> {
+          LossResponse page = response.getLoss();
+          leadership.whenDone(
+              applyPage(page),
+              page.hasNextQuery() ? () -> scanChanges(page.getNextQuery()) : this::finishRecovery);
+        });
+  }
+
+  private CompletableFuture<Void> applyPage(LossResponse page) {
+    TransactionStore transactions = new TransactionStore(state.getStore());
+    ShardEntry.Builder entry = ShardEntry.newBuilder();
+    Set<TransactionId> ids = new HashSet<>();
+    for (StoredWriter writer : page.getWritersList()) {
+      TransactionId id = TransactionIds.create(writer.getHomeKey(), writer.getNonce());
+      if (ids.add(id) && transactions.loadLocation(id) == null) {
+        long timestamp = leadership.issueTimestamp();
+        addVerdict(entry.getWritesBuilder(), id, writer, timestamp);
+        entry.getCountersBuilder().setClock(timestamp);
+      }
+    }
+    LostEdges.createRecords(state.getStore(), state.getTree(), page.getHeadersList())
+        .forEach(edges -> entry.getWritesBuilder().addPartitionWrites(edges.toByteString()));
+    return entry.hasWrites() ? leadership.append(entry) : CompletableFuture.completedFuture(null);
+  }
+
+  private void addVerdict(
+      ShardWrites.Builder writes, TransactionId id, StoredWriter writer, long timestamp) {
+    String message =
+        "the transaction had committed at %s, but a forced rejoin of shard %d lost that shard's part; its effects on other shards remain, and a retry would repeat them"
+            .formatted(Timestamps.format(writer.getTimestamp()), leadership.getShardId());
+    Transaction transaction =
+        Transaction.newBuilder().setId(id).setOmission(Omission.FORCED_REJOIN).build();
+    StoredTransaction.Builder stored =
+        StoredTransaction.newBuilder()
+            .setTransaction(transaction.toByteString())
+            .setAuthor(writer.getAuthor())
+            .setVerdict(
+                Verdict.newBuilder()
+                    .setTransaction(id)
+                    .setStatus(VerdictStatus.INVALID)
+                    .setTimestamp(timestamp)
+                    .setEpoch(state.getEpochs().getCurrent())
+                    .setError(
+                        ErrorDetail.newBuilder()
+                            .setCode(ErrorCode.PARTLY_LOST)
+                            .setMessage(message)));
+    TransactionIndexer.addDecided(
+        writes, StoredChunk.newBuilder().addTransactions(stored).build(), List.of(transaction));
+  }
+
+  private void finishRecovery() {
+    LossRecord recovered = record.toBuilder().setIsRecovered(true).build();
+    // Reads can have been served up to a ceiling that is lost too.
+    ShardCounters.Builder counters =
+        ShardCounters.newBuilder().setClock(leadership.issueTimestamp());
+    leadership.whenDone(
+        leadership.append(createEntry(recovered).setCounters(counters)),
+        () -> {
+          record = recovered;
+          LOGGER.warn(
+              "Shard {}: serving in a new epoch; the override can have lost commits after {}",
+              leadership.getShardId(),
+              Timestamps.format(recovered.getCompleteThrough()));
+        });
+  }
+
+  private <T> void callUntilAnswered(Supplier<CompletableFuture<T>> call, Consumer<T> onAnswer) {
+    Futures.onComplete(
+        call.get(),
+        leadership.getExecutor(),
+        onAnswer,
+        _ -> scheduleRetry(() -> callUntilAnswered(call, onAnswer)));
+  }
+
+  private void scheduleRetry(Runnable step) {
+    leadership.schedule(step, Math.floorMod(getRandomLong(), MAX_RETRY_DELAY_MILLIS));
+  }
+
+  private long getRandomLong() {
+    return leadership.getEnvironment().nextRandomLong();
+  }
+
+  private static ShardEntry.Builder createEntry(LossRecord value) {
+    ShardEntry.Builder entry = ShardEntry.newBuilder();
+    ShardState.addPut(entry.getWritesBuilder(), ShardKeys.getLossKey(), value);
+    return entry;
+  }
+
+  private static ShardRequest.Builder wrapRequest(LossRequest.Builder request) {
+    return ShardRequest.newBuilder().setLoss(request);
+  }
+}
