@@ -12,6 +12,7 @@ import io.nomadtree.protocol.ErrorCode;
 /** The encoding of a download chunk: one zstd frame that holds a serialized {@link Changes}. */
 public final class Chunks {
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int MAX_FRAME_HEADER_BYTES = 18;
 
   /** A context is expensive to create, so each thread keeps one. */
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
@@ -39,6 +40,12 @@ public final class Chunks {
             .get()
             .compressByteArray(output, 0, maxSize, input.bytes, input.start, content.size());
     return ByteString.copyFrom(output, 0, size);
+  }
+
+  /** Returns the size of a result of {@link #compress} before compression. */
+  public static long getContentBytes(ByteString chunk) {
+    return Zstd.getFrameContentSize(
+        chunk.substring(0, Math.min(chunk.size(), MAX_FRAME_HEADER_BYTES)).toByteArray());
   }
 
   public static Changes decode(ByteString chunk) {

@@ -11,6 +11,7 @@ import io.nomadtree.server.cluster.LocalClusterOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,12 +24,21 @@ class LargeFactsTest extends LargeDataTestBase {
 
   @Test
   void transactionThatOverwritesMoreThanOneMessageCommits() {
-    List<NodeId> photos = ensurePhotos(insertAccount("acme"), 140);
-    commitTransaction(
-        openDevice(2),
-        transaction -> photos.forEach(photo -> transaction.set(photo, "content", null)));
+    Device rep = openDevice(2);
+    long homeKey =
+        rep.transact(transaction -> transaction.set(top, "phone", "1")).id().getHomeKey();
+    int homeShardId = rep.getServer().locate(new NodeId(homeKey, 0, 0));
+    NodeId account;
+    do {
+      account = insertAccount(UUID.randomUUID().toString());
+    } while (rep.getServer().locate(account) == homeShardId);
+    List<NodeId> photos = ensurePhotos(account, 140);
+    syncDevice(rep);
 
-    assertThat(admin.get("/v1/tree?node=~/acme").findValues("content")).isEmpty();
+    commitTransaction(
+        rep, transaction -> photos.forEach(photo -> transaction.set(photo, "content", null)));
+
+    assertThat(admin.get("/v1/tree?node=~").findValues("content")).isEmpty();
   }
 
   @Test

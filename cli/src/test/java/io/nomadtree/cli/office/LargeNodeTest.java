@@ -183,6 +183,22 @@ class LargeNodeTest extends LargeDataTestBase {
     }
   }
 
+  @Test
+  void deleteOfLargeSubtreeTruncatesNoLaterListing() {
+    commitTransaction(
+        device,
+        transaction -> {
+          NodeId orders =
+              transaction.insert(transaction.insert(top, "old", Map.of()), "orders", Map.of());
+          IntStream.range(0, 11_000).forEach(_ -> transaction.insert(orders, "", Map.of()));
+        });
+
+    admin.commit(
+        OfficeTestBase.formatMove("~/old/orders", "~"),
+        "{'op':'delete','node':'~/old'}",
+        "{'op':'expectChildren','node':'~/orders'}");
+  }
+
   /** Returns the last commit timestamp. */
   private String addPhotos(NodeId node) {
     syncDevice(device);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,8 +40,12 @@ class SmallHeapTest extends LargeDataTestBase {
     syncDevice(device);
     List<NodeId> notes = new ArrayList<>();
     List<NodeId> photos = new ArrayList<>();
-    try (WatchReader _ = new WatchReader(admin, "{'path':'~'}")) {
-      uploadNotes(NodeId.parse(admin.getId("~/bolt/notes")), notes, photos);
+    // The second stream makes its node ask for all changes since the first.
+    new WatchReader(admin, "{'path':'~'}").close();
+    uploadNotes(NodeId.parse(admin.getId("~/bolt/notes")), notes, photos);
+    try (WatchReader stream = new WatchReader(admin, "{'path':'~'}")) {
+      admin.commit(OfficeTestBase.formatSet("~", "isUploaded", true));
+      stream.readChange(start);
     }
 
     editNotes(notes);
@@ -72,6 +77,30 @@ class SmallHeapTest extends LargeDataTestBase {
                 .equals(createPhoto(0)))
         .isTrue();
     admin.commit("{'op':'delete','node':'~/acme'}");
+  }
+
+  @Test
+  void retryCommitsDependentsThatExceedHeap() {
+    NodeId account =
+        device
+            .transact(transaction -> transaction.insert(top, "acme", Map.of()))
+            .insertedNodes()
+            .getFirst();
+    admin.commit("{'op':'insert','parent':'~','name':'acme'}");
+    for (int index = 0; index < 150; index++) {
+      device.transact(
+          transaction -> transaction.insert(account, "", Map.of("content", createPhoto(0))));
+    }
+    syncDevice(device);
+    String refused =
+        TransactionIds.format(device.getRefusals().getFirst().getTransaction().getId());
+    admin.commit("{'op':'delete','node':'~/acme'}");
+
+    JsonNode reply = admin.post("/v1/inbox/retry", "{'transaction':'%s'}", refused);
+
+    assertThat(admin.summarize(reply.get("verdicts"), "/status"))
+        .hasSize(151)
+        .containsOnly("committed");
   }
 
   /** The device's base stays below all uploads, so its last guard reads all of its transactions. */

@@ -131,6 +131,7 @@ final class Admission {
     private long reservedBytes;
     private long downloadBytes;
     private long replyBytes;
+    private long bufferBytes;
     private boolean isStream;
     private long queuedBytes;
 
@@ -199,6 +200,31 @@ final class Admission {
       if (!downloadQueue.hasFreePermit()) {
         checkQueueLimits(1);
       }
+    }
+
+    /**
+     * Sets the size of the data that waits for the request's reader, which counts as a download's
+     * memory. Returns false, and changes nothing, if there is no room for it. Some memory remains
+     * for the requests of further downloads.
+     */
+    boolean tryReserveBuffer(long byteCount, int maxUncountedBytes) {
+      long addedBytes =
+          (byteCount <= maxUncountedBytes ? 0 : Math.min(byteCount, getCapacityBytes() / 4))
+              - bufferBytes;
+      if (addedBytes == 0) {
+        return true;
+      }
+      // The slow readers of other subjects cannot stop a backup or an export.
+      long maxBytes = getCapacityBytes() / 16 * (quota == null ? 7 : 6);
+      if (totalDownloadBytes.addAndGet(addedBytes) > maxBytes && addedBytes > 0) {
+        totalDownloadBytes.addAndGet(-addedBytes);
+        return false;
+      }
+      totalReservedBytes.addAndGet(addedBytes);
+      reservedBytes += addedBytes;
+      downloadBytes += addedBytes;
+      bufferBytes += addedBytes;
+      return true;
     }
 
     /** Frees the memory of a request that stays open. A quarter of the connections is for syncs. */

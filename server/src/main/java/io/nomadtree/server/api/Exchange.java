@@ -39,6 +39,7 @@ final class Exchange {
       Pattern.compile("/metrics|/v1/(status|force-rejoin|cluster/overview)");
 
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final int MAX_UNCOUNTED_REPLY_BYTES = 32 << 10;
 
   /** What all exchanges of a node share. {@code codecPool} takes work off the event loops. */
   record Resources(
@@ -89,8 +90,22 @@ final class Exchange {
                     (body, reserver) ->
                         upload.decoder.decodeBody(body, endpoint.prototype(), reserver))
                 .thenCompose(message -> endpoint.handler().apply(upload.principal, message))
+                .thenApply(reply -> reserveReply(upload, reply, 2L * reply.getSerializedSize()))
                 .thenApplyAsync(replyFormat::encodeMessage, resources.codecPool)
-                .thenCompose(writer::writeLastPart));
+                .thenCompose(
+                    body -> writer.writeLastPart(reserveReply(upload, body, body.size()))));
+  }
+
+  /** Returns {@code reply}, or throws if there is no room for {@code byteCount} bytes. */
+  private static <T> T reserveReply(Upload upload, T reply, long byteCount) {
+    if (!upload.ticket.tryReserveBuffer(byteCount, MAX_UNCOUNTED_REPLY_BYTES)) {
+      throw new NomadtreeException(
+          ErrorCode.OVERLOADED,
+          "the node has no memory for a reply of "
+              + byteCount
+              + " bytes, because others wait for slow readers");
+    }
+    return reply;
   }
 
   void serveSync(NodeService service) {

@@ -1,12 +1,14 @@
 package io.nomadtree.server.api;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Chunks;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.metrics.ApiMetrics;
 import io.nomadtree.server.sync.NodeService.FrameSink;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,6 +17,8 @@ import java.util.function.Supplier;
 
 /** The reply of a sync. Frames are written in the order of the calls. Thread-safe. */
 final class FrameStream implements FrameSink {
+  private static final int JSON_BYTES_PER_BYTE = 2;
+
   private final BodyFormat format;
   private final ReplyWriter writer;
   private final Executor codecPool;
@@ -85,6 +89,20 @@ final class FrameStream implements FrameSink {
   @Override
   public CompletableFuture<Void> beginDownload() {
     return CompletableFuture.completedFuture(null).thenCompose(_ -> permits.beginDownload());
+  }
+
+  /** In JSON, one chunk at a time is also held as text. */
+  @Override
+  public boolean tryReserveChunks(List<ByteString> chunks) {
+    long byteCount = 0;
+    long maxTextBytes = 0;
+    for (ByteString chunk : chunks) {
+      byteCount += chunk.size();
+      if (format == BodyFormat.JSON) {
+        maxTextBytes = Math.max(maxTextBytes, JSON_BYTES_PER_BYTE * Chunks.getContentBytes(chunk));
+      }
+    }
+    return permits.tryReserveBuffer(byteCount + maxTextBytes);
   }
 
   /** Ends the stream after the frames that were sent. */

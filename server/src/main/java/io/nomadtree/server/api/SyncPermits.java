@@ -34,6 +34,9 @@ final class SyncPermits {
   /** A queued sync starts only if its client waits for this long, or half of its timeout. */
   private static final long MIN_REMAINING_MILLIS = 2000;
 
+  /** The download permit covers one usual page. */
+  private static final int MAX_UNCOUNTED_BUFFER_BYTES = 256 << 10;
+
   private final Admission admission;
   private final Admission.Ticket ticket;
   private final ScheduledExecutorService eventLoop;
@@ -104,6 +107,10 @@ final class SyncPermits {
   /** Completes when the next page can be computed. */
   CompletableFuture<Void> beginPage() {
     return waitForGrant(requestWorkPermit(pageClass), Long.MAX_VALUE);
+  }
+
+  boolean tryReserveBuffer(long byteCount) {
+    return ticket.tryReserveBuffer(byteCount, MAX_UNCOUNTED_BUFFER_BYTES);
   }
 
   void releaseWorkPermit() {

@@ -264,8 +264,7 @@ final class ChangeScanner {
           if (kept.carriesFields(cell.node())) {
             // A later value can be far larger than this page's records, and has a record of its
             // own.
-            NetChanges.writeUpdate(
-                output.getChanges(), cell, reader.readWrittenValue(write, write.getTimestamp()));
+            NetChanges.writeUpdate(output.getChanges(), cell, reader.readWrittenValue(write));
           }
         });
   }

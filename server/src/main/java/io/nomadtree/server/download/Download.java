@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,9 @@ public final class Download {
   private static final ByteString CLEAR_REPLICA =
       Chunks.compress(Changes.newBuilder().addRemoved(NodeId.ROOT.toBytes()).build().toByteArray());
 
+  /** The size of the pages of a download that has found no memory for a round. */
+  private static final int REDUCED_PAGE_BYTES = 32 << 10;
+
   private final ReadServices services;
   private final DownloadRequest request;
   private final ShardClocks clocks;
@@ -76,6 +80,8 @@ public final class Download {
   private long from;
   private long watermark;
   private long unsentByteCount;
+  private int pageBytes;
+  private Predicate<List<ByteString>> chunkReserver = _ -> true;
   private boolean canRestart;
   private boolean needsRestart;
   private boolean hasScanned;
@@ -95,6 +101,7 @@ public final class Download {
     this.services = services;
     this.cursor = cursor;
     request = new DownloadRequest(services.signer(), principal, grants, syncRequest, cursor);
+    pageBytes = request.pageBytes;
     clocks = new ShardClocks(services.clock());
     paths = new PathResolution(request);
     ResumeState resumed = request.resumed;
@@ -155,9 +162,17 @@ public final class Download {
     }
   }
 
-  /** Sends the chunks, the resume tokens and the end frame, to which it adds its fields. */
+  /**
+   * Sends the chunks, the resume tokens and the end frame, to which it adds its fields.
+   *
+   * @param chunkReserver returns whether the download may buffer these chunks
+   */
   public CompletableFuture<Void> run(
-      Start start, SyncEnd.Builder end, Function<SyncFrame, CompletableFuture<Void>> sink) {
+      Start start,
+      SyncEnd.Builder end,
+      Function<SyncFrame, CompletableFuture<Void>> sink,
+      Predicate<List<ByteString>> chunkReserver) {
+    this.chunkReserver = chunkReserver;
     epochs = start.epochs;
     if (cursor != null) {
       epochs.checkCursor(cursor);
@@ -232,7 +247,7 @@ public final class Download {
     from = cursor == null ? 0 : cursor.getWatermark();
     if (cursor != null && request.anchors != null) {
       tasks.addAll(planDelta());
-      if (request.pageBytes < DownloadRequest.MAX_PAGE_BYTES) {
+      if (pageBytes < DownloadRequest.MAX_PAGE_BYTES) {
         moveChecksToFront();
       }
       return;
@@ -254,8 +269,7 @@ public final class Download {
       return logWatermark().thenCompose(_ -> sendEnd(end, sink)).thenApply(_ -> false);
     }
     // On a weak link, the resume tokens of empty pages would keep a download from ever ending.
-    if (unsentByteCount
-        >= (unsentFrames.isEmpty() ? DownloadRequest.MAX_PAGE_BYTES : request.pageBytes)) {
+    if (unsentByteCount >= (unsentFrames.isEmpty() ? DownloadRequest.MAX_PAGE_BYTES : pageBytes)) {
       // Before the first page, everything that could cause a restart has to be known.
       if (canRestart && probes == null) {
         return probeExpectedShards().thenApplyAsync(_ -> true, services.executor());
@@ -263,7 +277,12 @@ public final class Download {
       if (canRestart && clocks.getHighestTimestamp() > watermark) {
         restart();
       } else if (!canRestart || !moveChecksToFront()) {
-        return sendPage(sink).thenApply(_ -> true);
+        return sendPage(sink)
+            .thenApply(
+                _ -> {
+                  var _ = chunkReserver.test(List.of());
+                  return true;
+                });
       }
     }
     return services
@@ -297,7 +316,7 @@ public final class Download {
       prefetchedRound = null;
       return sent;
     }
-    ScanRound round = new ScanRound(shardMap, tasks, request.pageBytes);
+    ScanRound round = new ScanRound(shardMap, tasks, pageBytes);
     round.getTasksByShard().keySet().forEach(clocks::checkAvailable);
     return round.send(
         services,
@@ -314,7 +333,11 @@ public final class Download {
     needsRestart = false;
     round.forEachOutcome(this::inspectResponse, this::recover);
     if (!needsRestart) {
-      addResponses(round);
+      if (tryReserveChunks(round)) {
+        addResponses(round);
+      } else {
+        reducePages();
+      }
     } else if (canRestart) {
       restart();
     } else {
@@ -327,6 +350,24 @@ public final class Download {
                           "the scope reached another shard; resume the download")));
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  private boolean tryReserveChunks(ScanRound round) {
+    List<ByteString> chunks = new ArrayList<>();
+    unsentFrames.forEach(frame -> chunks.add(frame.getChunk()));
+    round.forEachOutcome((_, response) -> chunks.addAll(response.getChunksList()), (_, _) -> {});
+    return chunkReserver.test(chunks);
+  }
+
+  /** The tasks of the dropped round run again, on one shard at a time. */
+  private void reducePages() {
+    if (pageBytes <= REDUCED_PAGE_BYTES) {
+      throw new NomadtreeException(
+          ErrorCode.OVERLOADED,
+          "the node has no memory for a page of large values, because others wait for slow readers");
+    }
+    pageBytes = REDUCED_PAGE_BYTES;
+    moveChecksToFront();
   }
 
   private void inspectResponse(int shardId, ScanResponse response) {

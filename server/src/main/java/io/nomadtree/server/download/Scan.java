@@ -264,7 +264,8 @@ final class Scan {
   }
 
   private void addPage(Page page, boolean isNew) {
-    byteCount += Math.max(page.chunk().size(), page.getContentBytes() / MAX_COMPRESSION_RATIO);
+    byteCount +=
+        Math.max(page.chunk().size(), Chunks.getContentBytes(page.chunk()) / MAX_COMPRESSION_RATIO);
     if (isNew
         || !request.getAcceptsPageDigests()
         || page.chunk().size() < request.getPageBytes() / MIN_NAMED_BYTES_DIVISOR) {

@@ -78,6 +78,7 @@ final class DraftTree implements Observations.View {
   void applyOperation(Operation operation, @Nullable NodeId createdNode) {
     listedNodes = new HashSet<>();
     listedFieldBytes = 0;
+    snapshot.discardTruncatedListings();
     switch (operation.getKindCase()) {
       case INSERT -> applyInsert(operation.getInsert(), Objects.requireNonNull(createdNode));
       case ENSURE ->
@@ -103,6 +104,7 @@ final class DraftTree implements Observations.View {
 
   /** Reads the subtree that {@code operation} discards, if any, in few requests. */
   void prefetchDiscardedNodes(Operation operation) {
+    snapshot.discardTruncatedListings();
     if (!operation.hasDelete()
         && (!operation.hasMerge() || operation.getMerge().getWithChildren())) {
       return;

@@ -17,18 +17,26 @@ import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.Messages;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request to {@code /v1/inbox/retry}. The {@code base} of its reply identifies the listed
@@ -37,6 +45,9 @@ import java.util.regex.Pattern;
 final class InboxRetry {
   /** The snapshot's timestamp, and the hash of the listing. */
   private static final Pattern LISTED_BASE = Pattern.compile("([0-9a-f]{16})-[0-9a-f]{16}");
+
+  /** The dependents can be a whole outbox, so they are replayed and uploaded in batches. */
+  private static final int MAX_BATCH_BYTES = 16 << 20;
 
   private final ClusterAccess cluster;
   private final Arguments request;
@@ -49,7 +60,12 @@ final class InboxRetry {
   private final Set<Integer> consentedIndexes;
   private final Map<NodeId, NodeId> redirects = new TreeMap<>();
   private final long timestamp;
-  private final RetryQueue queue;
+  private RetryQueue queue;
+
+  /** The latest attempts of the dependents that are not queued yet. */
+  private final Deque<TransactionId> dependentIds = new ArrayDeque<>();
+
+  private @Nullable Replayer dependentReplayer;
 
   private InboxRetry(
       ClusterAccess cluster,
@@ -64,11 +80,14 @@ final class InboxRetry {
     this.timestamp = timestamp;
     skippedIndexes = parseIndexes("skip");
     consentedIndexes = parseIndexes("consent");
-    queue =
-        new RetryQueue(
-            cluster,
-            new SnapshotTree(cluster, timestamp),
-            firstAttempt.getTransaction().getId().getHomeKey());
+    queue = createQueue(timestamp);
+  }
+
+  private RetryQueue createQueue(long base) {
+    return new RetryQueue(
+        cluster,
+        new SnapshotTree(cluster, base),
+        firstAttempt.getTransaction().getId().getHomeKey());
   }
 
   /** Adds the {@code base} and the {@code conflicts} to {@code reply}, and returns the verdicts. */
@@ -92,7 +111,9 @@ final class InboxRetry {
       retry = new InboxRetry(cluster, request, attempt, firstAttempt, cluster.getLatestTimestamp());
       retry.queueRetries(reply, Set.of());
     }
-    return request.getFlag("dryRun") ? List.of() : retry.uploadRetries();
+    return request.getFlag("dryRun")
+        ? List.of()
+        : retry.uploadRetries(reply.withArrayProperty("conflicts"));
   }
 
   /**
@@ -133,10 +154,25 @@ final class InboxRetry {
     }
     ConflictFormatter formatter = new ConflictFormatter(cluster, timestamp);
     listed.addAll(formatter.formatConflicts(attempt.getTransaction(), conflicts));
-    for (Transaction dependent : conflicts.isEmpty() ? listDependents() : List.<Transaction>of()) {
-      listed.addAll(formatter.formatConflicts(dependent, queue.addDependent(dependent, replayer)));
+    if (conflicts.isEmpty()) {
+      dependentReplayer = replayer;
+      dependentIds.addAll(listDependents());
+      queueDependents(formatter, listed);
     }
     return true;
+  }
+
+  /** Queues one batch, and adds its conflicts to {@code listed}. */
+  private void queueDependents(ConflictFormatter formatter, ArrayNode listed) {
+    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !dependentIds.isEmpty(); ) {
+      Transaction dependent =
+          TransactionStore.parseTransaction(
+              Objects.requireNonNull(cluster.findTransaction(dependentIds.remove())));
+      byteCount += dependent.getSerializedSize();
+      listed.addAll(
+          formatter.formatConflicts(
+              dependent, queue.addDependent(dependent, Objects.requireNonNull(dependentReplayer))));
+    }
   }
 
   private List<RetryConflict> queueAttempt(
@@ -156,14 +192,25 @@ final class InboxRetry {
     return Timestamps.format(timestamp) + "-" + HexFormat.of().formatHex(hash, 0, Long.BYTES);
   }
 
-  private List<Verdict> uploadRetries() {
+  private List<Verdict> uploadRetries(ArrayNode listed) {
+    List<Verdict> verdicts = new ArrayList<>(uploadQueue(/* hasAttempt= */ true));
+    while (!dependentIds.isEmpty() && verdicts.getFirst().getStatus() == VerdictStatus.COMMITTED) {
+      long base = cluster.getLatestTimestamp();
+      queue = createQueue(base);
+      queueDependents(new ConflictFormatter(cluster, base), listed);
+      verdicts.addAll(uploadQueue(/* hasAttempt= */ false));
+    }
+    return verdicts;
+  }
+
+  private List<Verdict> uploadQueue(boolean hasAttempt) {
     if (queue.isEmpty() || firstAttempt.getAuthor().equals(cluster.principal().subject())) {
       return queue.uploadTransactions(cluster);
     }
     ClusterAccess delegate =
         cluster.withPrincipal(
             RetryAuthority.createDelegate(cluster, firstAttempt, redirects.values()));
-    return Resolutions.reportsProhibition(attempt.getVerdict())
+    return (hasAttempt && Resolutions.reportsProhibition(attempt.getVerdict()))
         ? queue.uploadTransactions(cluster, delegate)
         : queue.uploadTransactions(delegate);
   }
@@ -190,7 +237,7 @@ final class InboxRetry {
   }
 
   /** Returns the latest attempts of the author's unresolved work that fell with this work. */
-  private List<Transaction> listDependents() {
+  private List<TransactionId> listDependents() {
     List<TransactionRecord> records = new ArrayList<>(List.of(firstAttempt, attempt));
     FindTransactionsRequest.Builder find =
         FindTransactionsRequest.newBuilder()
@@ -205,12 +252,20 @@ final class InboxRetry {
         if (entry.getTransaction().getId().equals(firstAttempt.getTransaction().getId())
             || Resolutions.summarizeAttempts(latest).stream()
                 .anyMatch(EarlierAttempt::hasDependsOn)) {
-          records.add(latest);
+          records.add(removeValues(latest));
         }
       }
     } while (page.getHasMore());
     List<Transaction> originals =
         Resolutions.listOriginals(firstAttempt.getTransaction().getId(), records);
-    return originals.subList(1, originals.size());
+    return originals.stream().skip(1).map(Transaction::getId).toList();
+  }
+
+  /** Returns a copy that shares no bytes with the page of {@code record}. */
+  private static TransactionRecord removeValues(TransactionRecord record) {
+    TransactionRecord.Builder summary = record.toBuilder();
+    summary.getTransactionBuilder().clearOperations();
+    summary.getVerdictBuilder().clearFoundValue();
+    return Messages.parse(TransactionRecord.parser(), summary.build().toByteArray());
   }
 }

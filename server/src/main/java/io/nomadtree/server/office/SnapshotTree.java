@@ -16,9 +16,11 @@ import io.nomadtree.server.proto.NodeChange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -50,6 +52,12 @@ final class SnapshotTree {
   private final FieldCache fields;
 
   private final Map<NodeId, List<NodeId>> children = new HashMap<>();
+
+  /** The nodes whose whole subtree has been read. */
+  private final Set<NodeId> prefetchedNodes = new HashSet<>();
+
+  /** They override {@link #children} until {@link #discardTruncatedListings}. */
+  private final Map<NodeId, List<NodeId>> truncatedListings = new HashMap<>();
 
   /** The nodes that are read together with the next missing one. */
   private final SequencedSet<NodeId> expectedNodes = new LinkedHashSet<>();
@@ -132,10 +140,11 @@ final class SnapshotTree {
   }
 
   List<NodeId> listChildren(NodeId node) {
-    if (!children.containsKey(node)) {
+    if (!children.containsKey(node) && !truncatedListings.containsKey(node)) {
       readSubtree(node, /* isRecursive= */ false);
     }
-    List<NodeId> listed = children.getOrDefault(node, List.of());
+    List<NodeId> listed =
+        truncatedListings.getOrDefault(node, children.getOrDefault(node, List.of()));
     listedNames =
         listed.isEmpty()
             ? Set.of()
@@ -148,13 +157,18 @@ final class SnapshotTree {
   }
 
   /**
-   * Reads the subtree of {@code node}, unless its children are known. Of a subtree past the limits
-   * it keeps a part, as a device with a partial replica does.
+   * Reads the subtree of {@code node}, unless it is known. Of a subtree past the limits it keeps a
+   * part, as a device with a partial replica does.
    */
   void prefetchSubtree(NodeId node) {
-    if (!children.containsKey(node)) {
+    if (!prefetchedNodes.contains(node) && !truncatedListings.containsKey(node)) {
       readSubtree(node, /* isRecursive= */ true);
     }
+  }
+
+  /** Only the operation that discards a subtree may see a part of a node's children. */
+  void discardTruncatedListings() {
+    truncatedListings.clear();
   }
 
   /** Returns whether {@code node} is live. */
@@ -253,7 +267,19 @@ final class SnapshotTree {
       read.setPageToken(page.getNextPageToken());
       isCut = isRecursive && (listings.size() >= maxSubtreeNodeCount || byteCount >= maxByteCount);
     } while (!read.getPageToken().isEmpty() && !isCut);
-    listings.forEach(children::putIfAbsent);
+    if (!read.getPageToken().isEmpty()) {
+      // In pre-order, only the last node and its ancestors can lack children.
+      NodeId node = Objects.requireNonNullElse(previousId, top);
+      for (List<NodeId> listing; (listing = listings.remove(node)) != null; ) {
+        truncatedListings.put(node, listing);
+        Slot slot = slots.get(node);
+        node = slot == null ? top : slot.parent();
+      }
+    }
+    children.putAll(listings);
+    if (isRecursive) {
+      prefetchedNodes.addAll(listings.keySet());
+    }
   }
 
   private void readHolders(Collection<Slot> requested) {

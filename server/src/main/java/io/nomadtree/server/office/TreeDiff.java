@@ -86,6 +86,7 @@ final class TreeDiff {
         Json.createObject().put("from", Timestamps.format(from)).put("to", Timestamps.format(to));
     ArrayNode changes = reply.putArray("changes");
     List<NodeId> page = candidates.stream().limit(maxCount).toList();
+    ReplyMemory memory = new ReplyMemory(cluster);
     int index = 0;
     long byteCount = 0;
     long pathCharCount = 0;
@@ -108,8 +109,9 @@ final class TreeDiff {
           pathCharCount += ChangeFormatter.countPathChars(json);
         }
         byteCount += change.getSerializedSize();
+        memory.addChange(change);
         if (json != null && !change.getLastField().isEmpty()) {
-          cluster.reserveReplyMemory(byteCount, pathCharCount);
+          memory.reserveHeap(pathCharCount);
           return reply.put("nextAfter", ChangeParts.formatPosition(node.toString(), change));
         }
         index++;
@@ -117,7 +119,7 @@ final class TreeDiff {
           break;
         }
       }
-      cluster.reserveReplyMemory(byteCount, pathCharCount);
+      memory.reserveHeap(pathCharCount);
     }
     return reply.put(
         "nextAfter", index < candidates.size() ? page.get(index - 1).toString() : null);

@@ -43,13 +43,15 @@ final class TreeRequests {
     ReadRequest.Builder read = NodeJson.parseReadRequest(request);
     List<Node> nodes = new ArrayList<>();
     long byteCount = 0;
+    ReplyMemory memory = new ReplyMemory(cluster);
     ReadResponse page;
     do {
       page = readPage(cluster, read);
       read.setPageToken(page.getNextPageToken());
       nodes.addAll(page.getNodesList());
       byteCount += page.getSerializedSize();
-      cluster.reserveReplyMemory(byteCount, 0);
+      page.getNodesList().forEach(memory::addNode);
+      memory.reserveHeap(0);
       if (nodes.size() > MAX_TREE_NODE_COUNT || byteCount > MAX_TREE_BYTES) {
         throw new NomadtreeException(
             ErrorCode.LIMIT_EXCEEDED,
@@ -66,7 +68,9 @@ final class TreeRequests {
     int maxCount = request.getLimit(DEFAULT_PAGE_NODE_COUNT, MAX_TREE_NODE_COUNT);
     ReadResponse page =
         readPage(cluster, NodeJson.parseReadRequest(request).setMaxNodeCount(maxCount));
-    cluster.reserveReplyMemory(page.getSerializedSize(), 0);
+    ReplyMemory memory = new ReplyMemory(cluster);
+    page.getNodesList().forEach(memory::addNode);
+    memory.reserveHeap(0);
     return NodeJson.formatPage(page, true);
   }
 
@@ -116,6 +120,7 @@ final class TreeRequests {
     long earlier = 0;
     long pathCharCount = 0;
     long byteCount = 0;
+    ReplyMemory memory = new ReplyMemory(cluster);
     for (NodeChange listed : history.getChangesList()) {
       if (pathCharCount >= MAX_HISTORY_PATH_CHARS
           || byteCount >= MAX_TREE_BYTES
@@ -131,7 +136,8 @@ final class TreeRequests {
               .setAfterField(earlier + 1 == to ? afterField : "");
       NodeChange change = ChangeParts.loadVisibleFields(cluster, formatter, listed, comparison);
       byteCount += change.getSerializedSize();
-      cluster.reserveReplyMemory(Math.max(byteCount, history.getSerializedSize()), pathCharCount);
+      memory.addChange(change);
+      memory.reserveHeap(pathCharCount);
       ObjectNode version = formatter.formatChange(node, change, earlier, earlier + 1);
       if (version != null
           && (author.isEmpty() || author.equals(listed.getWriter().getAuthor()))

@@ -1,8 +1,10 @@
 package io.nomadtree.server.sync;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,11 @@ final class KeepAliveSink implements NodeService.FrameSink {
   public synchronized CompletableFuture<Void> beginDownload() {
     lastSend = lastSend.thenCompose(_ -> sink.beginDownload());
     return lastSend;
+  }
+
+  @Override
+  public boolean tryReserveChunks(List<ByteString> chunks) {
+    return sink.tryReserveChunks(chunks);
   }
 
   private synchronized void sendKeepAlive() {

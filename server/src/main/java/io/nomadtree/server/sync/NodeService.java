@@ -1,5 +1,6 @@
 package io.nomadtree.server.sync;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.LocateRequest;
@@ -13,6 +14,7 @@ import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceResponse;
 import io.nomadtree.server.auth.Principal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,6 +30,13 @@ public interface NodeService {
     /** As {@link #send}, but the frame can wait for the next one, so that they share a write. */
     default CompletableFuture<Void> sendWithNext(SyncFrame frame) {
       return send(frame);
+    }
+
+    /**
+     * Returns whether the download may buffer {@code chunks}, in place of those of the last call.
+     */
+    default boolean tryReserveChunks(List<ByteString> chunks) {
+      return true;
     }
 
     /** Call it after the last verdict. It completes once the download is admitted. */

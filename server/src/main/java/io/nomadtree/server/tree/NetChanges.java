@@ -55,6 +55,22 @@ public final class NetChanges {
    */
   public record FieldChange(Cell cell, long timestamp, Header header, ByteString update) {}
 
+  /** It keeps no reference to its record. The {@code value} of a relative write is null. */
+  private record LastWrite(Cell cell, long timestamp, @Nullable ByteString value) {
+    static LastWrite of(EncodedFieldWrite write) {
+      return new LastWrite(
+          write.getCell(),
+          write.getTimestamp(),
+          write.isRelative()
+              ? null
+              : ByteString.copyFrom(write.getOperand().asReadOnlyByteBuffer()));
+    }
+
+    long getHeapBytes() {
+      return HEAP_BYTES_PER_FIELD + (value == null ? 0L : value.size());
+    }
+  }
+
   private final long placementKey;
   private final SortedFieldChanges fields = new SortedFieldChanges();
   private final NavigableSet<Long> structureTimestamps = new TreeSet<>();
@@ -127,7 +143,7 @@ public final class NetChanges {
 
   private boolean add(TreeReader reader, long from, long to, long maxBytes) {
     // In the order of the records, which keeps the writes of one block together.
-    Map<Cell, EncodedFieldWrite> lastWrites = new LinkedHashMap<>();
+    Map<Cell, LastWrite> lastWrites = new LinkedHashMap<>();
     LongStream.Builder commits = LongStream.builder();
     ChangeLog.Position position = new ChangeLog.Position(from + 1, 0);
     ChangedSubtrees.Batch marks = subtrees == null ? null : new ChangedSubtrees.Batch();
@@ -140,9 +156,10 @@ public final class NetChanges {
         addStructure(reader, write, marks);
         write.forEachField(
             field -> {
-              if (lastWrites.put(field.getCell(), field) == null) {
-                addedBytes.addAndGet(HEAP_BYTES_PER_FIELD + field.getOperand().size());
-              }
+              LastWrite last = LastWrite.of(field);
+              LastWrite previous = lastWrites.put(field.getCell(), last);
+              addedBytes.addAndGet(
+                  last.getHeapBytes() - (previous == null ? 0 : previous.getHeapBytes()));
             });
       }
       if (Math.max(heapBytes, addedBytes.get()) > maxBytes) {
@@ -150,9 +167,11 @@ public final class NetChanges {
       }
       position = page.next();
     }
-    addFields(reader, lastWrites.values());
+    if (!addFields(reader, lastWrites.values(), maxBytes)) {
+      return false;
+    }
     if (subtrees != null && marks != null) {
-      lastWrites.forEach((cell, last) -> marks.addFieldWrite(cell.node(), last.getTimestamp()));
+      lastWrites.forEach((cell, last) -> marks.addFieldWrite(cell.node(), last.timestamp));
       long previousBytes = subtrees.getHeapBytes();
       subtrees.addBatch(reader, marks);
       addHeapBytes(subtrees.getHeapBytes() - previousBytes);
@@ -279,20 +298,24 @@ public final class NetChanges {
     }
   }
 
-  private void addFields(TreeReader reader, Collection<EncodedFieldWrite> lastWrites) {
+  /** Returns false once the values pass {@code maxBytes}. That of a max can exceed its operand. */
+  private boolean addFields(TreeReader reader, Collection<LastWrite> lastWrites, long maxBytes) {
     List<FieldChange> added = new ArrayList<>();
     WireWriter scratch = new WireWriter(0);
     long addedBytes = 0;
-    for (EncodedFieldWrite last : lastWrites) {
-      Cell cell = last.getCell();
-      long timestamp = last.getTimestamp();
+    for (LastWrite last : lastWrites) {
+      Cell cell = last.cell;
+      long timestamp = last.timestamp;
       int index = fields.search(cell);
       if (index >= 0 && fields.get(index).timestamp >= timestamp) {
         continue;
       }
       Header header = Objects.requireNonNull(reader.getHistory(cell.node()).getAt(timestamp));
       scratch.truncate(0);
-      writeUpdate(scratch, cell, reader.readWrittenValue(last, timestamp));
+      writeUpdate(
+          scratch,
+          cell,
+          last.value != null ? last.value : reader.readVersionValue(cell, timestamp));
       ByteString update = ByteString.copyFrom(scratch.buildByteString().asReadOnlyByteBuffer());
       FieldChange change = new FieldChange(cell, timestamp, header, update);
       if (index >= 0) {
@@ -302,9 +325,13 @@ public final class NetChanges {
         addedBytes += update.size() + HEAP_BYTES_PER_FIELD;
         added.add(change);
       }
+      if (addedBytes > maxBytes) {
+        break;
+      }
     }
     fields.insertAll(added);
     addHeapBytes(addedBytes);
+    return addedBytes <= maxBytes;
   }
 
   private synchronized void addHeapBytes(long byteCount) {

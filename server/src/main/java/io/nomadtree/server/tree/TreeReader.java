@@ -160,14 +160,19 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   }
 
   /**
-   * Returns the serialized value that {@code write}, the last one up to {@code timestamp}, left.
+   * Returns the serialized value that {@code write} left. That of a relative write includes the
+   * rest of its commit.
    */
-  public ByteString readWrittenValue(EncodedFieldWrite write, long timestamp) {
-    if (!write.isRelative()) {
-      return write.getOperand();
-    }
+  public ByteString readWrittenValue(EncodedFieldWrite write) {
+    return write.isRelative()
+        ? readVersionValue(write.getCell(), write.getTimestamp())
+        : write.getOperand();
+  }
+
+  /** Returns the serialized value of a field that the commit at {@code timestamp} wrote. */
+  ByteString readVersionValue(Cell cell, long timestamp) {
     List<ByteString> versions = new ArrayList<>(1);
-    forEachVersion(write.getCell(), timestamp, 1, 0, versions::add);
+    forEachVersion(cell, timestamp, 1, 0, versions::add);
     return new EncodedVersion(versions.getFirst()).getValue();
   }
 
