@@ -12,7 +12,9 @@ import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.
 import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
 
 /** Opening a database copies up to this much of its log, which the reserve must allow. */
-const WRITE_BUFFER_BYTES = 256 << 10;
+const WRITE_BUFFER_BYTES = 64 << 10;
+/** A compaction needs free space for one table and four logs. Both sizes are LevelDB's minimum. */
+const MAX_TABLE_BYTES = 1 << 20;
 const ALREADY_OPEN = "another device has it open";
 
 /**
@@ -34,6 +36,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     this.#database = new ClassicLevel(directory, {
       valueEncoding: "view",
       writeBufferSize: WRITE_BUFFER_BYTES,
+      maxFileSize: MAX_TABLE_BYTES,
       // Damage to a compressed block would also lose the intact records in it.
       compression: false,
       blockSize: 1 << 10,
@@ -53,7 +56,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
       }
       const losses = [await repairTables(path), await repairLogs(path)];
       const storage = new DirectoryStorage(path, lock, losses.includes(true));
-      await storage.#reserve.runWrite(() => storage.#openDatabase());
+      await storage.#reserve.runOpen(() => storage.#openDatabase());
       lock.deleteStaleFiles();
       await storage.#reserve.tryRefill();
       return storage;
@@ -113,7 +116,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     const runAction = async () => {
       if (this.#needsReopening) {
         await this.#database.close();
-        await this.#openDatabase();
+        await this.#reserve.runOpen(() => this.#openDatabase());
         this.#needsReopening = false;
       }
       return action().catch((error: unknown) => {

@@ -83,10 +83,11 @@ export class TransactionBuilder {
   insert(
     parent: NodeId,
     name: string,
-    fields: Readonly<Record<string, ValueInput>> = {},
+    fields: Readonly<Record<string, ValueInput>> | ReadonlyMap<string, ValueInput> = {},
     placement: Placement = "inherit",
   ): NodeId {
-    const presentFields = Object.entries(fields)
+    const entries = Symbol.iterator in fields ? [...fields] : Object.entries(fields);
+    const presentFields = entries
       .filter(([, value]) => value !== null)
       .map(([field, value]) => [field, toValue(value)] as const);
     const placementKey = drawPlacementKey(parent, placement);

@@ -138,6 +138,36 @@ test("seven devices with automatic sync on one store leave connections to one no
   await expect.poll(() => tab.evaluate(({ total }) => total)).toBe("2");
 });
 
+test("automatic sync downloads the replica again after another tab has reset it", async () => {
+  const tree = await createTree();
+  const [syncing, resetting] = [await openTab(tree), await openTab(tree)];
+  await syncing.tab.evaluate(({ device }) => void device.startAutoSync());
+  await commitTransaction(tree.office, (tx) => tx.add(tree.acme, "total", 1));
+  await expect.poll(() => resetting.tab.evaluate(({ total }) => total)).toBe("1");
+
+  await resetting.tab.evaluate(({ device }) => device.resetCache());
+
+  await expect.poll(() => resetting.tab.evaluate(({ total }) => total)).toBe("1");
+});
+
+// Its lock cannot be taken, because the tab could still overwrite chunks when it resumes.
+test.fails("a tab that is suspended while it holds the state lock blocks no other", async () => {
+  const tree = await createTree();
+  const [suspended, active] = [await openTab(tree), await openTab(tree)];
+  const dialogOpening = suspended.page.waitForEvent("dialog");
+  await suspended.tab.evaluate(
+    ({ storage }) => void storage.runLocked("state", () => Promise.resolve("").then(alert)),
+  );
+  const dialog = await dialogOpening;
+  const saving = active.tab.evaluate(({ addOne }) => addOne());
+
+  const id = await Promise.race([saving, new Promise((resolve) => setTimeout(resolve, 6000))]);
+
+  await dialog.accept();
+  await saving;
+  expect(id).toBeDefined();
+});
+
 test("a tab that closes while it saves and syncs loses nothing that was saved", async () => {
   const tree = await createTree();
   const [closing, remaining] = [await openTab(tree), await openTab(tree)];

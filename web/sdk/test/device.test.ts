@@ -165,3 +165,13 @@ test("a listener's exception does not make a saved transaction look unsaved", as
 
   expect(() => vi.runAllTimers()).toThrow("a bug in the app");
 });
+
+test("inserts the fields of another node", async () => {
+  const { office, top, acme } = await createTree();
+
+  const { result } = await office.transact((tx) =>
+    tx.insert(top, "copy", tx.snapshot.getNode(acme).fields),
+  );
+
+  expect(office.read((reader) => reader.getNode(result).getText("phone"))).toBe("1");
+});

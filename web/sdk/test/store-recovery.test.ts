@@ -4,6 +4,7 @@ import { appendFile, readFile, rm, statfs, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, onTestFinished, test, type TestContext } from "vitest";
 import { DirectoryStorage } from "../src/node.js";
+import { ignoreStoreFailure } from "../src/store/device-store.js";
 import {
   commitTransaction,
   createTree,
@@ -75,6 +76,47 @@ test("saves and uploads orders on a disk that another program has filled", async
   await disk.deleteFiller();
   await syncDevice(rep);
   expect(readField(rep, acme, "total")).toBe("300");
+});
+
+test("opens and uploads all orders after saves have exhausted the reserve", async (context) => {
+  const disk = await mountDisk(context);
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep({}, await disk.openStorage());
+  await disk.fill();
+  const saveUntilFull = async () => {
+    for (;;) {
+      await rep.transact((tx) => insertRandomNodes(tx, acme, 1, 750));
+    }
+  };
+  await expect(saveUntilFull()).rejects.toMatchObject({ code: "STORE_FAILED" });
+  const savedCount = rep.getPendingTransactions().length;
+  expect(savedCount).toBeGreaterThan(1500);
+  await rep.close();
+
+  const restarted = await openDevice({}, await disk.openStorage());
+
+  // The verdicts may not fit.
+  await restarted.sync({ uploadOnly: true, timeoutMillis: 200_000 }).catch(ignoreStoreFailure);
+  expect(await office.server.readSubtree(acme)).toHaveLength(1 + savedCount);
+  await restarted.close();
+  const reopened = await openDevice({}, await disk.openStorage());
+  await disk.deleteFiller();
+  expect(await reopened.sync({ uploadOnly: true, timeoutMillis: 200_000 })).toMatchObject({
+    pendingCount: 0,
+  });
+  expect(reopened.getRefusals()).toEqual([]);
+});
+
+// LevelDB cannot reserve space inside its log, so the other program gets most of each block.
+test.fails("saves orders while another program keeps taking all free space", async (context) => {
+  const disk = await mountDisk(context);
+  const { openRep, acme } = await createTree();
+  const rep = await openRep({}, await disk.openStorage());
+
+  for (let index = 0; index < 300; index++) {
+    await disk.fill();
+    await expect(rep.transact((tx) => insertRandomNodes(tx, acme, 1, 750))).resolves.toBeDefined();
+  }
 });
 
 test("downloads the replica again if one of its bytes has changed", async () => {

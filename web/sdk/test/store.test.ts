@@ -1,5 +1,6 @@
 /** What a device keeps through restarts, crashes and failed writes. */
-import { readFile } from "node:fs/promises";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { expect, test } from "vitest";
 import { createDirectory, listFilesWithText } from "./store-files.js";
 import { MemoryStorage, ROOT_ID, type Batch } from "../src/index.js";
@@ -264,6 +265,25 @@ test("opens a store of format 2, with the work of each subject", async () => {
     expect(device.getPendingTransactions()).toMatchObject([
       { metadata: { businessKey: `${sub}-order` }, operations: [{}, { observed: "é" }] },
     ]);
+    await device.close();
+  }
+});
+
+test("opens and extends the files that release 0.2.0 wrote", async () => {
+  const directory = await createDirectory();
+  const files = await readFile(new URL("store-release-0.2.0.json", import.meta.url), "utf8");
+  await mkdir(join(directory, "replica"));
+  for (const [name, content] of decodeRecords(JSON.parse(files) as EncodedRecords)) {
+    await writeFile(join(directory, name), content);
+  }
+
+  for (const savedCount of [0, 1]) {
+    const device = await openDevice({ token: "" }, await DirectoryStorage.open(directory));
+    // The replica has 1, an uncovered commit adds 10, and a pending transaction 100.
+    expect(readField(device, "/acme", "total")).toBe(String(111 + savedCount));
+    expect(device.getPendingTransactions()).toHaveLength(1 + savedCount);
+    expect(device.getRefusals()).toMatchObject([{ verdict: { guardFailure: "VALUE_CHANGED" } }]);
+    await device.transact((tx) => tx.add(tx.resolve("/acme"), "total", 1));
     await device.close();
   }
 });

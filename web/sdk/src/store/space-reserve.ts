@@ -5,9 +5,13 @@ export const RESERVE_NAME = "reserve";
 
 /** Another program can take the space that is released, so it is released in blocks. */
 const BLOCK_BYTES = 128 << 10;
-const BLOCK_COUNT = 36;
+const BLOCK_COUNT = 48;
+/** The blocks that a download leaves. */
+const OUTBOX_BLOCK_COUNT = 36;
 /** The blocks that saves leave for their verdicts, and for opening the store. */
-const UPLOAD_BLOCK_COUNT = 6;
+const UPLOAD_BLOCK_COUNT = 10;
+/** The blocks that only opening the store can use. */
+const OPEN_BLOCK_COUNT = 2;
 const MAX_RANDOM_BYTES = 1 << 16;
 const BLOCK_KEYS = Array.from({ length: BLOCK_COUNT }, (_, index) =>
   index.toString(16).padStart(2, "0"),
@@ -30,8 +34,8 @@ export function isOutOfSpace(error: unknown): boolean {
 }
 
 /**
- * Holds 4.5 MiB of a storage's space for the outbox. A download is written only while the reserve is
- * whole, and a write of the outbox that finds no space releases a part of it.
+ * Holds 6 MiB of a storage's space for the outbox, or 4.5 MiB if a download needs the rest. A write
+ * of the outbox that finds no space releases a part of it.
  */
 export class SpaceReserve {
   constructor(private readonly blocks: ListableCache) {}
@@ -41,18 +45,31 @@ export class SpaceReserve {
     await this.#refill().catch(() => undefined);
   }
 
-  /** Returns `cache` with writes that fail unless the reserve is whole. */
+  /** Returns `cache` with writes that fail unless they leave the blocks of the outbox. */
   limitWrites(cache: Cache): Cache {
     return {
       readRange: (firstKey, endKey) => cache.readRange(firstKey, endKey),
-      write: (values) => this.#refill().then(() => cache.write(values)),
+      write: (values) =>
+        this.#refill(OUTBOX_BLOCK_COUNT).then(() =>
+          this.#runReleasing(() => cache.write(values), OUTBOX_BLOCK_COUNT),
+        ),
       deleteRange: (firstKey, endKey) => cache.deleteRange(firstKey, endKey),
       erase: () => cache.erase().then(() => this.tryRefill()),
     };
   }
 
   /** Runs `write`, and repeats it with more released space while it lacks space. */
-  async runWrite<T>(write: () => Promise<T>, options?: WriteOptions): Promise<T> {
+  runWrite<T>(write: () => Promise<T>, options?: WriteOptions): Promise<T> {
+    return this.#runReleasing(write, options?.isSave ? UPLOAD_BLOCK_COUNT : OPEN_BLOCK_COUNT);
+  }
+
+  /** As `runWrite`, for opening the store, which frees as much space as it needs. */
+  async runOpen(open: () => Promise<void>): Promise<void> {
+    await this.#runReleasing(open, 0);
+    await this.#refill(OPEN_BLOCK_COUNT).catch(() => undefined);
+  }
+
+  async #runReleasing<T>(write: () => Promise<T>, keptBlockCount: number): Promise<T> {
     for (let blockCount = 1; ; blockCount *= 2) {
       try {
         return await write();
@@ -61,7 +78,7 @@ export class SpaceReserve {
           throw error;
         }
         const keys = await this.blocks.listKeys();
-        const releasable = options?.isSave ? keys.slice(0, -UPLOAD_BLOCK_COUNT) : keys;
+        const releasable = keys.slice(0, Math.max(0, keys.length - keptBlockCount));
         const lastKey = releasable.slice(0, blockCount).at(-1);
         if (lastKey === undefined) {
           await this.tryRefill();
@@ -72,9 +89,10 @@ export class SpaceReserve {
     }
   }
 
-  async #refill(): Promise<void> {
+  async #refill(blockCount = BLOCK_COUNT): Promise<void> {
     const presentKeys = await this.blocks.listKeys();
-    for (const key of BLOCK_KEYS.filter((each) => !presentKeys.includes(each))) {
+    const missingKeys = BLOCK_KEYS.filter((key) => !presentKeys.includes(key));
+    for (const key of missingKeys.slice(0, Math.max(0, blockCount - presentKeys.length))) {
       // Zeros would take no space once they are compressed.
       const block = new Uint8Array(BLOCK_BYTES);
       for (let offset = 0; offset < BLOCK_BYTES; offset += MAX_RANDOM_BYTES) {

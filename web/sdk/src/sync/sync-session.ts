@@ -10,6 +10,8 @@ import type { TransactionId } from "../model/ids.js";
 import { MAX_TIMER_MILLIS } from "../model/waiting.js";
 import type { Verdict } from "../model/transaction.js";
 import type { SyncState, Upload } from "../state/sync-state.js";
+import type { OutboxEntry } from "../store/outbox-entry.js";
+import { isOutOfSpace } from "../store/space-reserve.js";
 import {
   isNodeReachable,
   LinkError,
@@ -21,6 +23,7 @@ import {
 import type { Failover } from "./failover.js";
 import { LinkEstimator } from "./link-estimator.js";
 import { SyncStream } from "./sync-stream.js";
+import { UnstoredUpload } from "./unstored-upload.js";
 
 /** A node ends a queued sync this long before its timeout, which is too short to queue again. */
 const QUEUE_TIMEOUT_DELAY_MILLIS = 2000;
@@ -39,6 +42,7 @@ export class SyncSession {
   /** Whether the last probe succeeded. */
   #isReachable = false;
   #dropsUntilProbe = 1;
+  #unstoredUpload: UnstoredUpload | undefined;
   /** The transaction whose size was rejected. The session sends a placeholder for it. */
   #oversizedId: TransactionId | undefined;
   #hasQueuedRetries = false;
@@ -47,6 +51,7 @@ export class SyncSession {
     private readonly state: SyncState,
     private readonly failover: Failover,
     private readonly isUploadOnly: boolean,
+    private readonly getPending: () => readonly OutboxEntry[],
   ) {
     this.#storedEstimate = state.linkEstimate;
     this.#link = new LinkEstimator(this.#storedEstimate);
@@ -78,6 +83,15 @@ export class SyncSession {
       await this.#registerStore(call, request);
       return false;
     }
+    if (this.#unstoredUpload) {
+      const body = encodeUpload(
+        this.#unstoredUpload.selectNext(upload, this.#link.uploadBytes),
+        this.#oversizedId,
+      );
+      const uploadMillis = this.#link.getUploadMillis(body.length);
+      await this.#unstoredUpload.sendRequest({ ...call, uploadMillis }, body);
+      return false;
+    }
     request.pageBytes = this.#link.pageBytes;
     const remainingMillis = Math.max(1, Math.floor(call.getRemainingMillis()));
     request.timeoutMillis = remainingMillis <= MAX_TIMER_MILLIS ? remainingMillis : 0;
@@ -95,6 +109,14 @@ export class SyncSession {
         return false;
       }
     } catch (error) {
+      const pending = this.getPending();
+      if (
+        isOutOfSpace(error) &&
+        upload.entries.some(({ transaction }) => transaction.id === pending[0]?.transaction.id)
+      ) {
+        this.#unstoredUpload = new UnstoredUpload(request.homeKey, [...pending], error);
+        return false;
+      }
       if (error instanceof NomadtreeError && (await this.#tryRecover(error, request))) {
         return false;
       }

@@ -58,7 +58,7 @@ export class Synchronizer {
     const failover = new Failover(this.endpoint, onOutage);
     const isUploadOnly = options.uploadOnly ?? false;
     const state = new SyncState(local, onOutage !== undefined);
-    const session = new SyncSession(state, failover, isUploadOnly);
+    const session = new SyncSession(state, failover, isUploadOnly, () => local.outbox.pending);
     const sendNextRequest = async (call: Call) => {
       const send = (lostSignal?: AbortSignal) => {
         state.lostLockSignal = lostSignal;

@@ -97,7 +97,11 @@ public final class ServerClient implements AutoCloseable {
     List<TransactionRecord> records = new ArrayList<>(page.getRecordsList());
     while (page.getHasMore() && page.getRecordsCount() > 0) {
       long lastTimestamp = records.get(records.size() - 1).getVerdict().getTimestamp();
-      page = findTransactionPage(request.toBuilder().setAfterTimestamp(lastTimestamp).build());
+      FindTransactionsRequest.Builder next =
+          request.getNewestFirst()
+              ? request.toBuilder().setBeforeTimestamp(lastTimestamp)
+              : request.toBuilder().setAfterTimestamp(lastTimestamp);
+      page = findTransactionPage(next.build());
       records.addAll(page.getRecordsList());
     }
     return records;

@@ -2,6 +2,7 @@ package io.nomadtree.cli.device;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.client.Retry;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device whose files have changed uploads what is intact, and reports the rest. */
 class DamagedStoreTest extends TabletTestBase {
@@ -73,6 +75,24 @@ class DamagedStoreTest extends TabletTestBase {
     assertThat(tablet.device().findVerdict(id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
     assertThat(tablet.device().getRefusals()).isEmpty();
     assertThat(tablet.getChildNames(ORDERS)).hasSize(3);
+  }
+
+  @Test
+  void deletesNothingThatTheDamagedTransactionWasToMoveAway() throws IOException {
+    office.commit(formatInsert(ORDERS, "kept", "{}"));
+    tablet.sync();
+    tablet.transact(
+        "{'op':'move','node':'~/west/orders/kept','parent':'~/east'}",
+        formatInsert("~/east", formatName(0), "{}"));
+    tablet.transact("{'op':'delete','node':'~/west/orders'}");
+    closeTablet();
+    flipBit(store.resolve("device.sqlite"), formatName(0));
+
+    openTablet(store);
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).containsExactly("kept");
+    assertThat(tablet.device().getRefusals()).hasSize(2);
   }
 
   @Test
@@ -178,6 +198,20 @@ class DamagedStoreTest extends TabletTestBase {
     tablet.sync();
     assertThat(tablet.getField(ORDERS, "count")).isEqualTo("1");
     assertThat(tablet.getField(ORDERS, "terms")).isEqualTo("\"net-thirty\"");
+  }
+
+  /** SQLite finds no table without the first page, so the open fails. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void uploadsTheOrdersBehindAZeroedFirstPage() throws IOException {
+    saveOrders(2);
+    closeTablet();
+    zeroPages(store.resolve("device.sqlite"), "SQLite format 3");
+
+    assertThatCode(() -> openTablet(store)).doesNotThrowAnyException();
+
+    tablet.sync();
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(2);
   }
 
   private List<TransactionId> saveOrders(int count) {

@@ -1,0 +1,65 @@
+/** Links that drop each connection after a few kilobytes. */
+import { toBinary } from "@bufbuild/protobuf";
+import { expect, test } from "vitest";
+import { SyncRequestSchema } from "../src/generated/nomadtree/v1/api_pb.js";
+import { cutReply, failRequest, FaultyLink, replyWithFrames } from "./faulty-link.js";
+import { commitTransaction, createTree, insertRandomNodes, syncDevice } from "./fixtures.js";
+
+test("a download without changes has no resume token, however small its pages are", async () => {
+  const { office, openRep, acme } = await createTree();
+  await commitTransaction(office, (tx) => {
+    for (let index = 0; index < 500; index++) {
+      tx.insert(acme, "", {}, "near");
+    }
+  });
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  await rep.transact((tx) => tx.expectEquals(acme, "phone", "1"));
+  link.fault = (send, request) =>
+    cutReply(2000)(() => send({ ...request, pageBytes: 1024 }), request);
+
+  expect(await rep.sync({ timeoutMillis: 60_000 })).toMatchObject({ isComplete: true });
+
+  expect(link.requests.filter(({ resumeToken }) => resumeToken.length > 0).length).toBe(0);
+});
+
+test("uploads and downloads although the link cannot carry the resume token", async () => {
+  const { openRep, acme } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  link.nextFaults.push(async (send, request) => {
+    await rep.transact((tx) => tx.add(acme, "total", 1));
+    const kind = { case: "resumeToken", value: new Uint8Array(50_000) } as const;
+    return replyWithFrames({ kind })(send, request);
+  });
+  link.fault = (send, request) =>
+    request.resumeToken.length > 8000 ? failRequest(send, request) : send();
+
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+});
+
+// A download resumes only between chunks, and a chunk holds whole nodes.
+test.fails("downloads a value that is larger than what one connection carries", async () => {
+  const { office, openRep, acme } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  await commitTransaction(office, (tx) => insertRandomNodes(tx, acme, 1, 200_000));
+  link.fault = cutReply(50_000);
+
+  expect(await rep.sync({ timeoutMillis: 5000 })).toMatchObject({ isComplete: true });
+});
+
+// An upload resumes only between transactions, and each needs its predecessor's verdict.
+test.fails("uploads an order behind a transaction that no connection carries", async () => {
+  const { openRep, acme } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  await rep.transact((tx) => insertRandomNodes(tx, acme, 1, 200_000));
+  const { id } = await rep.transact((tx) => tx.add(acme, "total", 1));
+  link.fault = (send, request) =>
+    toBinary(SyncRequestSchema, request).length > 50_000 ? failRequest(send, request) : send();
+
+  await rep.sync({ timeoutMillis: 5000 });
+
+  expect(await rep.findVerdict(id)).toMatchObject({ status: "committed" });
+});
