@@ -26,6 +26,10 @@ A damaged manifest or table index fails the open with `STORE_FAILED`.
 With record checksums alone, a zeroed part of a table made an assertion of LevelDB abort the process.
 `level-tables.ts` now empties a malformed block first.
 
+Random bit flips then showed that a changed key can keep a block well-formed, and reorder the outbox, in
+4 of 211 trials. Another 10 hit the index. A single bit of a table is now corrected from the block's CRC,
+and a block with other damage stays only if a value's checksum explains it.
+
 ## Cost
 
 Store format 3. Each record is hashed when it is read or written, an open reads all tables once, and

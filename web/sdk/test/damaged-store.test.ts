@@ -23,9 +23,9 @@ async function saveOrders(device: Device, parent: NodeId) {
   return ids;
 }
 
-function flipBit(content: Uint8Array, text: string): Uint8Array {
+function flipBits(content: Uint8Array, text: string, mask: number): Uint8Array {
   const offset = Buffer.from(content).indexOf(text);
-  return content.map((byte, index) => (index === offset ? byte ^ 1 : byte));
+  return content.map((byte, index) => (index === offset ? byte ^ mask : byte));
 }
 
 /** Returns a restarted device, after `damage` has changed the files with its orders. */
@@ -56,10 +56,10 @@ test.each([
   [".ldb", 0],
   [".ldb", ORDER_COUNT - 1],
 ])(
-  "loses only the order with a changed bit in a %s file, at index %i",
+  "loses only the order with a changed byte in a %s file, at index %i",
   async (extension, index) => {
     const { device, lostIndexes } = await openDamagedStore(extension, (content) =>
-      flipBit(content, formatName(index)),
+      flipBits(content, formatName(index), 0xff),
     );
 
     expect(lostIndexes).toEqual([index]);
@@ -90,6 +90,15 @@ test.each([".log", ".ldb"])(
     expect(reportedIds[lostIndexes.length - 1]).toBe(ids[Math.max(...lostIndexes)]);
   },
 );
+
+test.each([0x01, 0x03])("loses no order in silence if mask %i changes a key", async (mask) => {
+  const { device, lostIndexes } = await openDamagedStore(".ldb", (table) =>
+    flipBits(table, "000000000000001", mask),
+  );
+
+  expect(lostIndexes.length).toBeLessThanOrEqual(mask === 0x01 ? 0 : 2);
+  expect(device.getRefusals().length).toBeGreaterThanOrEqual(lostIndexes.length);
+});
 
 test("reports no damage after a write that a crash has cut short", async () => {
   const { device, lostIndexes } = await openDamagedStore(".log", (log) => log.subarray(0, -100));

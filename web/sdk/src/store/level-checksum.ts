@@ -1,16 +1,38 @@
+/** The masked CRC-32C that LevelDB's files use. */
+const MASK_DELTA = 0xa282ead8;
+
 const CRC32C_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
   let crc = byte;
   for (let bit = 0; bit < 8; bit++) {
-    crc = (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
+    crc = shiftBit(crc);
   }
   return crc;
 });
 
-/** Returns the masked CRC-32C that LevelDB's files use. */
 export function computeLevelChecksum(bytes: Uint8Array): number {
-  const crc = ~bytes.reduce(
-    (sum, byte) => (sum >>> 8) ^ (CRC32C_TABLE[(sum ^ byte) & 0xff] ?? 0),
-    -1,
-  );
-  return (((crc >>> 15) | (crc << 17)) + 0xa282ead8) >>> 0;
+  const crc = computeCrc(bytes);
+  return (((crc >>> 15) | (crc << 17)) + MASK_DELTA) >>> 0;
+}
+
+/** Flips the one bit that makes `bytes` match `checksum`, and returns whether there is one. */
+export function tryCorrectBit(bytes: Buffer, checksum: number): boolean {
+  const rotated = checksum - MASK_DELTA;
+  const syndrome = ((rotated >>> 17) | (rotated << 15)) ^ computeCrc(bytes);
+  // A CRC is linear, so the syndrome depends only on the bit's distance from the end.
+  for (let index = 8 * bytes.length - 1, candidate = 1; index >= 0; index--) {
+    candidate = shiftBit(candidate);
+    if (candidate === syndrome) {
+      bytes.writeUInt8(bytes.readUInt8(index >>> 3) ^ (1 << (index & 7)), index >>> 3);
+      return true;
+    }
+  }
+  return false;
+}
+
+function computeCrc(bytes: Uint8Array): number {
+  return ~bytes.reduce((sum, byte) => (sum >>> 8) ^ (CRC32C_TABLE[(sum ^ byte) & 0xff] ?? 0), -1);
+}
+
+function shiftBit(crc: number): number {
+  return (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
 }

@@ -5,7 +5,8 @@
 import { open, readdir, readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
-import { computeLevelChecksum } from "./level-checksum.js";
+import { decodeIntact } from "./checksums.js";
+import { computeLevelChecksum, tryCorrectBit } from "./level-checksum.js";
 
 const FOOTER_BYTES = 48;
 const MAGIC = Buffer.from("57fb808b247547db", "hex");
@@ -20,14 +21,14 @@ interface BlockHandle {
 }
 
 /**
- * Empties each block whose structure is damaged, and returns whether there was one. A block with a
- * damaged value stays, because each value has its own checksum.
+ * Corrects single bits, empties each other block whose keys can be damaged, and returns whether it
+ * emptied one. A block with a damaged value stays, because each value has its own checksum.
  */
 export async function repairTables(directory: string): Promise<boolean> {
   let hasLostBlock = false;
   for await (const { path, table } of readTables(directory)) {
-    for (const handle of isFinished(table) ? listDataBlocks(path, table) : []) {
-      if (!hasValidChecksum(table, handle) && !hasValidStructure(table, handle)) {
+    for (const handle of isFinished(table) ? await listDataBlocks(path, table) : []) {
+      if (!(await verifyBlock(path, table, handle)) && !hasOnlyDamagedValues(table, handle)) {
         await emptyBlock(path, table, handle);
         hasLostBlock = true;
       }
@@ -59,11 +60,11 @@ function isFinished(table: Buffer): boolean {
   return table.subarray(-MAGIC.length).equals(MAGIC);
 }
 
-function listDataBlocks(path: string, table: Buffer): BlockHandle[] {
+async function listDataBlocks(path: string, table: Buffer): Promise<BlockHandle[]> {
   const footer = new BinaryReader(table.subarray(-FOOTER_BYTES));
   readHandle(footer);
   const index = readHandle(footer);
-  if (!hasValidChecksum(table, index)) {
+  if (!(await verifyBlock(path, table, index))) {
     throw new Error(`the index of ${path} is damaged`);
   }
   // Formats 1 and 2 compressed their tables.
@@ -110,12 +111,14 @@ function readEntries(table: Buffer, { start, end }: BlockHandle) {
   return entries;
 }
 
-function hasValidStructure(table: Buffer, handle: BlockHandle): boolean {
+function hasOnlyDamagedValues(table: Buffer, handle: BlockHandle): boolean {
   try {
-    const keys = readEntries(table, handle).map(({ key }) => key);
+    const entries = readEntries(table, handle);
+    const keys = entries.map(({ key }) => key);
     const names = keys.map((key) => key.subarray(0, -KEY_SUFFIX_BYTES).toString("latin1"));
     return (
       table[handle.end] === UNCOMPRESSED &&
+      entries.some(({ value }) => !decodeIntact(value, () => true)) &&
       keys.every((key) => key.readUInt8(key.length - KEY_SUFFIX_BYTES) <= 1) &&
       names.every((name, index) => name >= (names[index - 1] ?? ""))
     );
@@ -124,14 +127,31 @@ function hasValidStructure(table: Buffer, handle: BlockHandle): boolean {
   }
 }
 
-function hasValidChecksum(table: Buffer, { start, end }: BlockHandle): boolean {
-  return table.readUInt32LE(end + 1) === computeLevelChecksum(table.subarray(start, end + 1));
+/** Returns whether the block matches its checksum, if necessary after correcting one bit. */
+async function verifyBlock(path: string, table: Buffer, handle: BlockHandle): Promise<boolean> {
+  const block = table.subarray(handle.start, handle.end + 1);
+  const checksum = table.readUInt32LE(handle.end + 1);
+  if (checksum === computeLevelChecksum(block)) {
+    return true;
+  }
+  const isCorrected = tryCorrectBit(block, checksum);
+  if (isCorrected) {
+    await writeBlock(path, table, handle);
+  }
+  return isCorrected;
 }
 
 /** A block without restart points is empty. */
-async function emptyBlock(path: string, table: Buffer, { start, end }: BlockHandle): Promise<void> {
-  const tail = table.subarray(end - 4, end + 5).fill(0);
-  table.writeUInt32LE(computeLevelChecksum(table.subarray(start, end + 1)), end + 1);
+function emptyBlock(path: string, table: Buffer, handle: BlockHandle): Promise<void> {
+  table.fill(0, handle.end - 4, handle.end + 1);
+  return writeBlock(path, table, handle);
+}
+
+async function writeBlock(path: string, table: Buffer, { start, end }: BlockHandle): Promise<void> {
+  const trailerEnd = table.writeUInt32LE(
+    computeLevelChecksum(table.subarray(start, end + 1)),
+    end + 1,
+  );
   const file = await open(path, "r+");
-  await file.write(tail, 0, tail.length, end - 4).finally(() => file.close());
+  await file.write(table, start, trailerEnd - start, start).finally(() => file.close());
 }
