@@ -19,7 +19,7 @@ import {
   type Verdict,
 } from "./model/transaction.js";
 import type { RetryConflict } from "./retry/conflict.js";
-import { addRetry } from "./retry/manual-retry.js";
+import { addRetry, getAmendedRefusal } from "./retry/manual-retry.js";
 import { getRefusal, listLatestAttempts } from "./retry/refusals.js";
 import { Replayer, type Amendments } from "./retry/replayer.js";
 import { ServerClient } from "./server-client.js";
@@ -183,7 +183,7 @@ export class Device {
     amendments: Amendments = {},
     refusals: readonly Refusal[] = this.#local.outbox.getFailedAttempts(),
   ): RetryConflict[] {
-    const refusal = getRefusal(id, refusals);
+    const refusal = getAmendedRefusal(id, amendments, refusals);
     let conflicts: RetryConflict[] = [];
     TransactionBatch.build(this.#local, (batch) =>
       batch.addTransaction((draft) => {

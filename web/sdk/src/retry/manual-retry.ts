@@ -1,4 +1,4 @@
-import { NomadtreeError, type ErrorCode } from "../model/errors.js";
+import { checkFormat, NomadtreeError, type ErrorCode } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import type { Refusal } from "../model/transaction.js";
 import type { TransactionBatch } from "../state/transaction-batch.js";
@@ -12,6 +12,20 @@ const UNREPLAYABLE_CODES = new Set<ErrorCode>([
   "UNSUPPORTED_VERSION",
 ]);
 
+/** Returns the latest attempt of the work `id`. Another attempt has other operation indexes. */
+export function getAmendedRefusal(
+  id: TransactionId,
+  { replacements }: Amendments,
+  refusals: readonly Refusal[],
+): Refusal {
+  const refusal = getRefusal(id, refusals);
+  checkFormat(
+    refusal.transaction.id === id || (replacements?.size ?? 0) === 0,
+    `transaction ${id} has the later attempt ${refusal.transaction.id}, with other operation indexes; amend that attempt`,
+  );
+  return refusal;
+}
+
 /**
  * Adds a person's retry of the work `id` to `batch`, or throws `RetryConflictError`. Then it adds
  * each dependent that has no conflict.
@@ -22,7 +36,7 @@ export function addRetry(
   amendments: Amendments,
   refusals: readonly Refusal[],
 ): void {
-  const refusal = getRefusal(id, refusals);
+  const refusal = getAmendedRefusal(id, amendments, refusals);
   const replayer = new Replayer(amendments.redirects);
   batch.addTransaction((draft) => {
     const [first, ...others] = replayer.replayAmended(refusal, amendments, draft);

@@ -22,11 +22,11 @@ import { ReplayTrial, type Comparison } from "./replay-trial.js";
 type Body = (transaction: TransactionBuilder) => unknown;
 
 /**
- * What a person changes in a retry, and consents to. Operation indexes refer to the latest attempt.
+ * What a person changes in a retry, and consents to. `replacements` needs the latest attempt's ID.
  * The callbacks are synchronous, and run in each preview and in the retry.
  */
 export interface Amendments {
-  /** Uses the value wherever the transaction or a dependent names the key. */
+  /** Uses the value wherever the transaction or a dependent names the key; not in callbacks. */
   readonly redirects?: ReadonlyMap<NodeId, NodeId>;
   /**
    * By operation index: its replacement, or null to skip it. The first node that replaces an insert
@@ -77,6 +77,8 @@ class Attempt {
   readonly #conflicts: RetryConflict[] = [];
   /** The node that the current operation of the original created, until the retry creates it. */
   #formerId: NodeId | undefined;
+  /** The node that stands for `#formerId`, unless the retry creates that node. */
+  #substitute: NodeId | undefined;
 
   constructor(
     private readonly plan: Plan,
@@ -99,9 +101,8 @@ class Attempt {
       original.operations.length > 0,
       `transaction ${original.id} is a placeholder without operations, so it cannot be retried here`,
     );
-    const builder = new TransactionBuilder(draft, (operation) =>
-      this.#appendOperation(this.#mapNodes(operation)),
-    );
+    // The person has chosen the nodes of an amendment, so no redirect applies.
+    const builder = new TransactionBuilder(draft, (operation) => this.#appendOperation(operation));
     draft.metadata = original.metadata;
     draft.firstAttempt = getFirstAttempt(original);
     if (!original.firstAttempt) {
@@ -117,6 +118,10 @@ class Attempt {
         const renamed = renamer?.renameFields(operation, index) ?? operation;
         this.#replayOperation(index, { ...this.#mapNodes(renamed), isReplayed: true });
       }
+      if (this.#formerId && this.#substitute && !this.newIds.has(this.#formerId)) {
+        this.newIds.set(this.#formerId, this.#substitute);
+      }
+      this.#substitute = undefined;
     });
     this.#formerId = undefined;
     checkSynchronous(append?.(builder));
@@ -189,7 +194,10 @@ class Attempt {
     return `${index}-${hashValue(JSON.stringify(properties))}`;
   }
 
-  /** The first node that replaces an operation takes the ID of that operation's node. */
+  /**
+   * The first insert that replaces an insert takes its ID. Otherwise the last ensured node, or else
+   * the first inserted one, stands for the operation's node.
+   */
   #appendOperation(requested: Operation): NodeId | undefined {
     const formerId = this.#formerId;
     let operation = requested;
@@ -204,9 +212,10 @@ class Attempt {
       ? this.draft.appendReplayed(operation)
       : this.draft.append(operation);
     this.#trial.recordOperation(operation);
-    if (formerId && createdNode) {
-      this.newIds.set(formerId, this.newIds.get(formerId) ?? createdNode);
+    if (createdNode === formerId) {
       this.#formerId = undefined;
+    } else if (createdNode && (!this.#substitute || isEnsured(createdNode))) {
+      this.#substitute = createdNode;
     }
     return createdNode;
   }

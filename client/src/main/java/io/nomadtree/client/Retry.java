@@ -8,6 +8,8 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
@@ -35,12 +37,14 @@ public final class Retry {
     void addTo(Amendments amendments, Function<Amendments.Appender, TransactionBuilder> builders);
   }
 
+  private final TransactionId requestedId;
   private final TransactionRecord refusal;
   private final List<Transaction> originals;
   private final Map<NodeId, NodeId> redirects = new HashMap<>();
   private final List<Amendment> changes = new ArrayList<>();
 
-  private Retry(TransactionRecord refusal, List<Transaction> originals) {
+  private Retry(TransactionId requestedId, TransactionRecord refusal, List<Transaction> originals) {
+    this.requestedId = requestedId;
     this.refusal = refusal;
     this.originals = originals;
   }
@@ -51,7 +55,8 @@ public final class Retry {
    * @param refusals from {@link Device#getRefusals}, or from {@link ServerClient#findTransactions}
    */
   public static Retry of(TransactionId id, Collection<TransactionRecord> refusals) {
-    return new Retry(Resolutions.getRefusal(id, refusals), Resolutions.listOriginals(id, refusals));
+    return new Retry(
+        id, Resolutions.getRefusal(id, refusals), Resolutions.listOriginals(id, refusals));
   }
 
   /** Returns the transaction and then its dependents, in queue order. */
@@ -67,9 +72,19 @@ public final class Retry {
 
   /**
    * Replaces an operation with ordinary ones. If it is an insert, the first node that they insert
-   * takes its ID. {@code operations} runs in each preview and in the retry.
+   * takes its ID. {@code operations} runs in each preview and in the retry. It throws {@code
+   * MALFORMED} unless {@link #of} got the ID of the latest attempt.
    */
   public Retry replaceOperation(int index, Consumer<TransactionBuilder> operations) {
+    if (!requestedId.equals(refusal.getTransaction().getId())) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "transaction "
+              + TransactionIds.format(requestedId)
+              + " has the later attempt "
+              + TransactionIds.format(refusal.getTransaction().getId())
+              + ", with other operation indexes; amend that attempt");
+    }
     Amendments.checkIndex(refusal.getTransaction(), index);
     changes.add(
         (amendments, builders) ->

@@ -92,6 +92,9 @@ public final class Replayer {
     /** The node that the current operation of the original created, until the retry creates it. */
     private @Nullable NodeId formerId;
 
+    /** The node that stands for {@link #formerId}, unless the retry creates that node. */
+    private @Nullable NodeId substitute;
+
     Attempt(Transaction original, Verdict verdict, Amendments amendments, Draft draft) {
       this.original = original;
       this.verdict = verdict;
@@ -119,6 +122,10 @@ public final class Replayer {
           replayOperation(
               index, mapNodes(renamer.renameFields(index)).toBuilder().setIsReplayed(true).build());
         }
+        if (formerId != null && substitute != null) {
+          newIds.putIfAbsent(formerId, substitute);
+        }
+        substitute = null;
       }
       formerId = null;
       amendments.additions.forEach(addition -> addition.accept(this::appendAmendment));
@@ -192,11 +199,15 @@ public final class Replayer {
       return index + "-" + Hex.formatLong(ByteBuffer.wrap(hash).getLong());
     }
 
+    /** The person has chosen its nodes, so no redirect applies. */
     private @Nullable NodeId appendAmendment(Operation operation) {
-      return appendOperation(mapNodes(operation).toBuilder().clearIsReplayed().build());
+      return appendOperation(operation.toBuilder().clearIsReplayed().build());
     }
 
-    /** The first node that replaces an operation takes the ID of that operation's node. */
+    /**
+     * The first insert that replaces an insert takes its ID. Otherwise the last ensured node, or
+     * else the first inserted one, stands for the operation's node.
+     */
     private @Nullable NodeId appendOperation(Operation requested) {
       Operation operation = requested;
       if (requested.hasInsert()) {
@@ -207,8 +218,11 @@ public final class Replayer {
       NodeId createdNode = draft.append(operation);
       trial.recordOperation(operation, createdNode);
       if (formerId != null && createdNode != null) {
-        newIds.putIfAbsent(formerId, createdNode);
-        formerId = null;
+        if (createdNode.equals(formerId)) {
+          formerId = null;
+        } else if (substitute == null || createdNode.isEnsured()) {
+          substitute = createdNode;
+        }
       }
       return createdNode;
     }

@@ -34,6 +34,21 @@ public final class Resolutions {
     return attempt.hasFirstAttempt() ? attempt.getFirstAttempt() : attempt.getId();
   }
 
+  /**
+   * As {@link #getFirstAttempt}, also through retries of SDKs before 0.2.0. Those name no first
+   * attempt, and begin with a {@code resolve} of each earlier one, newest first.
+   */
+  public static TransactionId getOldestAttempt(Transaction attempt) {
+    TransactionId oldest = getFirstAttempt(attempt);
+    for (Operation operation : attempt.getOperationsList()) {
+      if (!operation.hasResolve() || operation.getResolve().getDismissed()) {
+        break;
+      }
+      oldest = operation.getResolve().getTransaction();
+    }
+    return oldest;
+  }
+
   /** Returns the newest attempt of an entry of the server's inbox. */
   public static TransactionRecord getLatestAttempt(TransactionRecord entry) {
     return entry.hasLatestAttempt() ? entry.getLatestAttempt() : entry;

@@ -11,6 +11,7 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.TransactionId;
 import java.util.List;
@@ -228,6 +229,26 @@ class InboxRetryTest extends OfficeTestBase {
           admin.get("/v1/transactions?id=%s", TransactionIds.format(failed)).get("transactions");
       assertThat(admin.summarize(records, "/resolution/dismissed")).containsExactly("true");
     }
+  }
+
+  @Test
+  void feedReportsFirstAttemptOfARetryThatOnlyResolvesIt() {
+    String order = queueOrder();
+    refuseOrderAndRestock();
+
+    queue(
+        tx -> {
+          tx.append(Resolutions.createResolve(TransactionIds.parse(order), false));
+          tx.insert(acme, "order", Map.of());
+        });
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(
+            admin.summarize(
+                west.get("/v1/feed?from=%s&path=~/west", start).get("events"),
+                "/status",
+                "/firstAttempt"))
+        .endsWith("committed " + order);
   }
 
   private void mergeAcmeIntoCole() {

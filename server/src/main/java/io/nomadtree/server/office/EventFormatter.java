@@ -243,7 +243,7 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
             .put("transaction", TransactionIds.format(verdict.getTransaction()))
             .put(
                 "firstAttempt",
-                TransactionIds.format(Resolutions.getFirstAttempt(record.getTransaction())))
+                TransactionIds.format(Resolutions.getOldestAttempt(record.getTransaction())))
             .put("status", verdictJson.get("status").textValue())
             .put("timestamp", Timestamps.format(verdict.getTimestamp()))
             .put("time", cluster.formatTime(verdict.getTimestamp()))

@@ -1,6 +1,6 @@
 # A search by author omitted the office's committed retry
 
-No script, found by a model's testing of the office area.
+`clients/author_filter_omits_office_retry`, found by a model's testing of the office and clients areas.
 
 ## How it showed
 
