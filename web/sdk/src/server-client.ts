@@ -10,7 +10,13 @@ import * as wire from "./generated/nomadtree/v1/transaction_pb.js";
 import type { Node } from "./generated/nomadtree/v1/tree_pb.js";
 import { NomadtreeError } from "./model/errors.js";
 import * as ids from "./model/ids.js";
-import type { CommittedOperation, Refusal, Transaction, Verdict } from "./model/transaction.js";
+import type {
+  CommittedOperation,
+  EarlierAttempt,
+  Refusal,
+  Transaction,
+  Verdict,
+} from "./model/transaction.js";
 import { sendRequest } from "./sync/connection.js";
 import {
   createEndpoint,
@@ -24,6 +30,7 @@ import { decodeForeignTransaction } from "./wire/transaction-codec.js";
 import {
   decodeFields,
   decodeNodeId,
+  decodeTransactionId,
   encodeNodeId,
   encodeTransactionId,
 } from "./wire/value-codec.js";
@@ -63,6 +70,8 @@ export interface TransactionRecord {
   readonly author: string;
   /** Only with `unresolvedOnly`, which lists first attempts: the newest failed retry. */
   readonly latestAttempt: TransactionRecord | undefined;
+  /** In a `latestAttempt`: the attempts before it, oldest first. */
+  readonly earlierAttempts: readonly EarlierAttempt[];
   readonly resolution: { resolvedBy: CommittedOperation; dismissed: boolean } | undefined;
 }
 
@@ -158,9 +167,9 @@ export class ServerClient {
       ...filter,
       unresolvedOnly: true,
     })) {
-      const { transaction, verdict } = record.latestAttempt ?? record;
+      const { transaction, verdict, earlierAttempts } = record.latestAttempt ?? record;
       if (verdict.status !== "committed") {
-        refusals.push({ transaction, verdict });
+        refusals.push({ transaction, verdict, earlierAttempts });
       }
     }
     return refusals;
@@ -215,6 +224,11 @@ function decodeRecord(record: wire.TransactionRecord): TransactionRecord {
     verdict: decodeVerdict(verdict ?? create(wire.VerdictSchema)),
     author,
     latestAttempt: latestAttempt && decodeRecord(latestAttempt),
+    earlierAttempts: record.earlierAttempts.map((attempt) => ({
+      transaction: decodeTransactionId(attempt.transaction),
+      timestamp: ids.toTimestamp(attempt.timestamp),
+      dependsOn: attempt.dependsOn && decodeTransactionId(attempt.dependsOn),
+    })),
     resolution: resolution && {
       resolvedBy: decodeCommitted(resolution.resolvedBy),
       dismissed: resolution.dismissed,

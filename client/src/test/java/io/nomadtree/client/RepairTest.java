@@ -89,7 +89,8 @@ class RepairTest extends DeviceTestBase {
         createEnd(121));
     assertThat(getRefusalIds()).containsExactly(firstRetry, copies.get(1).id());
     Retry retry = Retry.of(order, device.getRefusals());
-    assertThatThrownBy(() -> Retry.of(firstRetry, device.getRefusals()).skipOperation(0)).hasMessageContaining("committing twice");
+    assertThatThrownBy(() -> Retry.of(firstRetry, device.getRefusals()).skipOperation(0))
+        .hasMessageContaining("committing twice");
 
     List<SavedTransaction> secondCopies = device.retry(retry);
 
