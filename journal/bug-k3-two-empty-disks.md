@@ -23,8 +23,9 @@ all logs are empty, nobody knows of a loss, and no map says that the shard has h
 A start on the empty directory used to overwrite the sync marker, after which the real disk would have counted
 as rolled back. The marker now changes only with a replica's write, so mounting one volume ends the wait.
 
-The first version failed the seeds 10050 and 22330 of `RandomFaultsTest`. A replica reported that it had caught up
-before that was durable, so the test destroyed the next disk too early. The report now waits for the sync.
+The first version stopped a group at the seeds 10050 and 22330 of `RandomFaultsTest`. By reading, a replica reported
+that it had caught up before that was durable, so the test could destroy the next disk too early. The report now waits
+for the sync.
 
 ## Cost
 

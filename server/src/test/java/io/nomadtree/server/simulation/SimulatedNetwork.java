@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<Link, Integer> maxBytesByLink = new HashMap<>();
   private final Map<Connection, Long> lastArrivalMicros = new HashMap<>();
   private final Map<Channel, Long> messageCounts = new HashMap<>();
   private Conditions conditions = Conditions.HEALTHY;
@@ -50,6 +51,11 @@ public final class SimulatedNetwork {
   /** Silently drops what one node sends to another. The other direction stays as it is. */
   public void block(int senderNodeId, int targetNodeId) {
     blockedLinks.add(new Link(senderNodeId, targetNodeId));
+  }
+
+  /** As {@link #block}, but only for the messages above {@code maxBytes}. */
+  public void limitMessageSize(int senderNodeId, int targetNodeId, int maxBytes) {
+    maxBytesByLink.put(new Link(senderNodeId, targetNodeId), maxBytes);
   }
 
   /** Silently drops all later messages that match {@code filter}. */
@@ -70,6 +76,7 @@ public final class SimulatedNetwork {
   /** Removes all blocks. The conditions stay. */
   public void heal() {
     blockedLinks.clear();
+    maxBytesByLink.clear();
   }
 
   /** Gives every peer the hint that {@code nodeId} has disconnected, whether it has or not. */
@@ -92,6 +99,7 @@ public final class SimulatedNetwork {
     Random random = simulation.getRandom();
     if (targetNodeId > simulation.getNodes().size()
         || blockedLinks.contains(link)
+        || message.size() > maxBytesByLink.getOrDefault(link, Integer.MAX_VALUE)
         || isDropped.test(channel, message)
         || random.nextDouble() < conditions.lossRate) {
       return;

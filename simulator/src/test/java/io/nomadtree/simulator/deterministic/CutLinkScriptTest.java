@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Cuts the link between the nodes 1 and 2, which lead the shards 1 and 2. Durations are virtual.
@@ -70,6 +71,21 @@ class CutLinkScriptTest extends ScriptedTestBase {
 
     assertThat(measureCommitMillis()).isLessThan(5000);
     simulation.getNetwork().heal();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void commitsAcrossALinkThatLosesOnlyLargeMessages() {
+    device.getDevice().subscribe("/");
+    sync(device);
+    simulation.getNetwork().limitMessageSize(1, 2, 1400);
+    simulation.getNetwork().limitMessageSize(2, 1, 1400);
+
+    device.getDevice().transact(tx -> tx.set(remoteCounter, "note", "x".repeat(5000)));
+    upload(device);
+
+    simulation.getNetwork().heal();
+    assertThat(device.getDevice().getPendingTransactions()).isEmpty();
   }
 
   private long measureCommitMillis() {

@@ -21,7 +21,9 @@ import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.topology.ClusterMaps;
 import java.time.Duration;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Splits and moves, with a retention period of one second and a pin lifetime of one hour. */
 class ScalingScriptTest extends ScriptedTestBase {
@@ -228,6 +231,27 @@ class ScalingScriptTest extends ScriptedTestBase {
         .filteredOn(replica -> replica.getShardId() == ClusterMaps.METADATA_GROUP_ID)
         .hasSize(3)
         .noneMatch(ReplicaStatus::getServing);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void removedFoundersThatAreDeployedAgainFoundNoSecondCluster() {
+    Simulation other = new Simulation(1);
+    SimulatedCluster replaced = new SimulatedCluster(other, 1, 1, RetentionPolicy.DEFAULT);
+    replaced.change(SimulatedCluster.createAddition(replaced.addMachine()));
+    other.runFor(2000);
+    replaced.change(
+        ClusterChange.newBuilder().setDrainNode(DrainNodeRequest.newBuilder().setNodeId(1)));
+    replaced.awaitSettled();
+
+    other.getNode(1).replaceDisk(new MemoryStorageEngine());
+    other.getNode(1).cutPower();
+    other.getNode(1).start();
+    other.runFor(10_000);
+
+    assertThat(replaced.getReplicas())
+        .filteredOn(replica -> replica.getShardId() == 1 && replica.getServing())
+        .hasSize(1);
   }
 
   @Test
