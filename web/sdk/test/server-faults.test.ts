@@ -74,7 +74,12 @@ test("resends the acknowledged work that a restore has lost, and applies each or
   await uploader.sync({ uploadOnly: true, timeoutMillis: Infinity });
   const account = await commitTransaction(office, (tx) => tx.insert(top, "cord", { phone: "1" }));
   const early = await openRep();
-  const order = await commitTransaction(early, (tx) => tx.insert(account, "4711"));
+  const order = await commitTransaction(early, (tx) => {
+    tx.set(bolt, "phone", "early");
+    return tx.insert(account, "4711");
+  });
+  await syncDevice(office);
+  await commitTransaction(office, (tx) => tx.set(bolt, "phone", "last"));
   await commitTransaction(early, (tx) => tx.set(account, "phone", "early"));
 
   cluster = await startOwnCluster(
@@ -88,16 +93,16 @@ test("resends the acknowledged work that a restore has lost, and applies each or
 
   expect(await syncDevice(early)).toEqual(["invalid", "invalid"]);
   expect(await syncDevice(uploader)).toEqual(["committed"]);
-  // The retry overwrote a value that only the office's resend brings back.
-  expect(await syncDevice(rep)).toEqual(["committed", "invalid", "invalid", "committed"]);
+  // The retry overwrote the office's edit, so that has no effect when it is resent.
+  expect(await syncDevice(rep)).toEqual(["committed", "invalid", "committed", "committed"]);
   await syncDevice(office);
-  expect(await syncDevice(rep)).toEqual(["committed"]);
+  await syncDevice(rep);
   expect(readField(rep, acme, "total")).toBe("11111");
-  expect(readField(rep, bolt, "phone")).toBe("rep");
+  expect(readField(rep, bolt, "phone")).toBe("last");
 
   // An automatic retry consents to nothing.
   await commitTransaction(office, (tx) => tx.set(account, "phone", "office"));
-  expect(await syncDevice(early)).toEqual(["committed"]);
+  expect(await syncDevice(early)).toEqual(["committed", "invalid"]);
   expect(early.read((reader) => reader.getChildren(account))).toMatchObject([{ id: order }]);
   expect(early.getRefusals()).toMatchObject([{ verdict: { error: { code: "BASE_LOST" } } }]);
   expect(readField(early, account, "phone")).toBe("office");

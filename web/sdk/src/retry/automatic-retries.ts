@@ -2,7 +2,8 @@
  * Retries the work that failed with `BASE_LOST`, since another device's resend can supply what it
  * needs. The retries consent to nothing. Work whose replay fails on the view costs no attempt. Work
  * that lacks a grant, or names a node which the view lacks, can only be tried on the server, so its
- * intervals double. All times are the server's.
+ * intervals double. So can work with a signed receipt, whose guards the view cannot judge. All
+ * times are the server's.
  */
 import { NomadtreeError } from "../model/errors.js";
 import { parseKey, type NodeId, type TransactionId } from "../model/ids.js";
@@ -13,6 +14,7 @@ import type { TransactionBatch } from "../state/transaction-batch.js";
 import type { Overlay } from "../view/overlay.js";
 import { Replayer } from "./replayer.js";
 
+/** After this many, each attempt waits for its interval, whatever the view shows. */
 const MAX_ATTEMPT_COUNT = 64;
 const UNDELAYED_ATTEMPT_COUNT = 8;
 
@@ -20,6 +22,8 @@ const UNDELAYED_ATTEMPT_COUNT = 8;
 interface LostWork {
   readonly latestAttempt: Transaction;
   readonly hasFailedGuard: boolean;
+  /** With a signed receipt: the operation that the latest attempt failed on. */
+  readonly failedIndex: number | undefined;
   readonly attemptCount: number;
   readonly lossTimestamp: bigint;
   readonly latestTimestamp: bigint;
@@ -28,20 +32,27 @@ interface LostWork {
 /** Returns the work that may still be retried. */
 export function listLostWork(outbox: Outbox): LostWork[] {
   const workById = new Map<TransactionId, LostWork>();
-  for (const { transaction, verdict } of outbox.getFailedAttempts()) {
+  for (const { transaction, verdict, verdictMessage } of outbox.unresolved) {
+    if (
+      verdict.status === "committed" ||
+      outbox.pendingResolutions.has(getFirstAttempt(transaction))
+    )
+      continue;
+    const { receipt } = verdictMessage;
     const earlier = workById.get(getFirstAttempt(transaction));
-    if (earlier ?? isBaseLost(verdict)) {
+    if (earlier ?? receipt ?? isBaseLost(verdict)) {
       const latestTimestamp = parseKey(verdict.timestamp);
       workById.set(getFirstAttempt(transaction), {
         latestAttempt: transaction,
         hasFailedGuard: verdict.guardFailure !== "GUARD_FAILURE_UNSPECIFIED",
+        failedIndex: receipt?.signature.length ? verdict.operationIndex : undefined,
         attemptCount: (earlier?.attemptCount ?? 0) + 1,
         lossTimestamp: earlier?.lossTimestamp ?? latestTimestamp,
         latestTimestamp,
       });
     }
   }
-  return [...workById.values()].filter((work) => work.attemptCount < MAX_ATTEMPT_COUNT);
+  return [...workById.values()];
 }
 
 /**
@@ -51,7 +62,14 @@ export function listLostWork(outbox: Outbox): LostWork[] {
  */
 export function addAutomaticRetry(
   batch: TransactionBatch,
-  { latestAttempt, hasFailedGuard, attemptCount, lossTimestamp, latestTimestamp }: LostWork,
+  {
+    latestAttempt,
+    hasFailedGuard,
+    failedIndex,
+    attemptCount,
+    lossTimestamp,
+    latestTimestamp,
+  }: LostWork,
   recentIds: ReadonlySet<TransactionId>,
 ): void {
   try {
@@ -60,11 +78,21 @@ export function addAutomaticRetry(
       const hasDelayElapsed =
         !recentIds.has(latestAttempt.id) &&
         (attemptCount < UNDELAYED_ATTEMPT_COUNT || elapsed >= latestTimestamp - lossTimestamp);
-      return (
-        (hasDelayElapsed ||
-          (hasFailedGuard && carriesAllNodes(draft.view.overlay, latestAttempt))) &&
-        new Replayer().replayUnchanged(latestAttempt, draft).length === 0
-      );
+      if (
+        !hasDelayElapsed &&
+        !(
+          hasFailedGuard &&
+          attemptCount < MAX_ATTEMPT_COUNT &&
+          carriesAllNodes(draft.view.overlay, latestAttempt)
+        )
+      ) {
+        return false;
+      }
+      const conflicts = new Replayer().replayUnchanged(latestAttempt, draft);
+      return failedIndex === undefined
+        ? conflicts.length === 0
+        : hasDelayElapsed ||
+            conflicts.every(({ operationIndex }) => operationIndex !== failedIndex);
     });
   } catch (error) {
     // A replay that is past a limit stays a refusal, for a person to amend.

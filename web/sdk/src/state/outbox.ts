@@ -1,7 +1,11 @@
 import { parseKey, type TransactionId } from "../model/ids.js";
+import { create } from "@bufbuild/protobuf";
+import { ReceiptSchema, type Receipt } from "../generated/nomadtree/v1/transaction_pb.js";
+import { isUnchangedRetry } from "../retry/unchanged-retry.js";
 import {
   getFirstAttempt,
   getResolvedIds,
+  isBaseLost,
   isDismissal,
   type Refusal,
 } from "../model/transaction.js";
@@ -57,6 +61,21 @@ export class Outbox {
   get #firstPredecessorSequence(): bigint {
     const [first] = this.pending;
     return first ? first.sequence - BigInt(first.pendingPredecessorCount) : this.lastSequence + 1n;
+  }
+
+  /** Returns the receipt to upload with `entry`, if its work has committed before. */
+  findReceipt({ transaction, verdict, verdictMessage }: OutboxEntry): Receipt | undefined {
+    if (!verdict || !verdictMessage) {
+      return this.unresolved.findLast(
+        (attempt) =>
+          attempt.verdictMessage.receipt && isUnchangedRetry(attempt.transaction, transaction),
+      )?.verdictMessage.receipt;
+    }
+    const { receipt, epoch, timestamp } = verdictMessage;
+    if (verdict.status === "committed") {
+      return receipt ?? create(ReceiptSchema, { epoch, timestamp });
+    }
+    return receipt ?? (isBaseLost(verdict) ? create(ReceiptSchema) : undefined);
   }
 
   /** Returns each attempt of the failed work that has no pending retry or dismissal. */

@@ -102,6 +102,12 @@ export class SyncState {
           failedNonces: entries
             .filter(({ verdict }) => verdict && verdict.status !== "committed")
             .map(getNonce),
+          receipts: Object.fromEntries(
+            entries.flatMap((entry) => {
+              const receipt = outbox.findReceipt(entry);
+              return receipt ? [[getNonce(entry).toString(), receipt]] : [];
+            }),
+          ),
           unresolvedNonces: outbox.unresolved.slice(0, MAX_UNRESOLVED_NONCE_COUNT).map(getNonce),
         });
         const isLast = (entries.at(-1) ?? outbox.last)?.sequence === outbox.last?.sequence;

@@ -118,7 +118,9 @@ function decodeEnding({ node, observedHash, observedNodes }: wire.Delete | wire.
   };
 }
 
-function encodeKind(operation: Operation): MessageInitShape<typeof wire.OperationSchema>["kind"] {
+export function encodeKind(
+  operation: Operation,
+): MessageInitShape<typeof wire.OperationSchema>["kind"] {
   switch (operation.op) {
     case "insert":
       return {

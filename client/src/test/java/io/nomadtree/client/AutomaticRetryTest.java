@@ -80,7 +80,7 @@ class AutomaticRetryTest extends DeviceTestBase {
   }
 
   @Test
-  void stopsAfterTheAttemptLimit() {
+  void doublesTheIntervalsAfterTheAttemptLimit() {
     loseBase(tx -> tx.set(ACME, "phone", "2"), createAcme("0"));
     for (int syncCount = 0; syncCount < 70; syncCount++) {
       syncAndDecide(false, createAcme("1"));
@@ -88,6 +88,9 @@ class AutomaticRetryTest extends DeviceTestBase {
 
     assertThat(retries).hasSize(63);
     assertThat(device.getRefusals()).hasSize(1);
+    timestamp += 1000;
+    syncAndDecide(true);
+    assertThat(device.getRefusals()).isEmpty();
   }
 
   @Test

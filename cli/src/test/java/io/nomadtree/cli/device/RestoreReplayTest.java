@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
+import io.nomadtree.client.Device;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalClusterOptions;
@@ -53,7 +55,7 @@ class RestoreReplayTest extends RestoreTestBase {
     restoreCluster(backup, LAYOUT);
     assertThat(second.sync())
         .extracting(verdict -> verdict.at("/error/code").asText())
-        .containsExactly("BASE_LOST", "BASE_LOST");
+        .containsExactly("BASE_LOST", "");
     assertThat(second.getChildNames("/closed")).containsExactly("4711");
     first.syncCommit();
     second.syncCommit();
@@ -99,6 +101,7 @@ class RestoreReplayTest extends RestoreTestBase {
     first.commit("{'op':'move','node':'/closed','parent':'/west'}");
     rep.sync();
     placeOrder(rep, "/west/closed");
+    rep.transact("{'op':'add','node':'/west/closed','field':'total','delta':2}");
 
     restoreCluster(backup, LAYOUT);
     rep.sync();
@@ -108,7 +111,23 @@ class RestoreReplayTest extends RestoreTestBase {
     assertThat(retryBaseLost().assertSuccess()).contains("Committed: 1.");
 
     rep.sync();
-    assertThat(rep.getField("/west/closed", "total")).isEqualTo("5");
+    assertThat(rep.getField("/west/closed", "total")).isEqualTo("7");
+  }
+
+  @Test
+  void retriesNoLostWorkWithAWithdrawnGrant() throws Exception {
+    first.commit(formatInsert("/west", "bolt", "{}"));
+    second.sync();
+    second.transact("{'op':'delete','node':'/closed'}");
+    second.close();
+    restoreCluster(backup, LAYOUT);
+    Principal reassigned = new Principal("second", false, List.of(), List.of("/west"), List.of());
+    try (JsonDevice device =
+        new JsonDevice(Device.open(directory.resolve("second"), createOptions(reassigned)), "")) {
+      device.execute("{'command':'sync','uploadOnly':true}");
+    }
+
+    assertThat(retryBaseLost().output()).contains("Committed: 0.", "BASE_LOST: 1.");
   }
 
   private static String placeOrder(JsonDevice device, String account) {

@@ -10,6 +10,7 @@ import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
 import io.nomadtree.core.Limits;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
@@ -294,8 +295,11 @@ class RestoreTest extends RestoreTestBase {
     other.sync();
     office.sync();
 
-    CommandResult.runCommand("transactions", "retry-base-lost", "--cluster", clusterDirectory)
-        .assertSuccess();
+    assertThat(
+            CommandResult.runCommand(
+                    "transactions", "retry-base-lost", "--cluster", clusterDirectory)
+                .output())
+        .contains("Committed: 1.", "BASE_LOST: 1.");
     CommandResult.runCommand("devices", "reinstate", "rep", "--cluster", clusterDirectory)
         .assertSuccess();
     rep.sync();
@@ -343,7 +347,7 @@ class RestoreTest extends RestoreTestBase {
   }
 
   private static String getRecordId(TransactionRecord record) {
-    return TransactionIds.format(record.getTransaction().getId());
+    return TransactionIds.format(Resolutions.getFirstAttempt(record.getTransaction()));
   }
 
   private static String getStatus(JsonNode verdict) {

@@ -30,7 +30,9 @@ import java.util.Set;
  * judge. All times are the server's.
  */
 final class AutomaticRetries {
+  /** After this many, each attempt waits for its interval, whatever the view shows. */
   private static final int MAX_ATTEMPT_COUNT = 64;
+
   private static final int UNDELAYED_ATTEMPT_COUNT = 8;
 
   private final long watermark;
@@ -61,9 +63,7 @@ final class AutomaticRetries {
     if (!attemptsByWork.isEmpty()) {
       attemptsByWork.keySet().removeAll(outbox.getPendingResolutions());
     }
-    List<List<OutboxEntry>> candidates = new ArrayList<>(attemptsByWork.values());
-    candidates.removeIf(attempts -> attempts.size() >= MAX_ATTEMPT_COUNT);
-    return candidates;
+    return new ArrayList<>(attemptsByWork.values());
   }
 
   /** Adds the next attempt of one of {@link #listCandidates} to {@code batch}, if it is due. */
@@ -83,7 +83,8 @@ final class AutomaticRetries {
             && (attempts.size() < UNDELAYED_ATTEMPT_COUNT
                 || watermark - latestTimestamp >= latestTimestamp - getTimestamp(attempts.get(0)));
     boolean canViewDecide =
-        Outbox.getVerdict(latest).getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED
+        attempts.size() < MAX_ATTEMPT_COUNT
+            && Outbox.getVerdict(latest).getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED
             && carriesAllNodes(latest.transaction(), draft.getView());
     if (!hasDelayElapsed && !canViewDecide) {
       return false;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
@@ -150,6 +151,7 @@ final class ReorderScenario {
   private Map<TransactionId, Verdict> findCommits() {
     return findRecords(FindTransactionsRequest.newBuilder()).stream()
         .filter(record -> record.getVerdict().getStatus() == VerdictStatus.COMMITTED)
+        .filter(record -> !Resolutions.isDismissal(record.getTransaction()))
         .collect(
             Collectors.toMap(
                 record -> Resolutions.getFirstAttempt(record.getTransaction()),
@@ -164,11 +166,20 @@ final class ReorderScenario {
         .getRecordsList();
   }
 
-  /** Leaves out the timestamps, which the resends change. */
+  /** Leaves out the timestamps and the order of the fields, which the resends change. */
   private List<Node> readTree() {
     return new BackupOperator(simulation, cluster)
         .readTree(WHOLE_TREE).stream()
-            .map(node -> node.toBuilder().clearValidFrom().build())
+            .map(
+                node ->
+                    node.toBuilder()
+                        .clearValidFrom()
+                        .clearFields()
+                        .addAllFields(
+                            node.getFieldsList().stream()
+                                .sorted(Comparator.comparing(Field::getName))
+                                .toList())
+                        .build())
             .toList();
   }
 

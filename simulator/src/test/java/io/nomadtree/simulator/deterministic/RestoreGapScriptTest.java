@@ -1,0 +1,82 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.UpdateDeviceRequest;
+import io.nomadtree.server.auth.Principal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of restores. */
+class RestoreGapScriptTest extends ScriptedTestBase {
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void insertCommitsBehindALaterDeleteOfItsParent() {
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.insert(acme, "4711", Map.of()));
+    commit(rep, tx -> tx.move(tx.resolve("/west/acme/4711"), bolt));
+    sync(office);
+    commit(office, tx -> tx.delete(acme));
+
+    restoreAndSync(backup);
+
+    assertThat(findId("/east/bolt/4711")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void additionCommitsBehindALaterMaximum() {
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.add(acme, "stock", 5));
+    commit(office, tx -> tx.max(acme, "stock", 12));
+
+    restoreAndSync(backup);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void dismissalWaitsForItsRefusal() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId refused = queueRefused(_ -> {});
+    sync(rep);
+    office.getDevice().dismiss(refused, rep.getDevice().getRefusals());
+    sync(office);
+
+    restoreAndSync(backup);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void revocationAfterTheBackupSurvives() {
+    Principal reader = new Principal("reader", false, List.of("/"), List.of(), List.of());
+    BackupOperator.Backup backup = createBackup();
+    UpdateDeviceRequest revocation =
+        UpdateDeviceRequest.newBuilder()
+            .setSubject(reader.subject())
+            .setAction(UpdateDeviceRequest.Action.REVOKE)
+            .build();
+    cluster.call((node, operator) -> node.updateDevice(operator, revocation));
+
+    restoreAndSync(backup);
+
+    assertThatThrownBy(
+            () ->
+                cluster.call(
+                    (node, _) -> node.read(reader, ReadRequest.newBuilder().setPath("/").build())))
+        .hasMessageContaining("revoked");
+  }
+
+  private void restoreAndSync(BackupOperator.Backup backup) {
+    restoreBackup(backup);
+    List.of(office, rep, office, rep).forEach(this::sync);
+  }
+}
