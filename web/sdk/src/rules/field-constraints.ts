@@ -5,7 +5,7 @@
 import { FieldType, type FieldRule } from "../generated/nomadtree/v1/rules_pb.js";
 import type * as wire from "../generated/nomadtree/v1/tree_pb.js";
 import { Decimal } from "../model/decimal.js";
-import type { Add } from "../model/operation.js";
+
 import { areEqual, isReference, type Value } from "../model/values.js";
 import { decodeValue } from "../wire/value-codec.js";
 
@@ -48,16 +48,6 @@ export function findDeltaProblem(field: FieldRule, delta: Decimal): string | und
     findTypeProblem(field, delta) ??
     findBoundProblem(delta, field.minDelta, field.maxDelta, "takes only additions of")
   );
-}
-
-/** Returns whether `add` cannot break the constraint. The server then does not read the counter. */
-export function isImpliedByAddition({ values, min, max }: FieldRule, add: Add): boolean {
-  // `sign` is -1 for the maximum. An absent field counts as 0, which can itself be out of bounds.
-  const holds = (bound: string, own: Decimal | undefined, sign: number) =>
-    bound === "" ||
-    (own !== undefined && sign * own.compare(bound) >= 0) ||
-    (sign * Decimal.ZERO.compare(bound) >= 0 && sign * add.delta.compare(0) >= 0);
-  return values.length === 0 && holds(min, add.min, 1) && holds(max, add.max, -1);
 }
 
 function findTypeProblem(field: FieldRule, value: Value): string | undefined {

@@ -5,6 +5,7 @@ import { applyFieldOperation, findFieldFailure } from "../model/field-rules.js";
 import { ROOT_ID, type NodeId } from "../model/ids.js";
 import type { Add, Ending, FieldWrite, Insert, Operation } from "../model/operation.js";
 import { areEqual, isReference, type Value } from "../model/values.js";
+import { isKnownNew } from "../view/effects.js";
 import type { Overlay } from "../view/overlay.js";
 import { findValue } from "../view/view-node.js";
 import { decodeTransactionId } from "../wire/value-codec.js";
@@ -13,7 +14,6 @@ import {
   findDeltaProblem,
   findUseProblem,
   findValueProblem,
-  isImpliedByAddition,
 } from "./field-constraints.js";
 import { PathRules, type FieldConstraint } from "./path-rules.js";
 
@@ -42,7 +42,11 @@ export class RuleChecker {
         }
         break;
       case "ensure":
-        if (createdNode && !this.overlay.findLiveNode(createdNode)) {
+        if (
+          createdNode &&
+          !this.overlay.findLiveNode(createdNode) &&
+          isKnownNew(this.overlay, operation.parent, operation.name, createdNode)
+        ) {
           this.#checkCreation(OperationKind.ENSURE, createdNode, { ...operation, fields: {} });
         }
         break;
@@ -168,9 +172,7 @@ export class RuleChecker {
     const { node, field } = add;
     for (const constraint of this.#checkFieldAccess(OperationKind.ADD, node, field)) {
       this.#checkProblem(constraint, node, findDeltaProblem(constraint.field, add.delta));
-      const current = isImpliedByAddition(constraint.field, add)
-        ? undefined
-        : this.#readValue(node, field);
+      const current = this.#readValue(node, field);
       // If the operation's own guard fails, it adds nothing.
       if (current !== undefined && !findFieldFailure(add, current)) {
         const sum = applyFieldOperation(add, current) ?? null;

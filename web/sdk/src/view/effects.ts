@@ -75,6 +75,11 @@ function createNode(
   }
 }
 
+/** Returns whether the server cannot have an ensured node that the view lacks. */
+export function isKnownNew(overlay: Overlay, parent: NodeId, name: string, id: NodeId): boolean {
+  return overlay.isEnded(id) || overlay.findNode(parent)?.scope.findChild(name) !== undefined;
+}
+
 /** Creates a stub instead of a node with `scope`, if the server can have the node already. */
 function createEnsuredNode(
   overlay: Overlay,
@@ -84,7 +89,7 @@ function createEnsuredNode(
   commitTimestamp: Timestamp,
   scope: Scope,
 ): ViewNode {
-  return overlay.isEnded(id) || overlay.findNode(parent)?.scope.findChild(name)
+  return isKnownNew(overlay, parent, name, id)
     ? overlay.createNode(id, parent, name, commitTimestamp, scope)
     : overlay.createNode(id, parent, name, ZERO_TIMESTAMP, Scope.STUB);
 }

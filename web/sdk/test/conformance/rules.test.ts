@@ -171,6 +171,43 @@ describe.each([
     expect(verdict).toMatchObject({ error: { code: "RULE_VIOLATED" } });
   });
 
+  test("an ensure of a node that the device does not carry is left to the server", async () => {
+    const path = await createTree();
+    await devices.rep.send({
+      command: "subscribe",
+      paths: [{ path, exclude: [`${path}/accounts/acme`] }],
+    });
+    await devices.rep.send({ command: "sync" });
+
+    for (const name of ["orders", "drafts"]) {
+      const operations = [{ op: "ensure", parent: `${path}/accounts/acme`, name }];
+      expect((await devices.rep.send({ command: "transact", operations })).error).toBeUndefined();
+    }
+
+    expect(await devices.rep.send({ command: "sync" })).toMatchObject({
+      verdicts: [{ status: "committed" }, { error: { code: "RULE_VIOLATED" } }],
+    });
+  });
+
+  test("an addition to a value that predates its rule is judged by its result", async () => {
+    const path = await createTree();
+    const target = { node: `${path}/accounts/acme`, field: "points" };
+    await transact(cluster.token, [{ op: "set", ...target, value: 2.5 }]);
+    await setRules([
+      ...vectors.rules,
+      { name: "points", path: target.node, fields: { points: { type: "integer" } } },
+    ]);
+    await devices.office.send({ command: "subscribe", paths: [path] });
+    await devices.office.send({ command: "sync" });
+
+    const reply = await devices.office.send({
+      command: "transact",
+      operations: [{ op: "add", ...target, delta: 1 }],
+    });
+
+    expectViolation(reply.error, 'field "points" of node ID must be an integer');
+  });
+
   test("a retry writes a renamed field under its current name", async () => {
     const device = devices.office;
     const path = await subscribeToNewTree(device);

@@ -69,9 +69,10 @@ class OrderLookupTest extends OfficeTestBase {
   void supportRoleReadsEverythingAndChangesNothing() {
     assertThat(support.get("/v1/tree?node=~/east/bolt").at("/node/fields/secret").asText())
         .isEqualTo("hidden");
-    JsonNode write = support.transact("write", formatSet("~/west/acme", "phone", "'2'"));
-    assertThat(write.at("/error/code").asText()).isEqualTo("NOT_AUTHORIZED");
-    assertThat(support.get("/v1/inbox?author=%s", supportSubject).get("transactions")).hasSize(1);
+    assertFails(
+        () -> support.transact("write", formatSet("~/west/acme", "phone", "'2'")),
+        "NOT_AUTHORIZED");
+    JsonNode write = west.transact("write", formatSet(admin.getId("~/east/bolt"), "phone", "'2'"));
 
     String id = write.get("transaction").asText();
     Map.of(

@@ -40,6 +40,28 @@ class RulesTest extends OfficeTestBase {
     setRules("");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2.5,-1,invalid",
+    "-5,2,invalid",
+    "500,-1,invalid",
+    "-5,5,committed",
+    "7,-1,committed"
+  })
+  void additionToAValueThatPredatesItsRuleIsJudgedByItsResult(
+      String stored, int delta, String expectedStatus) {
+    admin.commit(formatSet("~/west/acme", "stock", stored));
+    setRules("{'path':'~/*/*','fields':{'stock':{'type':'integer','min':0,'max':100}}}");
+
+    JsonNode verdict =
+        west.transact(
+            "add",
+            "{'op':'add','node':'~/west/acme','field':'stock','delta':%d,%s}"
+                .formatted(delta, delta < 0 ? "'min':0" : "'max':100"));
+
+    assertThat(verdict.get("status").textValue()).isEqualTo(expectedStatus);
+  }
+
   @Test
   void offlineWorkThatBreaksANewRuleKeepsItsPayloadInTheInbox() {
     Device rep = openDevice(west);

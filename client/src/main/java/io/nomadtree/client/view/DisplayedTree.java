@@ -65,6 +65,12 @@ final class DisplayedTree implements Observations.View {
     return overlay.isPositioned(node);
   }
 
+  /** Returns whether the server cannot have an ensured node that the view lacks. */
+  boolean isKnownNew(NodeId parent, String name, NodeId id) {
+    ViewNode parentNode = overlay.findNode(parent);
+    return overlay.isEnded(id) || (parentNode != null && parentNode.scope.getChild(name) != null);
+  }
+
   ViewNode getNode(NodeId node) {
     return Objects.requireNonNull(overlay.findNode(node));
   }

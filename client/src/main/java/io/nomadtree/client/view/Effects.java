@@ -101,15 +101,9 @@ final class Effects {
     if (overlay.findLiveNode(id) != null || !canAttach(id, parent)) {
       return;
     }
-    boolean isKnownNew = isKnownNew(parent, name, id);
+    boolean isKnownNew = tree.isKnownNew(parent, name, id);
     overlay.createNode(
         id, parent, name, isKnownNew ? commitTimestamp : 0, isKnownNew ? Scope.ALL : Scope.STUB);
-  }
-
-  /** Returns whether the server cannot have an ensured node that the view lacks. */
-  private boolean isKnownNew(NodeId parent, String name, NodeId id) {
-    ViewNode parentNode = overlay.findNode(parent);
-    return overlay.isEnded(id) || (parentNode != null && parentNode.scope.getChild(name) != null);
   }
 
   private void mergeWithChildren(NodeId id, NodeId into, long commitTimestamp) {
@@ -151,7 +145,8 @@ final class Effects {
   /** The view knows as much of a copy as of its source, unless a namesake can be hidden. */
   private void copyNode(MergePlan.Pair pair, long commitTimestamp) {
     ViewNode source = tree.getNode(pair.source());
-    boolean isKnownNew = isKnownNew(pair.destinationParent(), source.getName(), pair.destination());
+    boolean isKnownNew =
+        tree.isKnownNew(pair.destinationParent(), source.getName(), pair.destination());
     ViewNode copy =
         overlay.createNode(
             pair.destination(),

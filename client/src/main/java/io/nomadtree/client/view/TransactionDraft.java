@@ -109,7 +109,9 @@ public final class TransactionDraft implements Replayer.Draft {
     if (!requested.getIsReplayed()) {
       view.guards.checkOperation(requested);
       restriction.checkOperation(requested, view.tree);
-      rules.checkOperation(requested, createdNode);
+      if (!ensuresUncarriedNode(requested, createdNode)) {
+        rules.checkOperation(requested, createdNode);
+      }
       operation =
           Observations.observe(
               pinsReferences ? Operations.pinReferences(requested, view.watermark) : requested,
@@ -174,5 +176,13 @@ public final class TransactionDraft implements Replayer.Draft {
     if (isClosed) {
       throw new IllegalStateException("the transaction is used after its callback returned");
     }
+  }
+
+  /** Only the server knows whether such an ensure creates its node. */
+  private boolean ensuresUncarriedNode(Operation operation, @Nullable NodeId node) {
+    return operation.hasEnsure()
+        && node != null
+        && !view.tree.isKnownNew(
+            NodeId.of(operation.getEnsure().getParent()), operation.getEnsure().getName(), node);
   }
 }

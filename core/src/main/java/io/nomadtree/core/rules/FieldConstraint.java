@@ -63,6 +63,11 @@ final class FieldConstraint {
     return problem;
   }
 
+  /** A stored value can be older than the rule, or come from a token that is exempt. */
+  boolean isBrokenBy(@Nullable Value stored) {
+    return stored != null && stored.hasDecimal() && findValueProblem(stored) != null;
+  }
+
   @Nullable String findDeltaProblem(Value delta) {
     String problem = findTypeProblem(delta);
     return problem != null || (minDelta == null && maxDelta == null)
@@ -71,8 +76,9 @@ final class FieldConstraint {
   }
 
   /**
-   * Returns whether an addition with these bounds of its own cannot break the constraint. The
-   * server then need not read the counter, and concurrent additions keep sharing its lock.
+   * Returns whether an addition with these bounds of its own keeps a conforming value within the
+   * constraint. The server then need not read the counter, and concurrent additions keep sharing
+   * its lock.
    */
   boolean isImpliedByAddition(Value delta, @Nullable Value ownMin, @Nullable Value ownMax) {
     // An absent field counts as 0, which can itself be out of bounds.

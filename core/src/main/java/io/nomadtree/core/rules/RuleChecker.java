@@ -37,8 +37,7 @@ public final class RuleChecker {
     this.tree = tree;
     locator = new RuleLocator(compiled.root, tree::findPosition);
     sourceLocator =
-        new RuleLocator(
-            compiled.root, (node, isExact) -> tree.findPastPosition(node, sourceTimestamp));
+        new RuleLocator(compiled.root, node -> tree.findPastPosition(node, sourceTimestamp));
   }
 
   /** Call it when the path of a node can have changed. */
@@ -109,8 +108,10 @@ public final class RuleChecker {
       NodeId node, String field, Value delta, @Nullable Value min, @Nullable Value max) {
     for (FieldConstraint constraint : checkFieldAccess(OperationKind.ADD, node, field)) {
       checkProblem(constraint, node, constraint.findDeltaProblem(delta));
-      Value current =
-          constraint.isImpliedByAddition(delta, min, max) ? null : tree.readValue(node, field);
+      boolean isImplied =
+          constraint.isImpliedByAddition(delta, min, max)
+              && !constraint.isBrokenBy(tree.peekValue(node, field));
+      Value current = isImplied ? null : tree.readValue(node, field);
       // If the operation's own guard fails, it adds nothing.
       if (current != null
           && FieldRules.checkGuard(OperationKind.ADD, delta, null, min, max, current) == null) {
@@ -299,8 +300,7 @@ public final class RuleChecker {
           throw compiled.createViolation(rule, "node " + node + " is sealed");
         }
       }
-      RuleTree.Position position =
-          rules.hasSealedAncestor ? tree.findPosition(node, /* isExact= */ false) : null;
+      RuleTree.Position position = rules.hasSealedAncestor ? tree.findPosition(node) : null;
       if (position == null) {
         return;
       }

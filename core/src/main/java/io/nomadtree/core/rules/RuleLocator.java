@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class RuleLocator {
   /** See {@link RuleTree#findPosition}. */
   interface Positions {
-    RuleTree.@Nullable Position findPosition(NodeId node, boolean isExact);
+    RuleTree.@Nullable Position findPosition(NodeId node);
   }
 
   private final PathRules root;
@@ -34,7 +34,7 @@ final class RuleLocator {
     if (node.isRoot()) {
       return root;
     }
-    RuleTree.Position position = tree.findPosition(node, /* isExact= */ false);
+    RuleTree.Position position = tree.findPosition(node);
     return position == null ? null : findChildRules(position.parent(), position.name());
   }
 
@@ -45,14 +45,14 @@ final class RuleLocator {
 
   @Nullable PathRules findParentRules(NodeId parent) {
     PathRules rules = findCached(parent);
-    return rules != null ? rules : resolvePath(parent, /* isExact= */ false);
+    return rules != null ? rules : resolvePath(parent);
   }
 
   private @Nullable PathRules findCached(NodeId node) {
     return node.isRoot() ? root : rulesByParent.get(node);
   }
 
-  private @Nullable PathRules resolvePath(NodeId node, boolean isExact) {
+  private @Nullable PathRules resolvePath(NodeId node) {
     List<NodeId> nodes = new ArrayList<>(4);
     List<String> names = new ArrayList<>(4);
     NodeId current = node;
@@ -60,9 +60,9 @@ final class RuleLocator {
     while (rules == null) {
       // Floyd's method detects a cycle.
       if (!nodes.isEmpty() && nodes.get(nodes.size() / 2).equals(current)) {
-        return isExact ? null : resolvePath(node, /* isExact= */ true);
+        return null;
       }
-      RuleTree.Position position = tree.findPosition(current, isExact);
+      RuleTree.Position position = tree.findPosition(current);
       if (position == null) {
         return null;
       }

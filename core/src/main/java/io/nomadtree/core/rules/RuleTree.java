@@ -20,12 +20,8 @@ public interface RuleTree {
    */
   record Source(@Nullable Position position, Value value) {}
 
-  /**
-   * Returns the position of a live node other than the root.
-   *
-   * @param isExact if false, a cached position suffices. Those of different times can form a cycle
-   */
-  @Nullable Position findPosition(NodeId node, boolean isExact);
+  /** Returns the position of a live node other than the root. */
+  @Nullable Position findPosition(NodeId node);
 
   boolean isInsertedByTransaction(NodeId node);
 
@@ -39,6 +35,11 @@ public interface RuleTree {
 
   /** Returns the value of a field, which then stays unchanged until the commit. */
   @Nullable Value readValue(NodeId node, String field);
+
+  /** Returns the value of a counter, to which other commits can be adding. */
+  default @Nullable Value peekValue(NodeId node, String field) {
+    return readValue(node, field);
+  }
 
   /** Returns the pinned timestamp of {@code reference}, or else the base. */
   long getSourceTimestamp(Reference reference, boolean isAtBase);

@@ -98,7 +98,7 @@ public final class ViewRules implements RuleTree {
   }
 
   @Override
-  public @Nullable Position findPosition(NodeId node, boolean isExact) {
+  public @Nullable Position findPosition(NodeId node) {
     return !node.isRoot() && view.isLive(node)
         ? new Position(view.getParent(node), view.getName(node))
         : null;
@@ -122,13 +122,13 @@ public final class ViewRules implements RuleTree {
 
   @Override
   public @Nullable Position findPastPosition(NodeId node, long timestamp) {
-    return findPosition(node, /* isExact= */ true);
+    return findPosition(node);
   }
 
   @Override
   public @Nullable Source findSource(NodeId node, String field, long timestamp) {
     Value value = view.findValue(node, field);
-    return value == null ? null : new Source(findPosition(node, /* isExact= */ true), value);
+    return value == null ? null : new Source(findPosition(node), value);
   }
 
   private static void checkFieldOperation(
@@ -151,7 +151,7 @@ public final class ViewRules implements RuleTree {
     NodeId node =
         NodeId.of(
             operation.hasMove() ? operation.getMove().getNode() : operation.getRename().getNode());
-    Position position = findPosition(node, /* isExact= */ true);
+    Position position = findPosition(node);
     if (position != null && operation.hasMove()) {
       checker.checkRelocation(
           OperationKind.MOVE, node, NodeId.of(operation.getMove().getParent()), position.name());

@@ -7,13 +7,11 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.DeviceRecord;
-import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.PrepareRequest;
 import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
-import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -23,17 +21,16 @@ import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.Participant;
-import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +80,7 @@ final class Attempt {
 
   private final Facts facts;
   private final Needs plan;
+  private final AncestorLoader ancestorLoader;
   private final Map<Integer, Integer> roundsByShard = new TreeMap<>();
   private final Map<Integer, Long> tokensByShard = new TreeMap<>();
   private final CompletableFuture<Proposal> result = new CompletableFuture<>();
@@ -97,14 +95,16 @@ final class Attempt {
       Upload upload,
       Leadership leadership,
       Participant homeParticipant,
-      ShardRouter router) {
+      ShardRouter router,
+      Set<Integer> downShardIds) {
     this.key = key;
     this.upload = upload;
     this.leadership = leadership;
     this.homeParticipant = homeParticipant;
     this.router = router;
     shardMap = router.getShardMap();
-    facts = new Facts(upload.chunk());
+    ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
+    facts = new Facts(upload.chunk(), ancestorLoader::isShardDown);
     plan = Planner.plan(upload.chunk(), facts);
   }
 
@@ -169,11 +169,15 @@ final class Attempt {
                     ? answers.getLast().thenCompose(_ -> send(shardId, request))
                     : send(shardId, request)));
     CompletableFuture<List<Map<NodeId, AncestorCache.Entry>>> ancestors =
-        loadAncestors(needs.ancestors);
+        ancestorLoader.loadRequired(needs.ancestors);
+    CompletableFuture<Map<NodeId, Optional<AncestorCache.Entry>>> recentAncestors =
+        ancestorLoader.loadRecent(
+            needs.recentAncestors, facts.getPartition(NodeId.ROOT).held != null);
     CompletableFuture<List<Answer>> allAnswers = Futures.collect(answers);
     Futures.onComplete(
         allAnswers
             .thenCombine(ancestors, (received, _) -> received)
+            .thenCombine(recentAncestors, (received, _) -> received)
             .thenCombine(upload.context().sources().loadMissing(), (received, _) -> received),
         leadership.getExecutor(),
         received -> {
@@ -182,6 +186,7 @@ final class Attempt {
           Futures.runAsync(
               () -> {
                 ancestors.join().forEach(facts.ancestors::putAll);
+                recentAncestors.join().forEach(facts.recentAncestors::putIfAbsent);
                 received.forEach(this::addAnswer);
                 evaluate(timestamps);
               },
@@ -216,62 +221,6 @@ final class Attempt {
           }
           return new Answer(shardId, answer);
         });
-  }
-
-  private CompletableFuture<List<Map<NodeId, AncestorCache.Entry>>> loadAncestors(
-      Map<NodeId, Long> timestampsByNode) {
-    if (timestampsByNode.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    Map<Integer, List<NodeId>> nodesByShard =
-        timestampsByNode.keySet().stream()
-            .collect(
-                Collectors.groupingBy(
-                    node -> shardMap.getShardId(node.placementKey()),
-                    TreeMap::new,
-                    Collectors.toList()));
-    long timestamp = timestampsByNode.values().stream().reduce(0L, Math::max);
-    long knownPast = upload.context().request().getKnownPast();
-    return Futures.collect(
-        nodesByShard.entrySet().stream()
-            .map(
-                group ->
-                    upload
-                        .context()
-                        .ancestors()
-                        .load(
-                            shardMap.getShard(group.getKey()),
-                            group.getValue(),
-                            timestamp,
-                            knownPast)
-                        .exceptionallyCompose(
-                            error ->
-                                locateAncestors(
-                                    group.getKey(), group.getValue(), timestamp, error)))
-            .toList());
-  }
-
-  /** Finds {@code nodes} without their shard, or else fails with that shard's {@code error}. */
-  private CompletableFuture<Map<NodeId, AncestorCache.Entry>> locateAncestors(
-      int shardId, List<NodeId> nodes, long timestamp, Throwable error) {
-    NomadtreeException cause = Futures.toError(error);
-    if (!Futures.isShardUnavailable(cause)) {
-      throw cause;
-    }
-    UploadRequest request = upload.context().request();
-    long from =
-        upload.chunk().stream()
-            .mapToLong(QueuedTransaction::base)
-            .reduce(request.getKnownPast(), Math::min);
-    return new AncestorLocator(router, shardId, from, Math.max(from, timestamp))
-        .locateNodes(nodes, Messages.parse(GrantSet.parser(), request.getGrants()))
-        .thenApply(
-            found -> {
-              if (!found.keySet().containsAll(nodes)) {
-                throw cause;
-              }
-              return found;
-            });
   }
 
   /** A base in the future counts as the present. */

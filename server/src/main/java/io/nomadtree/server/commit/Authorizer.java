@@ -15,6 +15,7 @@ import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +35,10 @@ final class Authorizer implements AccessCheck {
   private final Needs needs;
   private final PathGrants lockedCurrent;
 
-  /** The token's grants on cached ancestors. It decides only how a commit is labelled. */
+  /** The token's grants as of the upload's arrival. It decides only how a commit is labelled. */
   private final PathGrants approximateCurrent;
+
+  private final CurrentAncestors ancestors;
 
   private PinnedGrants pinned = PinnedGrants.NONE;
 
@@ -47,9 +50,6 @@ final class Authorizer implements AccessCheck {
 
   private long base = -1;
   private int structureVersion;
-
-  /** Whether a position that was used for a base can be another than the node's current one. */
-  private boolean canPathsDiffer;
 
   private boolean isSignedResend;
   private boolean usedRecordedGrants;
@@ -63,8 +63,8 @@ final class Authorizer implements AccessCheck {
     this.needs = needs;
     lockedCurrent =
         new PathGrants(upload.grants(), node -> getLastPosition(node, tree.getHistory(node)));
-    approximateCurrent =
-        new PathGrants(upload.grants(), node -> getLastPosition(node, getAncestorHistory(node, 0)));
+    ancestors = new CurrentAncestors(upload, tree, facts, needs);
+    approximateCurrent = new PathGrants(upload.grants(), this::findRecentPosition);
   }
 
   @SuppressWarnings("ReferenceEquality") // PinnedGrants returns the token's instance if it can.
@@ -129,6 +129,20 @@ final class Authorizer implements AccessCheck {
     return isGrantedAtBase(node, childName, right) || isAllowedAsOwnPendingNode(node, right);
   }
 
+  @Override
+  public boolean allowsUnseenMerge(NodeId mergedNode, String childName, Grants.Right right) {
+    return pinned.grants() != null && allows(mergedNode, childName, right);
+  }
+
+  NodeHistory getLockedHistory(NodeId node) {
+    return ancestors.getLockedHistory(node);
+  }
+
+  private @Nullable Position findRecentPosition(NodeId node) {
+    NodeHistory history = ancestors.findRecentHistory(node);
+    return history == null ? null : getLastPosition(node, history);
+  }
+
   private boolean isGrantedAtBase(NodeId node, String childName, Grants.Right right) {
     if (upload.grants().allows(right)) {
       return true;
@@ -138,8 +152,10 @@ final class Authorizer implements AccessCheck {
     if (!isTokenGrant && !isAllowedByWithdrawnGrant(node, childName, right)) {
       return false;
     }
-    if (!isTokenGrant || canPathsDiffer) {
-      usedRecordedGrants |= !approximateCurrent.allows(node, childName, right);
+    try {
+      usedRecordedGrants = usedRecordedGrants || !approximateCurrent.allows(node, childName, right);
+    } catch (MissingFact _) {
+      // The need is recorded, so another evaluation follows. This one goes on to learn its others.
     }
     return true;
   }
@@ -198,8 +214,9 @@ final class Authorizer implements AccessCheck {
   }
 
   /**
-   * Returns whether a verdict may describe {@code conflict}: the recorded grants covered its node
-   * directly before or after that commit, or the token's grants cover it now.
+   * Returns whether a verdict may describe {@code conflict}: both the recorded grants and the
+   * token's covered its node directly before or after that commit, or the token's grants cover it
+   * now.
    */
   boolean mayReveal(CommittedOperation conflict) {
     if (upload.grants().allows(Grants.Right.READ)) {
@@ -215,8 +232,11 @@ final class Authorizer implements AccessCheck {
 
   private boolean wasReadable(NodeId node, long timestamp) {
     return pinned.grants() != null
-        && new PathGrants(pinned.grants(), step -> getPositionAt(step, timestamp))
-            .allows(node, "", Grants.Right.READ);
+        && Stream.of(pinned.grants(), upload.grants())
+            .allMatch(
+                grants ->
+                    new PathGrants(grants, step -> getPositionAt(step, timestamp))
+                        .allows(node, "", Grants.Right.READ));
   }
 
   /**
@@ -235,7 +255,7 @@ final class Authorizer implements AccessCheck {
   private void clearStaleMemos() {
     if (structureVersion != tree.getStructureVersion()) {
       structureVersion = tree.getStructureVersion();
-      canPathsDiffer = true;
+
       lockedCurrent.clearMemo();
       approximateCurrent.clearMemo();
     }
@@ -251,7 +271,7 @@ final class Authorizer implements AccessCheck {
     if (node.isEnsured() || history.isEmpty()) {
       return getLastPosition(node, history);
     }
-    canPathsDiffer |= history.headers().size() > 1;
+
     Header header = history.getAt(base);
     if (header != null) {
       return new Position(header.parent(), header.name());
@@ -262,7 +282,7 @@ final class Authorizer implements AccessCheck {
       return getPositionAfterOwnMove(node);
     }
     NodeId parent = getRequestedParent(link, creation);
-    canPathsDiffer |= !parent.equals(creation.parent());
+
     return new Position(parent, creation.name());
   }
 

@@ -61,6 +61,7 @@ public final class Coordinator {
   private final Set<AttemptKey> runningAttempts = ConcurrentHashMap.newKeySet();
   private final Map<Long, Deque<Runnable>> queuesByHomeKey = new HashMap<>();
   private final Map<Sender, Integer> uploadCountsBySender = new ConcurrentHashMap<>();
+  private final Set<Integer> downShardIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong nextSequence = new AtomicLong();
 
   public Coordinator(
@@ -208,7 +209,7 @@ public final class Coordinator {
             .setTerm(leadership.getTerm())
             .setSequence(nextSequence.getAndIncrement())
             .build();
-    Attempt attempt = new Attempt(key, upload, leadership, participant, router);
+    Attempt attempt = new Attempt(key, upload, leadership, participant, router, downShardIds);
     Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(earlierLocks);
     runningAttempts.add(key);
     leadership.execute(() -> batcher.add(key, earlierLocks != null, firstRound));

@@ -117,12 +117,9 @@ final class Evaluator {
     if (rules.isEmpty()) {
       return tree;
     }
-    long timestamp = rules.getSource().getCommit().getCommitTimestamp();
+
     return new RuleEnforcer(
-        rules,
-        new RuleFacts(tree, chain, authorizer, needs, upload.sources(), timestamp, order),
-        tree,
-        chain);
+        rules, new RuleFacts(tree, chain, authorizer, needs, upload.sources(), order), tree, chain);
   }
 
   private boolean isTaken(long nonce) {

@@ -18,7 +18,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The locks that an attempt holds, and the committed state that it has read under them. */
@@ -45,10 +47,16 @@ final class Facts {
   final Map<TransactionId, TransactionFact> transactions = new HashMap<>();
   final Map<NodeId, AncestorCache.Entry> ancestors = new HashMap<>();
 
+  /** The answers for {@link Needs#recentAncestors}. One is empty if its shard is down. */
+  final Map<NodeId, Optional<AncestorCache.Entry>> recentAncestors = new HashMap<>();
+
   /** The ensured nodes that have never existed, and that no other attempt can create meanwhile. */
   final Set<NodeId> reservedNodes = new HashSet<>();
 
   long horizon;
+
+  /** Whether the shard of a node has stopped answering. */
+  final Predicate<NodeId> isShardDown;
 
   private final EntryTable<LockState> partitions;
   private final EntryTable<BlockState> blocks;
@@ -62,6 +70,11 @@ final class Facts {
 
   /** Allocates for the usual needs of {@code chunk}. */
   Facts(List<QueuedTransaction> chunk) {
+    this(chunk, _ -> false);
+  }
+
+  Facts(List<QueuedTransaction> chunk, Predicate<NodeId> isShardDown) {
+    this.isShardDown = isShardDown;
     int operationCount = QueuedTransaction.countOperations(chunk);
     // The answers also hold ancestors.
     nodes = new EntryTable<>(operationCount * 5 / 4);

@@ -18,6 +18,9 @@ final class GrantHistory {
   /** Exceeds the time from recording a download's grants to selecting its watermark. */
   private static final long MAX_WATERMARK_DELAY = Timestamps.fromDurationMillis(600_000);
 
+  /** Up to this count, entries below the pin stay until the horizon passes them, for a clone. */
+  private static final int MAX_RETAINED_ENTRY_COUNT = 16;
+
   private GrantHistory() {}
 
   /** Returns the highest base that the entry at {@code index} covers. */
@@ -27,11 +30,14 @@ final class GrantHistory {
         : Math.max(entries.get(index + 1).getSince(), entries.get(index).getProvenThrough());
   }
 
-  /** Returns {@code device}, in which the grants of the request's cursor cover its watermark. */
+  /**
+   * Returns {@code device}, in which the grants of the request's cursor cover its watermark. That
+   * includes the pin, which a clone can have advanced.
+   */
   static DeviceRecord applyCursor(DeviceRecord device, UploadRequest request) {
     List<RecordedGrants> entries = device.getGrantsList();
     long watermark = request.getCursorWatermark();
-    if (entries.size() == 1) {
+    if (entries.size() == 1 && device.getPin() <= watermark) {
       return device;
     }
     for (int index = entries.size() - 1; index >= 0; index--) {
@@ -41,11 +47,12 @@ final class GrantHistory {
           && request.getCursorRegistration()
               == Grants.hashRegistration(
                   request.getSubject(), request.getHomeKey(), entry.getGrants())) {
-        return watermark <= getLastBase(entries, index)
-            ? device
-            : device.toBuilder()
-                .setGrants(index, entry.toBuilder().setProvenThrough(watermark))
-                .build();
+        DeviceRecord.Builder covering =
+            device.toBuilder().setPin(Math.min(device.getPin(), watermark));
+        if (watermark > getLastBase(entries, index)) {
+          covering.setGrants(index, entry.toBuilder().setProvenThrough(watermark));
+        }
+        return covering.build();
       }
     }
     return device;
@@ -73,8 +80,10 @@ final class GrantHistory {
   }
 
   /** Removes the leading entries that no cursor can extend to the pin of {@code device}. */
-  static void removeEntriesBelowPin(DeviceRecord.Builder device) {
+  static void removeEntriesBelowPin(DeviceRecord.Builder device, long horizon) {
     while (device.getGrantsCount() > 1
+        && (device.getGrantsCount() > MAX_RETAINED_ENTRY_COUNT
+            || getLastBase(device.getGrantsList(), 0) < horizon)
         && getLastBase(device.getGrantsList(), 0) < device.getPin()
         && device.getGrants(1).getReplacedPreviousAt() + MAX_WATERMARK_DELAY < device.getPin()) {
       device.removeGrants(0);

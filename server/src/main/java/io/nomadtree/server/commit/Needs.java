@@ -37,6 +37,9 @@ final class Needs {
   /** Nodes whose headers are needed up to a timestamp, without a lock. */
   final Map<NodeId, Long> ancestors = new LinkedHashMap<>();
 
+  /** Nodes whose headers are to be read as of the upload's arrival, without a lock. */
+  final Set<NodeId> recentAncestors = new LinkedHashSet<>();
+
   /** Whether {@link UploadContext#sources} has to load something. */
   boolean lacksSources;
 
@@ -144,6 +147,7 @@ final class Needs {
         && details.isEmpty()
         && transactions.isEmpty()
         && ancestors.isEmpty()
+        && recentAncestors.isEmpty()
         && !lacksSources);
   }
 

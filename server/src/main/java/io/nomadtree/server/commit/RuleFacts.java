@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * What the rules read during one evaluation. For a fact that takes another round it records the
  * need and answers null. The check then passes, and the evaluation goes on to learn its other
  * needs; its verdicts are discarded.
- *
- * @param rulesTimestamp the commit timestamp of the rules
  */
 record RuleFacts(
     WorkingTree tree,
@@ -26,20 +24,12 @@ record RuleFacts(
     Authorizer authorizer,
     Needs needs,
     SourceLoader sources,
-    long rulesTimestamp,
     ResendOrder order)
     implements RuleTree {
-  /**
-   * The nodes in a locked partition are current. Those above it come from the cache, which is at
-   * least as new as the base and the rules, so that uploads do not meet near the root.
-   */
   @Override
-  public @Nullable Position findPosition(NodeId node, boolean isExact) {
+  public @Nullable Position findPosition(NodeId node) {
     try {
-      NodeHistory history =
-          isExact
-              ? tree.getHistory(node)
-              : authorizer.getAncestorHistory(node, Math.max(chain.getBase(), rulesTimestamp));
+      NodeHistory history = authorizer.getLockedHistory(node);
       Header header = history.isEmpty() ? tree.getHeader(node) : history.getLatest();
       return new Position(header.parent(), header.name());
     } catch (MissingFact _) {
@@ -67,6 +57,15 @@ record RuleFacts(
       return order.keepsRead(new Cell(node, field));
     } catch (MissingFact _) {
       return true;
+    }
+  }
+
+  @Override
+  public @Nullable Value peekValue(NodeId node, String field) {
+    try {
+      return tree.getValue(new Cell(node, field));
+    } catch (MissingFact _) {
+      return null;
     }
   }
 

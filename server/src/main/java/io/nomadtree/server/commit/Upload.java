@@ -183,7 +183,8 @@ record Upload(
       }
     }
     RuleSet rules = context.getRules().getSource();
-    if (context.request().hasRulesDigest()
+    if (!context.isRevoked()
+        && context.request().hasRulesDigest()
         && context.request().getRulesDigest() != rules.getDigest()) {
       batch.setRules(rules);
     }

@@ -71,6 +71,11 @@ record UploadContext(
         currentTimestamp);
   }
 
+  /** Returns a past timestamp that covers the commits from before the upload, up to clock skew. */
+  long getArrivalTimestamp() {
+    return Math.max(currentTimestamp, request.getKnownPast());
+  }
+
   boolean isAdministrator() {
     return claims.getAdministrator();
   }
@@ -134,16 +139,16 @@ record UploadContext(
       return null;
     }
     long clock = Math.max(state.getCounters().getClock(), request.getMinimumWatermark());
-    long pin = device != null ? device.getPin() : request.getOldestBase() > 0 ? 0 : clock;
+
     DeviceRecord.Builder updated =
         device != null
             ? GrantHistory.applyCursor(device, request).toBuilder()
-            : DeviceRecord.newBuilder();
-    updated.setPin(Math.max(pin, request.getOldestBase()));
+            : DeviceRecord.newBuilder().setPin(request.getOldestBase() > 0 ? 0 : clock);
+    updated.setPin(Math.max(updated.getPin(), request.getOldestBase()));
     if (request.getNeedsPin()) {
       GrantHistory.recordGrants(updated, request, clock);
     }
-    GrantHistory.removeEntriesBelowPin(updated);
+    GrantHistory.removeEntriesBelowPin(updated, state.getCounters().getHorizon());
     boolean hasChanged = !Objects.equals(updated.build(), device);
     if (hasChanged) {
       updated.setUpdatedAt(clock);

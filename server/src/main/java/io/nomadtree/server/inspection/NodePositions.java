@@ -82,6 +82,14 @@ public final class NodePositions implements Ancestry {
     return findPath(node, at, Integer.MAX_VALUE);
   }
 
+  /** Returns the path at which {@code node} had ended by {@code at}, or null if it had not. */
+  public @Nullable NodePath findPathAtEnd(NodeId node, long at) {
+    Header end = findEnd(node, at);
+    return end == null
+        ? null
+        : findPath(node, end.writer().timestamp(), end.writer().operationIndex());
+  }
+
   /** Returns the path directly after an operation of the commit {@code at}, or null. */
   public @Nullable NodePath findPath(NodeId node, long at, int operationIndex) {
     Deque<NodePath> steps = new ArrayDeque<>();

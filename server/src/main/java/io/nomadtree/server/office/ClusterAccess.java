@@ -139,15 +139,8 @@ record ClusterAccess(
     }
   }
 
-  /** A revocation ends the support role. An administrator keeps the access that undoes one. */
   void checkSupportOrAdministrator() {
     principal.checkSupportOrAdministrator();
-    if (!principal.isAdministrator()) {
-      // Every shard has all revocations, and checks the subject of an inspection.
-      callOwner(
-          NodeId.ROOT.placementKey(),
-          InspectionRequest.newBuilder().setFirstAttempts(TransactionIdList.getDefaultInstance()));
-    }
   }
 
   /** Returns a test of whether the token may read the node at a list of names. */

@@ -16,6 +16,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.OperationParser;
@@ -68,6 +69,14 @@ final class OnlineTransaction {
   }
 
   static ObjectNode transact(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
+    Principal caller = cluster.principal();
+    if (caller.isSupport()
+        && !caller.isAdministrator()
+        && caller.writePaths().isEmpty()
+        && caller.addPaths().isEmpty()) {
+      throw new NomadtreeException(
+          ErrorCode.NOT_AUTHORIZED, "the support role cannot send transactions");
+    }
     return new OnlineTransaction(cluster, request, keys).run();
   }
 

@@ -158,6 +158,10 @@ final class OperationFormatter {
     NodeId current = node;
     Location location;
     while ((location = locations.get(current)) == null) {
+      location = findEndedLocation(current);
+      if (location != null) {
+        break;
+      }
       Position position = findPosition(current);
       if (position == null || steps.put(current, position.name) != null) {
         return null;
@@ -177,6 +181,18 @@ final class OperationFormatter {
       locations.put(step.getKey(), location);
     }
     return location.isVisible ? location : null;
+  }
+
+  /** Later moves of its ancestors bring an ended node neither into the subtree nor out of it. */
+  private @Nullable Location findEndedLocation(NodeId node) {
+    NodePath path =
+        subtree.isEmpty() || newPositions.containsKey(node)
+            ? null
+            : positions.findPathAtEnd(node, timestampBefore);
+    return path == null
+        ? null
+        : new Location(
+            path, path.getNames().size(), path.format().length(), path.isWithin(subtree));
   }
 
   private void clearLocations() {

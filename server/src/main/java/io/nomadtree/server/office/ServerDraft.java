@@ -76,7 +76,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     }
     NodeId node = NodeId.ROOT;
     for (String name : names) {
-      NodeId child = tree.findChild(node, selectChildName(node, name));
+      NodeId child = findChild(node, name);
       if (child == null) {
         throw ClusterAccess.createNoPath(path);
       }
@@ -90,7 +90,18 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
   @Override
   public String selectChildName(NodeId parent, String name) {
-    return NodeNames.selectSpelling(name, spelling -> tree.findChild(parent, spelling) != null);
+    return NodeNames.selectSpelling(
+        name,
+        spelling -> {
+          NodeId child = tree.findChild(parent, spelling);
+          return child != null && isReadable(child);
+        });
+  }
+
+  private @Nullable NodeId findChild(NodeId parent, String name) {
+    return tree.findChild(
+        parent,
+        NodeNames.selectSpelling(name, spelling -> tree.findChild(parent, spelling) != null));
   }
 
   @Override
@@ -192,8 +203,9 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   }
 
   /**
-   * Returns whether {@code operation} is structural, on a node that the caller may not read. The
-   * view leaves such a node where it is, so that no path reveals the names below it.
+   * Returns whether {@code operation} is structural, on a node that the caller may not read, or
+   * passes children to one. The view leaves such a node where it is, so that no path reveals the
+   * names below it.
    */
   private boolean isHiddenFromCaller(Operation operation) {
     NodeId node = OperationNodes.findSubject(operation);
@@ -205,9 +217,15 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
             || operation.hasExpectChildren();
     return node != null
         && isStructural
-        && !grants.allows(Grants.Right.READ)
-        && !readableNodes.contains(node)
-        && !(tree.isLive(node)
+        && (!isReadable(node)
+            || (operation.getMerge().getWithChildren()
+                && !isReadable(NodeId.of(operation.getMerge().getInto()))));
+  }
+
+  private boolean isReadable(NodeId node) {
+    return grants.allows(Grants.Right.READ)
+        || readableNodes.contains(node)
+        || (tree.isLive(node)
             && grants.getDescendant(tree.listPathNames(node)).allows(Grants.Right.READ));
   }
 }

@@ -15,6 +15,12 @@ public interface AccessCheck {
   /** Returns whether the tree at the base grants it. A grant on the current tree does not count. */
   boolean allowsAtBase(NodeId node, String childName, Grants.Right right);
 
+  /**
+   * Returns whether a pin proves the base, and {@code right} is granted as in {@link #check}. The
+   * merge of {@code mergedNode} is above that base.
+   */
+  boolean allowsUnseenMerge(NodeId mergedNode, String childName, Grants.Right right);
+
   /** Returns whether the checks so far let the operation overwrite only its own chain's writes. */
   boolean isLimitedToOwnWrites();
 }

@@ -50,6 +50,11 @@ final class NodeResolver {
     if (hasNeverExisted(node)) {
       throw FailedGuard.ofMissingNode(node);
     }
+    checkGrant(node, right, childName);
+    return findTombstone(node);
+  }
+
+  private void checkGrant(NodeId node, Grants.Right right, String childName) {
     try {
       access.check(node, childName, right);
     } catch (Failure failure) {
@@ -58,7 +63,6 @@ final class NodeResolver {
               GuardFailure.GUARD_FAILURE_UNSPECIFIED, failure.getVerdict().getError().getMessage())
           : failure;
     }
-    return findTombstone(node);
   }
 
   private boolean hasNeverExisted(NodeId node) {
@@ -87,12 +91,35 @@ final class NodeResolver {
     if (findEnd(node, right, childName) == null) {
       return node;
     }
+    int firstPassedIndex = passedNodes.size();
     NodeId target = followMerges(node);
     if (target == null) {
       throw FailedGuard.ofEndedNode(node);
     }
+    NodeId unseen = findFirstUnseenMerge(passedNodes.subList(firstPassedIndex, passedNodes.size()));
+    if (unseen == null || !access.allowsUnseenMerge(unseen, childName, right)) {
+      checkGrant(target, right, childName);
+    }
     chain.addRedirect(node, target);
     return target;
+  }
+
+  /** Returns the first of {@code mergedNodes} whose merge is above the base, or null. */
+  private @Nullable NodeId findFirstUnseenMerge(List<NodeId> mergedNodes) {
+    for (NodeId node : mergedNodes) {
+      Header end = findTombstone(node);
+      // The ID that a forwarded ensure asked for counts as merged with its parent.
+      while (end != null && end.isForwarding()) {
+        long timestamp = end.writer().timestamp();
+        int index = end.writer().operationIndex();
+        Header forwarding = tree.getHistory(end.parent()).findForwardingAt(timestamp, index);
+        end = forwarding != null ? forwarding : tree.findEnd(end.parent(), timestamp, index);
+      }
+      if (end != null && end.writer().timestamp() > chain.getBase()) {
+        return node;
+      }
+    }
+    return null;
   }
 
   /** Returns the live node at the same relative path as {@code start}, or null. */

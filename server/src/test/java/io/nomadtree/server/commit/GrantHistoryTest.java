@@ -50,10 +50,11 @@ class GrantHistoryTest {
 
   @Test
   void removesReplacedGrantsOnlyOnceNoCursorCanReachThePin() {
-    GrantHistory.removeEntriesBelowPin(device.setPin(25));
+    GrantHistory.removeEntriesBelowPin(device.setPin(25), Long.MAX_VALUE);
     assertThat(listGrants()).containsExactly("west", "east");
 
-    GrantHistory.removeEntriesBelowPin(device.setPin(Timestamps.fromDurationMillis(3_600_000)));
+    GrantHistory.removeEntriesBelowPin(
+        device.setPin(Timestamps.fromDurationMillis(3_600_000)), Long.MAX_VALUE);
     assertThat(listGrants()).containsExactly("east");
   }
 

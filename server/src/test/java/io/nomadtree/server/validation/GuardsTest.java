@@ -41,6 +41,11 @@ class GuardsTest {
   private static final AccessCheck ALLOW_ALL =
       new AccessCheck() {
         @Override
+        public boolean allowsUnseenMerge(NodeId mergedNode, String childName, Grants.Right right) {
+          return true;
+        }
+
+        @Override
         public void check(NodeId node, String childName, Grants.Right right) {}
 
         @Override

@@ -27,6 +27,28 @@ class CloneGrantScriptTest extends ScriptedTestBase {
     assertCommitted(order);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOrderForReassignedAccountAfterCloneAdvancedThePin(boolean isGrantWithdrawn) {
+    restrictRepToWest();
+    SimulatedDevice clone = fleet.addClone(rep);
+    TransactionId order = queue(tx -> tx.insert(acme, "1", Map.of()));
+    if (isGrantWithdrawn) {
+      withdrawWest();
+      clone.setPrincipal(new Principal("west-rep", false, List.of("/east"), List.of(), List.of()));
+      sync(clone);
+      simulation.runFor(11 * 60_000);
+    }
+    commit(office, tx -> tx.move(acme, east));
+    sync(clone);
+    sync(clone);
+
+    TransactionId laterOrder = queueDuringSync(tx -> tx.insert(acme, "2", Map.of()));
+
+    assertCommitted(order);
+    assertCommitted(laterOrder);
+  }
+
   @Test
   void commitsOrderQueuedDuringSyncAfterCloneRecordedOtherGrantsBelowItsBase() {
     sync(syncRepAboveClockOfHomeShard());

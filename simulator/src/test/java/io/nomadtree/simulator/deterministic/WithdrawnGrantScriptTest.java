@@ -29,6 +29,17 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void hidesConflictUnderWithdrawnGrant() {
+    TransactionId order = queue(tx -> tx.insert(acme, "1", Map.of()));
+    withdrawWest();
+    commit(office, tx -> tx.insert(acme, "1", Map.of()));
+
+    assertThat(getVerdict(order).hasConflict()).isTrue();
+    assertThat(getVerdict(order).getConflict().getNode()).isEmpty();
+    assertThat(getVerdict(order).getConflict().getAuthor()).isEmpty();
+  }
+
+  @Test
   void coversAnEditOfAnOwnCounterOnANodeThatAnotherDeviceHadDeleted() {
     restrictRepToWest();
     NodeId totals = NodeId.ofEnsured(acme, "totals");

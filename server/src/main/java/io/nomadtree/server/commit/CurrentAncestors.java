@@ -1,0 +1,109 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.shard.Lock;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.validation.MissingFact;
+import io.nomadtree.server.validation.TreeFacts;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The present headers of ancestors, for one evaluation. The cache only predicts the path above a
+ * missing one, so that one round gets all of it.
+ */
+final class CurrentAncestors {
+  private final UploadContext upload;
+  private final WorkingTree tree;
+  private final Facts facts;
+  private final Needs needs;
+  private final Set<NodeId> nodesToLock = new HashSet<>();
+
+  CurrentAncestors(UploadContext upload, WorkingTree tree, Facts facts, Needs needs) {
+    this.upload = upload;
+    this.tree = tree;
+    this.facts = facts;
+    this.needs = needs;
+  }
+
+  /** Returns a history whose latest position a lock keeps unchanged until the commit. */
+  NodeHistory getLockedHistory(NodeId node) {
+    NodeHistory confirmed =
+        isMissing(node) && facts.isShardDown.test(node) ? findByLockedEdge(node) : null;
+    if (confirmed != null) {
+      return confirmed;
+    }
+
+    for (NodeId step = node; isMissing(step) && nodesToLock.add(step); step = predictParent(step)) {
+      if (!facts.isShardDown.test(step)) {
+        needs.addNode(facts.getNode(step), Lock.READ);
+        // This keeps the cache current, and tells later attempts if the shard is down.
+        needs.recentAncestors.add(step);
+      }
+    }
+    return tree.getHistory(node);
+  }
+
+  /** Confirms the last known position on the parent's shard, or returns null. */
+  private @Nullable NodeHistory findByLockedEdge(NodeId node) {
+    Optional<AncestorCache.Entry> located = facts.recentAncestors.get(node);
+    if (located == null) {
+      needs.recentAncestors.add(node);
+      throw new MissingFact();
+    }
+    AncestorCache.Entry entry = located.orElse(upload.ancestors().get(node));
+    if (entry == null
+        || entry.history().isEmpty()
+        || entry.history().getLatest().name().isEmpty()) {
+      return null;
+    }
+    Header header = entry.history().getLatest();
+    needs.addLock(facts.getPartition(header.parent()), Lock.READ);
+    TreeFacts.Slot slot = tree.getSlot(header.parent(), header.name(), /* isTaking= */ false);
+    return slot.isPresent() && node.equals(slot.child()) ? entry.history() : null;
+  }
+
+  /**
+   * Returns a history with each commit from before the upload's arrival, or null if the node's
+   * shard is down. It takes a lock only if such a commit can still be in progress.
+   */
+  @Nullable NodeHistory findRecentHistory(NodeId node) {
+    if (!isMissing(node)) {
+      return tree.getHistory(node);
+    }
+    AncestorCache.Entry parent = facts.ancestors.get(node);
+    if (parent != null && isRecent(parent)) {
+      return parent.history();
+    }
+    Optional<AncestorCache.Entry> answer = facts.recentAncestors.get(node);
+    if (answer != null) {
+      return answer
+          .map(entry -> isRecent(entry) ? entry.history() : tree.getHistory(node))
+          .orElse(null);
+    }
+    NodeId step = node;
+    while (isMissing(step) && needs.recentAncestors.add(step)) {
+      step = predictParent(step);
+    }
+    throw new MissingFact();
+  }
+
+  private boolean isMissing(NodeId node) {
+    return tree.peekHistory(node) == null;
+  }
+
+  private boolean isRecent(AncestorCache.Entry entry) {
+    return entry.finalThrough() >= upload.getArrivalTimestamp() && !entry.history().isEmpty();
+  }
+
+  /** Returns the root if the cache does not have {@code node}. */
+  private NodeId predictParent(NodeId node) {
+    AncestorCache.Entry entry = upload.ancestors().get(node);
+    return entry == null || entry.history().isEmpty()
+        ? NodeId.ROOT
+        : entry.history().getLatest().parent();
+  }
+}

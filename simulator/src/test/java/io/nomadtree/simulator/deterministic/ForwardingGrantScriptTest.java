@@ -1,0 +1,59 @@
+package io.nomadtree.simulator.deterministic;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.TransactionId;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A merge leads from the rep's grant, /west, to a survivor outside it. */
+class ForwardingGrantScriptTest extends ScriptedTestBase {
+  @BeforeEach
+  void restrictRep() {
+    restrictRepToWest();
+  }
+
+  @Test
+  void forwardsWorkUntilItsAuthorHasDownloadedTheMerge() {
+    TransactionId order = queue(tx -> tx.insert(tx.ensure(acme, "orders"), "1", Map.of()));
+    commit(office, tx -> tx.merge(acme, bolt));
+    upload(rep);
+    NodeId orders = NodeId.ofEnsured(acme, "orders");
+    TransactionId count = queue(tx -> tx.add(orders, "count", 1));
+    TransactionId debit = queue(tx -> tx.add(acme, "stock", -1));
+    assertCommitted(order);
+    assertCommitted(count);
+    assertCommitted(debit);
+
+    assertInvalid(queue(tx -> tx.add(acme, "stock", -1)), ErrorCode.NOT_AUTHORIZED);
+    assertInvalid(queue(tx -> tx.insert(acme, "2", Map.of())), ErrorCode.NOT_AUTHORIZED);
+    assertInvalid(queue(tx -> tx.add(orders, "count", 1)), ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void deniesIdOfEnsureThatWasForwardedAboveTheBaseByAnEarlierMerge() {
+    SimulatedDevice other = addDeviceOnShard(1);
+    other.getDevice().transact(tx -> tx.ensure(acme, "orders"));
+    share(tx -> tx.merge(acme, bolt));
+    sync(other);
+
+    assertInvalid(
+        queue(tx -> tx.add(NodeId.ofEnsured(acme, "orders"), "count", 1)),
+        ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void forwardsThroughEarlierMergeWithinTheGrant() {
+    share(tx -> tx.insert(west, "cole", Map.of()));
+    NodeId cole = findId("/west/cole");
+    share(tx -> tx.merge(acme, cole));
+    assertCommitted(queue(tx -> tx.add(acme, "stock", 1)));
+
+    TransactionId debit = queue(tx -> tx.add(acme, "stock", -1));
+    commit(office, tx -> tx.add(west, "count", 1));
+    commit(office, tx -> tx.merge(cole, bolt));
+
+    assertCommitted(debit);
+  }
+}
