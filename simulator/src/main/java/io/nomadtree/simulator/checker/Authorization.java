@@ -72,6 +72,14 @@ final class Authorization {
     Certainty result = Certainty.CERTAINLY;
     for (Requirement requirement : evaluation.getRequirements()) {
       Certainty isMet = checkWithoutPin(requirement).or(checkAtBase(evaluation, requirement));
+      Requirement alternative = requirement.alternative();
+      if (alternative != null) {
+        isMet =
+            isMet.or(
+                checkWithoutPin(alternative)
+                    .or(checkAtBase(evaluation, alternative))
+                    .and(checkPin()));
+      }
       if (chain.getOperation().hasRename()
           && requirement.childName() != null
           && !isMovedByChain(getSubject(evaluation))) {
@@ -128,22 +136,31 @@ final class Authorization {
     return checkGrants(sentGrants, sentGrants, requirement, node.getPath());
   }
 
+  /** Returns whether a pin covers the base, provided that the pin has not ended. */
+  private Certainty checkPin() {
+    long base = chain.getBase();
+    return Certainty.of(
+        base != 0,
+        !listPinnedGrants().isEmpty()
+            && entry.getSubjects().size() == 1
+            && !history.isBelowPin(entry, base, base));
+  }
+
+  private List<Grants> listPinnedGrants() {
+    return entry.getSenders().stream()
+        .flatMap(
+            sender ->
+                sender.device().listGrantsUpTo(chain.getBase()).stream()
+                    .filter(grants -> grants.getAuthor().equals(sender.grants().getAuthor())))
+        .toList();
+  }
+
   private Certainty checkAtBase(Evaluation evaluation, Requirement requirement) {
     long base = chain.getBase();
     if (base == 0) {
       return Certainty.NO;
     }
-    List<Grants> pinnedGrants =
-        entry.getSenders().stream()
-            .flatMap(
-                sender ->
-                    sender.device().listGrantsUpTo(base).stream()
-                        .filter(grants -> grants.getAuthor().equals(sender.grants().getAuthor())))
-            .toList();
-    boolean isPinCertain =
-        !pinnedGrants.isEmpty()
-            && entry.getSubjects().size() == 1
-            && !history.isBelowPin(entry, base, base);
+    List<Grants> pinnedGrants = listPinnedGrants();
     Certainty byToken = Certainty.NO;
     Certainty byRecordedGrants = Certainty.NO;
     List<String> path = findPathAtBase(requirement.node(), new HashSet<>());
@@ -154,9 +171,7 @@ final class Authorization {
               history.listPossiblyRecordedGrants(entry, base), pinnedGrants, requirement, path);
     }
     Certainty byPin = byRecordedGrants.or(Certainty.of(isOwnPending(requirement.node()), true));
-    return byToken
-        .or(byPin.and(checkOwnWritesOnly(evaluation, requirement)))
-        .and(Certainty.of(true, isPinCertain));
+    return byToken.or(byPin.and(checkOwnWritesOnly(evaluation, requirement))).and(checkPin());
   }
 
   /** Returns whether an own operation opened the node's last interval above the base. */

@@ -37,8 +37,18 @@ final class Evaluation {
    * A grant that the operation needs.
    *
    * @param childName the child of {@code node} on which it is needed, or null for the node itself.
+   * @param alternative for the target of forwarding, the same grant on the first passed node whose
+   *     merge is above the base. With a pin, that suffices
    */
-  record Requirement(ModelNode node, @Nullable String childName, Grants.Permission permission) {}
+  record Requirement(
+      ModelNode node,
+      @Nullable String childName,
+      Grants.Permission permission,
+      @Nullable Requirement alternative) {
+    Requirement(ModelNode node, @Nullable String childName, Grants.Permission permission) {
+      this(node, childName, permission, null);
+    }
+  }
 
   /** Ends the evaluation of an operation whose effect would break the tree. */
   private static final class InapplicableException extends Exception {
@@ -287,7 +297,9 @@ final class Evaluation {
     List<SetField> otherwise = FieldOperation.listOtherwise(operation);
     ModelNode named = findGranted(field.nodeId(), null, getPermission());
     ModelNode node =
-        operation.hasAdd() || !otherwise.isEmpty() ? resolveNode(named) : requireLive(named);
+        operation.hasAdd() || !otherwise.isEmpty()
+            ? resolveNode(named, null, getPermission())
+            : requireLive(named);
     Fact fact = Fact.ofField(node.getId(), field.field());
     if (resend != null && !operation.hasExpect()) {
       isSuperseded = resend.isOverwrittenLater(fact);
@@ -462,7 +474,8 @@ final class Evaluation {
             && ending != null
             && named.getLatestVersion().kind() != PositionVersion.Kind.FORWARD
             && resend.isLater(ending.write());
-    ModelNode target = isSeenCopy || isEndedLater ? named : resolveNode(named);
+    ModelNode target =
+        isSeenCopy || isEndedLater ? named : resolveNode(named, null, Permission.READ);
     return value.toBuilder()
         .setReference(reference.toBuilder().clearIsCopy().setNode(target.getId()))
         .build();
@@ -471,11 +484,12 @@ final class Evaluation {
   private ModelNode resolveParent(ByteString id, String childName) throws InapplicableException {
     ModelNode named = findGranted(id, childName, Permission.WRITE);
     isParentForwarded = !named.isLive();
-    return resolveNode(named);
+    return resolveNode(named, childName, Permission.WRITE);
   }
 
   /** Returns {@code node} if it is live, and otherwise the node that merges forward it to. */
-  private ModelNode resolveNode(ModelNode node) throws InapplicableException {
+  private ModelNode resolveNode(ModelNode node, @Nullable String childName, Permission permission)
+      throws InapplicableException {
     Position.Ending ending = node.getPosition().ending();
     if (ending == null) {
       return node;
@@ -485,6 +499,18 @@ final class Evaluation {
     ModelNode target = forwarding.target();
     if (target == null) {
       throw abort(createEndedFailure(forwarding.blocker()));
+    }
+    if (failure == null) {
+      Requirement alternative =
+          forwarding.passedNodes().stream()
+              .filter(
+                  passed ->
+                      Objects.requireNonNull(passed.getPosition().ending()).write().getTimestamp()
+                          > chain.getBase())
+              .findFirst()
+              .map(passed -> new Requirement(passed, childName, permission))
+              .orElse(null);
+      requirements.add(new Requirement(target, childName, permission, alternative));
     }
     merges.add(ending.write());
     addRedirect(node.getId(), target.getId());
