@@ -1,0 +1,44 @@
+# The order of resends
+
+## Problem
+
+A resend was judged only by the values that its author had seen. With a recurring value or a `max`, an earlier
+write silently replaced a later one. Many other acknowledged orders never committed again.
+
+## Options
+
+A model of fields compared four rules on 200,000 conflicting histories, with devices returning in a random order.
+
+| Rule | Silently wrong | Left in the inbox |
+|---|---|---|
+| Observed values | 5,929 | 51,738 |
+| The value that the commit had really replaced | 5,470 | 48,756 |
+| Also: never overwrite a later resend | 0 | 73,277 |
+| Recompute the field in the original order | 0 | 0 |
+
+## Decision
+
+The last rule, as far as it needs no rewritten history. [The contract](../docs/validation.md#resends) has the details.
+
+- A device's timestamp is only a claim, so receipts are signed with a secret that backups hold. An unsigned
+  receipt can send another's resend to the inbox, but never replaces it.
+- A version stores the first commit of its resend. Timestamps are compared only within one epoch, because work
+  made after a restore has not seen the lost work.
+- A failed resend gets a receipt for its operations, which its retries present. Turning every failure into
+  `BASE_LOST` was rejected, because that hides the cause.
+- A resent addition must know whether a later `set` is back. `CommutingRuns` keeps that from being quadratic on a
+  busy counter.
+
+## Cost
+
+None of this was measured.
+
+- From its first backup on, a cluster computes an HMAC for each commit, and adds about 30 bytes to its verdict.
+- A delete or merge then also reads its whole subtree, up to the limit for a hash.
+- A resend can take a further round for the history of its fields.
+- For 30 days after a restore, no history since the backup is pruned.
+
+## What remains
+
+An insert behind a later resend that ended its parent or took its name, and an addition behind a later `max` or `min`,
+wait in the inbox. They would need a rewritten history. `RestoreGapScriptTest` shows them.
