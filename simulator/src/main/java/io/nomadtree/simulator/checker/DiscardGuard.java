@@ -68,8 +68,9 @@ final class DiscardGuard {
     }
     ResendRules resend = chain.getResendRules();
     ByteString discardedHash = resend == null ? null : resend.findDiscardedHash();
-    if (Objects.requireNonNullElse(discardedHash, getObservedHash())
-        .equals(ModelHashes.hashLosses(losses))) {
+    ByteString hash = Objects.requireNonNullElse(discardedHash, getObservedHash());
+    if (hash.equals(ModelHashes.hashLosses(losses))
+        || hash.equals(ModelHashes.hashLosses(losses, chain.getTransaction().getBase()))) {
       reliesOnReceipt |= discardedHash != null;
       return null;
     }

@@ -76,7 +76,7 @@ record FieldOperation(Operation operation, ByteString nodeId, String field, Valu
     if (operation.hasExpect()) {
       boolean isTrue =
           operation.getExpect().hasEquals()
-              ? ModelValues.areEqual(value, operation.getExpect().getEquals())
+              ? ModelValues.matchesExpected(value, operation.getExpect().getEquals())
               : isComparableWithBounds(value) && getBrokenSide(value) == 0;
       return isTrue ? null : GuardFailure.PREDICATE_FALSE;
     }

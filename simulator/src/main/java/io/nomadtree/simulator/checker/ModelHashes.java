@@ -18,6 +18,7 @@ final class ModelHashes {
       ByteString.unsignedLexicographicalComparator();
 
   private final List<ByteString> parts = new ArrayList<>();
+  private long omittedTimestampLimit;
 
   private ModelHashes() {}
 
@@ -38,7 +39,13 @@ final class ModelHashes {
 
   /** Takes the nodes that lose a fact, each with whether it loses its position. */
   static ByteString hashLosses(Map<ModelNode, Boolean> losses) {
+    return hashLosses(losses, 0);
+  }
+
+  /** Leaves out the pinned timestamps up to {@code omittedTimestampLimit}. */
+  static ByteString hashLosses(Map<ModelNode, Boolean> losses, long omittedTimestampLimit) {
     ModelHashes hash = new ModelHashes();
+    hash.omittedTimestampLimit = omittedTimestampLimit;
     losses.keySet().stream()
         .sorted(Comparator.comparing(ModelNode::getId, BYTE_ORDER))
         .forEach(node -> hash.addLoss(node, losses.getOrDefault(node, false)));
@@ -72,7 +79,14 @@ final class ModelHashes {
           addText(new BigDecimal(value.getDecimal()).stripTrailingZeros().toPlainString());
       case REFERENCE -> {
         parts.add(value.getReference().getNode());
-        addByte(value.getReference().getPinned() ? 1 : 0);
+        long timestamp = ModelValues.getPinnedTimestamp(value);
+        if (timestamp > omittedTimestampLimit) {
+          addByte(2);
+          parts.add(
+              ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));
+        } else {
+          addByte(value.getReference().getPinned() ? 1 : 0);
+        }
       }
       case KIND_NOT_SET -> {}
     }

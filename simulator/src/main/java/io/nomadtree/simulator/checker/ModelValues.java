@@ -42,10 +42,27 @@ final class ModelValues {
 
   static boolean areEqual(Value left, Value right) {
     if (left.hasReference() && right.hasReference()) {
-      return left.getReference().getNode().equals(right.getReference().getNode())
-          && left.getReference().getPinned() == right.getReference().getPinned();
+      return haveSameTarget(left, right) && getPinnedTimestamp(left) == getPinnedTimestamp(right);
     }
     return left.equals(right) || (areComparable(left, right) && compare(left, right) == 0);
+  }
+
+  static boolean matchesExpected(Value value, Value expected) {
+    Reference reference = expected.getReference();
+    if (!reference.getPinned() || reference.getIsObserved()) {
+      return areEqual(value, expected);
+    }
+    long base = reference.getPinnedTimestamp();
+    return haveSameTarget(value, expected) && (base == 0 || getPinnedTimestamp(value) <= base);
+  }
+
+  static long getPinnedTimestamp(Value value) {
+    return value.getReference().getPinned() ? value.getReference().getPinnedTimestamp() : 0;
+  }
+
+  private static boolean haveSameTarget(Value left, Value right) {
+    return left.getReference().getNode().equals(right.getReference().getNode())
+        && left.getReference().getPinned() == right.getReference().getPinned();
   }
 
   static boolean areComparable(Value left, Value right) {
