@@ -1,7 +1,7 @@
 /** The guards and effects that depend on one field's value alone. */
 import { Decimal } from "./decimal.js";
 import type { FieldOperation } from "./operation.js";
-import { areComparable, areEqual, compareValues, type Value } from "./values.js";
+import { areComparable, matchesExpected, compareValues, type Value } from "./values.js";
 
 export type FieldFailure = "WRONG_TYPE" | "BOUND_BROKEN" | "PREDICATE_FALSE";
 
@@ -24,7 +24,7 @@ export function findFieldFailure(
     case "expect": {
       const { equals } = operation;
       const isTrue =
-        equals === undefined ? isWithin(current, operation) : areEqual(current, equals);
+        equals === undefined ? isWithin(current, operation) : matchesExpected(current, equals);
       return isTrue ? undefined : "PREDICATE_FALSE";
     }
     case "set":

@@ -2,11 +2,12 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Decimal } from "./decimal.js";
-import type { NodeId } from "./ids.js";
+import { ZERO_TIMESTAMP, type NodeId } from "./ids.js";
 import type { ObservedHash } from "./operation.js";
-import { compareText, type Value } from "./values.js";
+import { compareText, getPinnedTimestamp, type Value } from "./values.js";
 
 const BYTE_COUNT = 16;
+const TIMESTAMP_TAG = 2;
 
 /** The field numbers of the message `Value`. */
 const VALUE_TAGS = { absent: 0, text: 1, boolean: 2, decimal: 3, reference: 4 };
@@ -82,7 +83,11 @@ class Hasher {
     } else if (value instanceof Decimal) {
       return this.addByte(VALUE_TAGS.decimal).addText(value.stripTrailingZeros().toString());
     }
-    return this.addByte(VALUE_TAGS.reference).addNode(value.ref).addByte(Number(value.pinned));
+    this.addByte(VALUE_TAGS.reference).addNode(value.ref);
+    const timestamp = getPinnedTimestamp(value);
+    return timestamp === ZERO_TIMESTAMP
+      ? this.addByte(Number(value.pinned))
+      : this.addByte(TIMESTAMP_TAG).#addBytes(hexToBytes(timestamp));
   }
 
   finish(): ObservedHash {

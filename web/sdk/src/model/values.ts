@@ -1,6 +1,6 @@
 import { Decimal } from "./decimal.js";
 import { NomadtreeError } from "./errors.js";
-import type { NodeId, Timestamp } from "./ids.js";
+import { ZERO_TIMESTAMP, type NodeId, type Timestamp } from "./ids.js";
 
 /** A field value that points to a node. A live one is refused if its target has ended. */
 export interface Reference {
@@ -8,6 +8,8 @@ export interface Reference {
   readonly pinned: boolean;
   /** For a pinned reference, the snapshot in which to read the target. The SDK sets it. */
   readonly pinnedTimestamp?: Timestamp;
+  /** Only in an `expect`: the view displayed `pinnedTimestamp`, so the field must still have it. */
+  readonly isObserved?: boolean;
   /** Only in an operation of version 0.1: a copied live reference, whose target may have ended. */
   readonly isCopy?: boolean;
 }
@@ -62,6 +64,27 @@ export function areEqual(left: Value, right: Value): boolean {
     return left.ref === right.ref && left.pinned === right.pinned;
   }
   return left === right || compareValues(left, right) === 0;
+}
+
+/** As `areEqual`, and with equal pinned timestamps: neither is a change of the other. */
+export function areIdentical(left: Value, right: Value): boolean {
+  return areEqual(left, right) && getPinnedTimestamp(left) === getPinnedTimestamp(right);
+}
+
+/** Returns whether `value` satisfies an `expect` that equals `expected`. */
+export function matchesExpected(value: Value, expected: Value): boolean {
+  if (isReference(expected) && expected.isObserved) {
+    return areIdentical(value, expected);
+  }
+  const limit = getPinnedTimestamp(expected);
+  return (
+    areEqual(value, expected) && (limit === ZERO_TIMESTAMP || getPinnedTimestamp(value) <= limit)
+  );
+}
+
+/** Returns `ZERO_TIMESTAMP` unless `value` is a pinned reference. */
+export function getPinnedTimestamp(value: Value): Timestamp {
+  return (isReference(value) ? value.pinnedTimestamp : undefined) ?? ZERO_TIMESTAMP;
 }
 
 /** Orders two decimals or two strings. For any other pair it returns NaN. */

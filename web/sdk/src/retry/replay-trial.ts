@@ -8,7 +8,7 @@ import type {
   Overwrite,
   Rename,
 } from "../model/operation.js";
-import { areEqual } from "../model/values.js";
+import { areIdentical } from "../model/values.js";
 import { listLosses } from "../view/endings.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
 import { findValue } from "../view/view-node.js";
@@ -70,7 +70,7 @@ export class ReplayTrial {
       const passes =
         observed === undefined
           ? observedHash !== undefined && (value === undefined || hashValue(value) === observedHash)
-          : value === undefined || areEqual(value, observed);
+          : value === undefined || areIdentical(value, observed);
       const message = "it would overwrite a value that its author did not observe";
       return { passes, failure: "VALUE_CHANGED", message, current: { value } };
     }

@@ -11,7 +11,7 @@ import {
   type Refusal,
   type Transaction,
 } from "../model/transaction.js";
-import { areEqual, createLiveReference } from "../model/values.js";
+import { areIdentical, createLiveReference } from "../model/values.js";
 import { TransactionBuilder } from "../transaction-builder.js";
 import { observeOperation } from "../view/observations.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
@@ -228,7 +228,7 @@ class Attempt {
 function isFoundValue({ value, parent, name }: CurrentFacts, verdict: Plan["verdict"]): boolean {
   const current = parent ? createLiveReference(parent) : (name ?? value);
   const found = verdict?.status === "refused" ? verdict.foundValue : undefined;
-  return current !== undefined && found !== undefined && areEqual(current, found);
+  return current !== undefined && found !== undefined && areIdentical(current, found);
 }
 
 function checkAmendable({ operations }: Transaction, index: number): void {

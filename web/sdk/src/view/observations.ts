@@ -3,7 +3,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { findFieldFailure } from "../model/field-rules.js";
 import { hashChildren, hashLosses, hashValue } from "../model/observed-hash.js";
 import type { Add, Expect, Operation } from "../model/operation.js";
-import type { Value } from "../model/values.js";
+import { areEqual, isReference, type Value } from "../model/values.js";
 import { listLosses } from "./endings.js";
 import type { Overlay } from "./overlay.js";
 import { findValue } from "./view-node.js";
@@ -40,10 +40,13 @@ export function observeOperation(overlay: Overlay, operation: Operation): Operat
       return { ...operation, observedHash: hashLosses(losses), observedNodes };
     }
     case "add":
-    case "expect":
-      return operation.otherwise.length === 0
-        ? operation
-        : { ...operation, predictsFallback: predictFallback(overlay, operation) };
+    case "expect": {
+      const observed =
+        operation.op === "add" ? operation : observePinnedTimestamp(overlay, operation);
+      return observed.otherwise.length === 0
+        ? observed
+        : { ...observed, predictsFallback: predictFallback(overlay, observed) };
+    }
     default:
       return operation;
   }
@@ -54,6 +57,17 @@ export function predictFallback(overlay: Overlay, operation: Add | Expect): bool
   const value = findValue(overlay.findLiveNode(operation.node), operation.field);
   const failure = value === undefined ? undefined : findFieldFailure(operation, value);
   return operation.otherwise.length > 0 && failure !== undefined && failure !== "WRONG_TYPE";
+}
+
+function observePinnedTimestamp(overlay: Overlay, operation: Expect): Expect {
+  const { node, field, equals } = operation;
+  if (!isReference(equals) || !equals.pinned) {
+    return operation;
+  }
+  const value = findValue(overlay.findLiveNode(node), field);
+  return isReference(value) && areEqual(value, equals)
+    ? { ...operation, equals: { ...value, isObserved: true } }
+    : operation;
 }
 
 function observeValue(value: Value | undefined) {

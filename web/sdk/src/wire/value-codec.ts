@@ -57,12 +57,19 @@ export function encodeValue(value: Value): MessageInitShape<typeof tree.ValueSch
   } else if (value instanceof Decimal) {
     return { kind: { case: "decimal", value: value.toString() } };
   }
-  const { ref, pinned, pinnedTimestamp = ZERO_TIMESTAMP, isCopy = false } = value;
+  const {
+    ref,
+    pinned,
+    pinnedTimestamp = ZERO_TIMESTAMP,
+    isCopy = false,
+    isObserved = false,
+  } = value;
   const reference = {
     node: encodeNodeId(ref),
     pinned,
     pinnedTimestamp: parseKey(pinnedTimestamp),
     isCopy,
+    isObserved,
   };
   return { kind: { case: "reference", value: reference } };
 }
@@ -75,9 +82,14 @@ export function decodeValue(message: tree.Value | undefined): Value {
     case "decimal":
       return Decimal.from(message.kind.value);
     case "reference": {
-      const { node, pinned, pinnedTimestamp, isCopy } = message.kind.value;
+      const { node, pinned, pinnedTimestamp, isCopy, isObserved } = message.kind.value;
       return pinned
-        ? { ref: decodeNodeId(node), pinned, pinnedTimestamp: toTimestamp(pinnedTimestamp) }
+        ? {
+            ref: decodeNodeId(node),
+            pinned,
+            pinnedTimestamp: toTimestamp(pinnedTimestamp),
+            ...(isObserved && { isObserved }),
+          }
         : { ...createLiveReference(decodeNodeId(node)), ...(isCopy && { isCopy }) };
     }
     case undefined:

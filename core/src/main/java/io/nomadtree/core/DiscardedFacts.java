@@ -83,7 +83,15 @@ public record DiscardedFacts(List<Loss> losses) {
 
   /** Returns the {@code observed_hash} of a delete or merge that discards these facts. */
   public ByteString computeHash() {
-    ObservedHash hash = new ObservedHash();
+    return computeHash(0);
+  }
+
+  /**
+   * Returns the hash without the pinned timestamps up to {@code base}. SDKs before 0.3.0 hashed
+   * none, and a view at {@code base} cannot have displayed a higher one.
+   */
+  public ByteString computeHash(long base) {
+    ObservedHash hash = new ObservedHash(base);
     for (Loss loss : losses) {
       hash.addNode(loss.node()).addFlag(loss.losesPosition());
       if (loss.losesPosition()) {

@@ -48,6 +48,7 @@ public final class EncodedValues {
             .setPinned(input.readBooleanField(Reference.PINNED_FIELD_NUMBER))
             .setPinnedTimestamp(input.readFixed64Field(Reference.PINNED_TIMESTAMP_FIELD_NUMBER))
             .setIsCopy(input.readBooleanField(Reference.IS_COPY_FIELD_NUMBER))
+            .setIsObserved(input.readBooleanField(Reference.IS_OBSERVED_FIELD_NUMBER))
             .build();
     input.exitMessage(outerLimit);
     return reference;

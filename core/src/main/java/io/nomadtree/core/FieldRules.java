@@ -94,7 +94,9 @@ public final class FieldRules {
       Value current) {
     if (kind == OperationKind.EXPECT) {
       boolean isTrue =
-          expected != null ? Values.areEqual(current, expected) : isWithin(current, min, max);
+          expected != null
+              ? Values.matchesExpected(current, expected)
+              : isWithin(current, min, max);
       return isTrue ? null : GuardFailure.PREDICATE_FALSE;
     }
     if (isRelative(kind) && !Values.isAbsent(current) && !Values.areComparable(current, operand)) {

@@ -1,7 +1,9 @@
 package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
@@ -78,8 +80,9 @@ public final class Observations {
         }
       }
       case EXPECT -> {
+        observePinnedTimestamp(result.getExpectBuilder(), view);
         if (operation.getExpect().getOtherwiseCount() > 0) {
-          result.getExpectBuilder().setPredictsFallback(predictFallback(operation, view));
+          result.getExpectBuilder().setPredictsFallback(predictFallback(result.build(), view));
         }
       }
       case INSERT, ENSURE, MAX, MIN, RESOLVE, KIND_NOT_SET -> {}
@@ -94,7 +97,7 @@ public final class Observations {
 
   static boolean hasObserved(@Nullable Value observed, ByteString observedHash, Value value) {
     return observed != null
-        ? Values.areEqual(observed, value)
+        ? Values.areIdentical(observed, value)
         : !observedHash.isEmpty()
             && value.hasText()
             && observedHash.equals(ObservedHash.ofValue(value));
@@ -108,6 +111,17 @@ public final class Observations {
       set.setObservedHash(ObservedHash.ofValue(value));
     } else {
       set.setObserved(value);
+    }
+  }
+
+  private static void observePinnedTimestamp(Expect.Builder expect, View view) {
+    Reference expected = expect.getEquals().getReference();
+    if (!expected.getPinned() || expected.getIsObserved()) {
+      return;
+    }
+    Value value = view.findValue(NodeId.of(expect.getNode()), expect.getField());
+    if (value != null && Values.areEqual(value, expect.getEquals())) {
+      expect.getEqualsBuilder().setReference(value.getReference().toBuilder().setIsObserved(true));
     }
   }
 

@@ -14,14 +14,23 @@ import java.util.TreeMap;
 
 /**
  * Computes an {@code observed_hash}: the first 16 bytes of the SHA-256 of a canonical encoding.
- * Values that {@link Values#areEqual} have the same encoding.
+ * Values that {@link Values#areIdentical} have the same encoding.
  */
 public final class ObservedHash {
   private static final int BYTE_COUNT = 16;
+  private static final byte TIMESTAMP_TAG = 2;
 
   private final MessageDigest digest = Hashes.createSha256();
+  private final long omittedTimestampLimit;
 
-  ObservedHash() {}
+  private ObservedHash() {
+    this(0);
+  }
+
+  /** Leaves out the pinned timestamps up to {@code omittedTimestampLimit}. */
+  ObservedHash(long omittedTimestampLimit) {
+    this.omittedTimestampLimit = omittedTimestampLimit;
+  }
 
   /** Returns the hash that stands for a long text. */
   public static ByteString ofValue(Value value) {
@@ -66,11 +75,20 @@ public final class ObservedHash {
       case TEXT -> addText(value.getText());
       case BOOLEAN -> addFlag(value.getBoolean());
       case DECIMAL -> addText(Values.toNumber(value).stripTrailingZeros().toPlainString());
-      case REFERENCE ->
-          addNode(NodeId.of(value.getReference().getNode()))
-              .addFlag(value.getReference().getPinned());
+      case REFERENCE -> addReference(value);
       case KIND_NOT_SET -> this;
     };
+  }
+
+  private ObservedHash addReference(Value value) {
+    addNode(NodeId.of(value.getReference().getNode()));
+    long timestamp = Values.getPinnedTimestamp(value);
+    if (timestamp <= omittedTimestampLimit) {
+      return addFlag(value.getReference().getPinned());
+    }
+    digest.update(TIMESTAMP_TAG);
+    digest.update(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array());
+    return this;
   }
 
   private ObservedHash addBytes(byte[] bytes) {

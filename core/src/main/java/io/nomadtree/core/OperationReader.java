@@ -354,6 +354,7 @@ final class OperationReader {
     boolean isPinned = input.readBooleanField(Reference.PINNED_FIELD_NUMBER);
     input.readFixed64Field(Reference.PINNED_TIMESTAMP_FIELD_NUMBER);
     input.readBooleanField(Reference.IS_COPY_FIELD_NUMBER);
+    input.readBooleanField(Reference.IS_OBSERVED_FIELD_NUMBER);
     input.exitMessage(outerLimit);
     return isPinned ? ValueType.PINNED_REFERENCE : ValueType.LIVE_REFERENCE;
   }

@@ -111,12 +111,16 @@ public final class Operations {
     return result.build();
   }
 
-  /** Gives each pinned reference the timestamp {@code base}. */
+  /** Gives each pinned reference the timestamp {@code base}, unless it has an observed one. */
   public static Operation pinReferences(Operation operation, long base) {
     return mapReferences(
         operation,
         reference ->
-            reference.toBuilder().setPinnedTimestamp(reference.getPinned() ? base : 0).build());
+            reference.getIsObserved()
+                ? reference
+                : reference.toBuilder()
+                    .setPinnedTimestamp(reference.getPinned() ? base : 0)
+                    .build());
   }
 
   public static Operation mapReferences(Operation operation, UnaryOperator<Reference> mapping) {

@@ -183,7 +183,7 @@ public final class Replayer {
       return isNamed(index, comparison)
           && verdict.hasFoundValue()
           && current != null
-          && Values.areEqual(current, verdict.getFoundValue())
+          && Values.areIdentical(current, verdict.getFoundValue())
           && mapNodes(operation).equals(operation);
     }
 

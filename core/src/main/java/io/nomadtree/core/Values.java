@@ -87,6 +87,25 @@ public final class Values {
     };
   }
 
+  /** As {@link #areEqual}, and with equal pinned timestamps: neither is a change of the other. */
+  public static boolean areIdentical(Value left, Value right) {
+    return areEqual(left, right) && getPinnedTimestamp(left) == getPinnedTimestamp(right);
+  }
+
+  /** Returns whether {@code value} satisfies an {@code expect} that equals {@code expected}. */
+  static boolean matchesExpected(Value value, Value expected) {
+    if (expected.getReference().getIsObserved()) {
+      return areIdentical(value, expected);
+    }
+    long limit = getPinnedTimestamp(expected);
+    return areEqual(value, expected) && (limit == 0 || getPinnedTimestamp(value) <= limit);
+  }
+
+  /** Returns 0 unless {@code value} is a pinned reference. */
+  static long getPinnedTimestamp(Value value) {
+    return value.getReference().getPinned() ? value.getReference().getPinnedTimestamp() : 0;
+  }
+
   /** Returns whether both are decimals or both are text. */
   public static boolean areComparable(Value left, Value right) {
     return left.getKindCase() == right.getKindCase() && (left.hasDecimal() || left.hasText());

@@ -146,7 +146,8 @@ final class VerdictExplainer {
     Value value = field != null ? field.operand() : Values.ofText(edit.getRename().getName());
     return "A retry overwrites %s with %s."
         .formatted(
-            Json.format(ValueJson.formatValue(found)), Json.format(ValueJson.formatValue(value)));
+            Json.format(ValueJson.formatDetailedValue(found)),
+            Json.format(ValueJson.formatDetailedValue(value)));
   }
 
   private void listProhibitedWork(TransactionRecord record, List<String> lines) {

@@ -11,6 +11,7 @@ import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Field;
@@ -94,7 +95,8 @@ final class HashVectorsTest {
       case NUMBER -> Values.ofDecimal(json.decimalValue());
       default ->
           json.get("pinned").asBoolean()
-              ? Values.ofPinnedReference(parseNode(json, "ref"), 1)
+              ? Values.ofPinnedReference(
+                  parseNode(json, "ref"), Timestamps.parse(json.get("pinnedTimestamp").asText()))
               : Values.ofLiveReference(parseNode(json, "ref"));
     };
   }

@@ -110,12 +110,7 @@ public final class NodeJson {
         (name, value) ->
             json.set(
                 name,
-                hasDetails && value.getReference().getPinned()
-                    ? ValueJson.formatReference(value.getReference())
-                        .put(
-                            "pinnedTimestamp",
-                            formatTimestamp(value.getReference().getPinnedTimestamp()))
-                    : ValueJson.formatValue(value)));
+                hasDetails ? ValueJson.formatDetailedValue(value) : ValueJson.formatValue(value)));
     return json;
   }
 

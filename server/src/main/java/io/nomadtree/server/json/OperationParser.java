@@ -191,6 +191,15 @@ public final class OperationParser {
         throw Arguments.createMalformed("\"equals\" excludes \"min\" and \"max\"");
       }
       expect.setEquals(getValue(json, "equals"));
+      if (expect.getEquals().getReference().getPinned()) {
+        Arguments reference = new Arguments(json.getValue("equals"), "equals");
+        String key = "pinnedTimestamp";
+        expect
+            .getEqualsBuilder()
+            .getReferenceBuilder()
+            .setPinnedTimestamp(reference.hasValue(key) ? reference.getTimestamp(key) : 0)
+            .setIsObserved(reference.hasKey(key));
+      }
     }
     return expect.addAllOtherwise(parseOtherwise(json));
   }
@@ -234,7 +243,7 @@ public final class OperationParser {
       case BOOLEAN -> Values.ofBoolean(value.booleanValue());
       case OBJECT -> {
         Arguments reference = new Arguments(value, description);
-        reference.allowKeys("ref", "pinned");
+        reference.allowKeys("ref", "pinned", "pinnedTimestamp");
         yield parseReference(reference, "ref");
       }
       default -> Values.ABSENT;

@@ -31,7 +31,7 @@ public final class RetryConflictJson {
 
   private static void addCurrent(ObjectNode json, RetryConflict.Current current) {
     if (current.value() != null) {
-      json.set("value", ValueJson.formatValue(current.value()));
+      json.set("value", ValueJson.formatDetailedValue(current.value()));
     }
     if (current.parent() != null) {
       json.put("parent", current.parent().toString());
@@ -58,7 +58,7 @@ public final class RetryConflictJson {
             .put("losesPosition", loss.losesPosition());
     ObjectNode fields = json.putObject("fields");
     new TreeMap<>(loss.fields())
-        .forEach((name, value) -> fields.set(name, ValueJson.formatValue(value)));
+        .forEach((name, value) -> fields.set(name, ValueJson.formatDetailedValue(value)));
     return json;
   }
 }

@@ -121,7 +121,7 @@ public final class TransactionJson {
       json.put("guardFailure", verdict.getGuardFailure().name());
     }
     if (verdict.hasFoundValue()) {
-      json.set("foundValue", ValueJson.formatValue(verdict.getFoundValue()));
+      json.set("foundValue", ValueJson.formatDetailedValue(verdict.getFoundValue()));
     }
     if (verdict.hasError()) {
       json.putObject("error")

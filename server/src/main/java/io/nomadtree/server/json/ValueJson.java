@@ -37,6 +37,15 @@ public final class ValueJson {
     };
   }
 
+  /** As {@link #formatValue(Value)}, with the timestamp of a pinned reference. */
+  public static JsonNode formatDetailedValue(Value value) {
+    Reference reference = value.getReference();
+    return reference.getPinned()
+        ? formatReference(reference)
+            .put("pinnedTimestamp", formatTimestamp(reference.getPinnedTimestamp()))
+        : formatValue(value);
+  }
+
   /** Parses a string, number, boolean or null. */
   public static Value parseScalar(JsonNode value, String description) {
     Arguments.checkType(

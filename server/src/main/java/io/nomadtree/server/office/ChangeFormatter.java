@@ -68,10 +68,10 @@ record ChangeFormatter(NodePositions positions, Predicate<NodePath> isVisible) {
     for (String name : names) {
       Value oldValue = before.getOrDefault(name, Values.ABSENT);
       Value newValue = after.getOrDefault(name, Values.ABSENT);
-      if (!Values.areEqual(oldValue, newValue)) {
+      if (!Values.areIdentical(oldValue, newValue)) {
         ObjectNode field = fields.putObject(name);
-        field.set("before", ValueJson.formatValue(oldValue));
-        field.set("after", ValueJson.formatValue(newValue));
+        field.set("before", ValueJson.formatDetailedValue(oldValue));
+        field.set("after", ValueJson.formatDetailedValue(newValue));
       }
     }
     return fields;

@@ -26,11 +26,11 @@ public final class TextDigests {
     return value.hasDecimal() && value.getDecimal().startsWith(PREFIX);
   }
 
-  /** As {@link Values#areEqual}, for values or digests. */
+  /** As {@link Values#areIdentical}, for values or digests. */
   public static boolean areEqual(Value left, Value right) {
     return (isDigest(left) || isDigest(right))
         ? replaceText(left).equals(replaceText(right))
-        : Values.areEqual(left, right);
+        : Values.areIdentical(left, right);
   }
 
   /** Returns the {@link ObservedHash} of the text that {@code digest} replaces. */

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The production SDK on a store in the heap. It records its history for the checker. */
 final class SimulatedDevice {
@@ -185,9 +186,14 @@ final class SimulatedDevice {
 
   /** Restarts with an outbox in which version 0.1 has queued the transactions that are unsent. */
   void removeUnsentObservations() {
+    rewriteUnsentTransactions(ReleasedTransactions::removeObservations);
+  }
+
+  /** Restarts with the unsent transactions in the form that {@code earlierSdk} gives them. */
+  void rewriteUnsentTransactions(UnaryOperator<Transaction> earlierSdk) {
     for (OutboxEntry entry : store.readEntries(0, Integer.MAX_VALUE)) {
       if (entry.verdict() == null && !sentIds.contains(entry.transaction().getId())) {
-        Transaction released = ReleasedTransactions.removeObservations(entry.transaction());
+        Transaction released = earlierSdk.apply(entry.transaction());
         if (!released.equals(entry.transaction())) {
           coverage.count("unobservedTransactions");
           store.writeEntries(

@@ -1,0 +1,121 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.NodeReference;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.DiscardedFacts;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The timestamp of a pinned reference is part of its value. */
+class PinnedReferenceScriptTest extends ScriptedTestBase {
+  @BeforeEach
+  void shareTerms() {
+    share(this::pinTerms);
+  }
+
+  @Test
+  void renewalRefusesARepoint() {
+    TransactionId repoint = queue(this::pinTerms);
+
+    assertRefused(repoint, GuardFailure.VALUE_CHANGED, renewTerms());
+    renewTerms();
+    sync(rep);
+    assertThat(rep.getDevice().previewRetry(createRetry(repoint))).hasSize(1);
+  }
+
+  @Test
+  void renewalRefusesADelete() {
+    assertRefused(queue(tx -> tx.delete(contact)), GuardFailure.UNSEEN_CHANGE, renewTerms());
+  }
+
+  @Test
+  void renewalRefusesAnExpect() {
+    assertCommitted(queue(this::expectTerms));
+    assertRefused(queue(this::expectTerms), GuardFailure.PREDICATE_FALSE, renewTerms());
+  }
+
+  @Test
+  void renewalThatPinsNoLaterThanTheBaseRefusesAValidatedRead() {
+    TransactionId read = queue(tx -> tx.readValidated(contact, "terms"));
+
+    assertRefused(read, GuardFailure.PREDICATE_FALSE, commit(office, this::pinTerms));
+  }
+
+  @Test
+  void expectOfAnEarlierSdkCommitsUnlessTheTermsAreRenewed() {
+    assertCommitted(queueUnobservedExpect());
+    assertRefused(queueUnobservedExpect(), GuardFailure.PREDICATE_FALSE, renewTerms());
+  }
+
+  @Test
+  void deleteOfAnEarlierSdkCommitsByItsHash() {
+    TransactionId delete = queueDeleteWithoutTimestamps();
+    commit(office, tx -> tx.rename(contact, "other"));
+    commit(office, tx -> tx.rename(contact, "contact"));
+
+    assertCommitted(delete);
+  }
+
+  @Test
+  void renewalRefusesTheDeleteOfAnEarlierSdk() {
+    assertRefused(queueDeleteWithoutTimestamps(), GuardFailure.UNSEEN_CHANGE, renewTerms());
+  }
+
+  private void pinTerms(TransactionBuilder tx) {
+    tx.repoint(contact, "terms", NodeReference.pinned(bolt));
+  }
+
+  private void expectTerms(TransactionBuilder tx) {
+    tx.expectEquals(contact, "terms", NodeReference.pinned(bolt));
+  }
+
+  private TransactionId renewTerms() {
+    commit(office, tx -> tx.add(bolt, "price", 10));
+    return commit(office, this::pinTerms);
+  }
+
+  private TransactionId queueUnobservedExpect() {
+    long base = rep.getDevice().getWatermark();
+    return queueRewritten(
+        this::expectTerms,
+        operation -> operation.getExpectBuilder().setEquals(Values.ofPinnedReference(bolt, base)));
+  }
+
+  private TransactionId queueDeleteWithoutTimestamps() {
+    DiscardedFacts.Loss loss =
+        new DiscardedFacts.Loss(
+            contact,
+            /* losesPosition= */ true,
+            acme,
+            "contact",
+            Map.of("terms", Values.ofPinnedReference(bolt, 0)));
+    return queueRewritten(
+        tx -> tx.delete(contact),
+        operation ->
+            operation
+                .getDeleteBuilder()
+                .setObservedHash(new DiscardedFacts(List.of(loss)).computeHash()));
+  }
+
+  private TransactionId queueRewritten(
+      Consumer<TransactionBuilder> body, Consumer<Operation.Builder> rewriter) {
+    TransactionId id = queue(body);
+    rep.rewriteUnsentTransactions(
+        transaction -> {
+          Transaction.Builder result = transaction.toBuilder();
+          rewriter.accept(result.getOperationsBuilder(0));
+          return result.build();
+        });
+    return id;
+  }
+}
