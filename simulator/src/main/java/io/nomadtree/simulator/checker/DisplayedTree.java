@@ -135,8 +135,11 @@ final class DisplayedTree {
           putNode(
               id, operation.getEnsure().getParent(), operation.getEnsure().getName(), List.of());
       case SET, REPOINT, ADD, MAX, MIN -> {
-        FieldOperation field = FieldOperation.of(operation);
-        putValue(field.getFact(), field.applyTo(getValue(field.getFact())));
+        // A later ensure creates the node without the sum.
+        if (!operation.hasAdd() || !Identifiers.isEnsured(id) || isLive(id)) {
+          FieldOperation field = FieldOperation.of(operation);
+          putValue(field.getFact(), field.applyTo(getValue(field.getFact())));
+        }
       }
       case MOVE -> {
         if (!listLineage(operation.getMove().getParent()).contains(id)) {
