@@ -2,10 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +35,6 @@ final class CauseSearch {
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparing(Candidate::differsFromBase)
           .thenComparing(Candidate::write, Write.COMMIT_ORDER);
-
-  /** Beyond this many sums of concurrent additions, any sum counts as possible. */
-  private static final int MAX_SUM_COUNT = 4096;
 
   private final ModelTree tree;
   private final Chain chain;
@@ -78,10 +71,6 @@ final class CauseSearch {
   }
 
   Cause findCause() {
-    return findCause(this::isAdverse);
-  }
-
-  private Cause findCause(BiPredicate<Fact, Version> isAdverse) {
     Chain.OwnOperation ownCause = failure.ownCause();
     List<Chain.OwnOperation> ownOperations = chain.listOwnOperations();
     List<Fact> expectedFacts =
@@ -91,7 +80,9 @@ final class CauseSearch {
     List<Fact> factsOfStepOne =
         facts.stream().filter(fact -> !expectedFacts.contains(fact)).toList();
     Cause cause =
-        ownCause == null ? findOtherWrite(factsOfStepOne, isAdverse, findFailedOperation()) : null;
+        ownCause == null
+            ? findOtherWrite(factsOfStepOne, this::isAdverse, findFailedOperation())
+            : null;
     if (cause != null) {
       return cause;
     }
@@ -107,120 +98,9 @@ final class CauseSearch {
       cause = findExpansionCause(ownOperations, related);
     }
     if (cause == null) {
-      cause = findOtherWrite(expectedFacts, isAdverse, null);
+      cause = findOtherWrite(expectedFacts, this::isAdverse, null);
     }
     return cause == null ? new NoCause() : cause;
-  }
-
-  /**
-   * Returns the causes that a shared counter lock allows too. Under one, the server can miss the
-   * additions of concurrent uploads, but none that was acknowledged before this transaction was
-   * sent.
-   */
-  List<Cause> listSharedLockCauses() {
-    Operation operation = chain.getOperation();
-    boolean isRangeGuard =
-        failure.kind() == GuardFailure.BOUND_BROKEN
-            || (failure.kind() == GuardFailure.PREDICATE_FALSE
-                && !operation.getExpect().hasEquals());
-    if (!isRangeGuard) {
-      return List.of();
-    }
-    Fact counter = failure.facts().iterator().next();
-    List<Version> versions =
-        tree.getHistory(counter).getVersionsAbove(chain.getEffectiveBase()).reversed();
-    // Any other kind of write locks the counter exclusively, after all earlier additions.
-    Set<Version> missable =
-        versions.stream()
-            .takeWhile(version -> version.write().kind() == OperationKind.ADD)
-            .filter(version -> isOtherChange(version) && isUnacknowledged(version.write()))
-            .collect(Collectors.toSet());
-    if (missable.isEmpty()) {
-      return List.of();
-    }
-    List<Cause> causes = new ArrayList<>();
-    Cause failed = findFailedOperation();
-    if (failed != null
-        && failsOn(tree.getHistory(counter).getValueAt(chain.getEffectiveBase()))
-        && canEqualBaseWithoutMissedWrites(counter, missable)) {
-      causes.add(failed);
-    }
-    // The value that is furthest beyond the bound, of those that the server can have read.
-    BigDecimal extremeValue = toNumber(tree.getHistory(counter).getValue());
-    for (Version version : missable) {
-      if (!movesTowardBrokenSide(counter, version)) {
-        extremeValue = extremeValue.subtract(getDelta(version));
-      }
-    }
-    Set<Version> creators =
-        operation.hasExpect() ? listApparentCreators(versions, missable) : Set.of();
-    for (Version version : versions) {
-      if (creators.contains(version)) {
-        causes.add(createRefusal(List.of(version.write())));
-      }
-      if (isOtherChange(version) && isAdverse(counter, version)) {
-        causes.add(createRefusal(List.of(version.write())));
-        if (movesTowardBrokenSide(counter, version)) {
-          extremeValue = extremeValue.subtract(getDelta(version));
-        }
-        // The lock is shared only if the guard also fails without this addition.
-        if (!missable.contains(version)
-            || !failsOn(ModelValues.createDecimal(extremeValue.toPlainString()))) {
-          return causes;
-        }
-      }
-    }
-    causes.add(findCause((fact, version) -> !fact.equals(counter) && isAdverse(fact, version)));
-    return causes;
-  }
-
-  /** Returns others' additions that create the field if the server misses all earlier ones. */
-  private Set<Version> listApparentCreators(List<Version> newestFirst, Set<Version> missable) {
-    Set<Version> creators = new HashSet<>();
-    boolean canBeAbsent = false;
-    for (Version version : newestFirst.reversed()) {
-      if (canBeAbsent && !chain.isOwn(version.write())) {
-        creators.add(version);
-      }
-      canBeAbsent =
-          (canBeAbsent || ModelValues.isAbsent(version.before())) && missable.contains(version);
-    }
-    return creators;
-  }
-
-  /**
-   * Returns false if the counter differs from its value at the base, whichever additions the server
-   * has missed.
-   */
-  private boolean canEqualBaseWithoutMissedWrites(Fact counter, Set<Version> missable) {
-    FactHistory history = tree.getHistory(counter);
-    Set<BigDecimal> missedSums = new TreeSet<>(Set.of(BigDecimal.ZERO));
-    for (Version version : missable) {
-      if (missedSums.size() > MAX_SUM_COUNT) {
-        return true;
-      }
-      BigDecimal delta = getDelta(version);
-      missedSums.addAll(missedSums.stream().map(delta::add).toList());
-    }
-    Value baseValue = history.getValueAt(chain.getEffectiveBase());
-    return missedSums.contains(toNumber(history.getValue()).subtract(toNumber(baseValue)));
-  }
-
-  private boolean failsOn(Value value) {
-    return FieldOperation.of(chain.getOperation()).checkValue(value) != null;
-  }
-
-  private static BigDecimal getDelta(Version version) {
-    return toNumber(version.after()).subtract(toNumber(version.before()));
-  }
-
-  /** A value of another type counts as 0. */
-  private static BigDecimal toNumber(Value value) {
-    return value.hasDecimal() ? new BigDecimal(value.getDecimal()) : BigDecimal.ZERO;
-  }
-
-  private boolean isUnacknowledged(Write write) {
-    return write.transaction().getVerdictTimeNanos() >= chain.getEntry().getSendTimeNanos();
   }
 
   private @Nullable Cause findFailedOperation() {
@@ -346,7 +226,7 @@ final class CauseSearch {
       List<Chain.OwnOperation> operations, List<Chain.OwnOperation> related) {
     boolean hasExpansion =
         operations.stream().anyMatch(own -> own.getOperation().getMerge().getWithChildren());
-    if (!hasExpansion
+    if ((!hasExpansion || isIndependentOfExpansions())
         && related.stream()
             .noneMatch(
                 own -> own.entry().equals(chain.getEntry()) && own.getOutcome().isForwarded())) {
@@ -372,6 +252,28 @@ final class CauseSearch {
                     ? new Dependency(own.entry())
                     : createRefusal(List.of(own.createWrite())))
         .orElse(null);
+  }
+
+  private boolean isIndependentOfExpansions() {
+    boolean observesNothing =
+        switch (chain.getOperation().getKindCase()) {
+          case INSERT, ENSURE, ADD, MAX, MIN, EXPECT -> true;
+          default -> false;
+        };
+    return observesNothing
+        && chain.listEarlierOperations().stream()
+            .noneMatch(own -> own.getOperation().getMerge().getWithChildren())
+        && facts.stream()
+            .filter(
+                fact ->
+                    fact.aspect() == Fact.Aspect.EXISTENCE && Identifiers.isEnsured(fact.nodeId()))
+            .allMatch(fact -> isLiveSinceEffectiveBase(tree.findNode(fact.nodeId())));
+  }
+
+  private boolean isLiveSinceEffectiveBase(@Nullable ModelNode node) {
+    return node != null
+        && node.isLive()
+        && node.getCreation().getTimestamp() <= chain.getEffectiveBase();
   }
 
   private static boolean isUnpredicted(Chain.OwnOperation own) {

@@ -34,7 +34,6 @@ final class ExpectedVerdict {
   private final Verdict.Builder commit = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
   private final List<Option> alternatives = new ArrayList<>(0);
   private @Nullable Option failure;
-  private @Nullable CauseSearch causeSearch;
   private @Nullable FailedGuard failedGuard;
 
   ExpectedVerdict(HistoryIndex history, ModelTree tree, Chain chain, Authorization authorization) {
@@ -74,15 +73,6 @@ final class ExpectedVerdict {
     return alternatives;
   }
 
-  /**
-   * Returns the verdicts that a shared counter lock allows too. Call it before the tree changes.
-   */
-  List<Option> listSharedLockAlternatives() {
-    return causeSearch == null
-        ? List.of()
-        : causeSearch.listSharedLockCauses().stream().map(this::createGuardVerdict).toList();
-  }
-
   /** Adds the chain's next operation, before it is applied. */
   void addOperation(Evaluation evaluation) {
     if (chain.getOperation().hasResolve()) {
@@ -111,8 +101,7 @@ final class ExpectedVerdict {
     } else if (isBaseLost()) {
       failure = createGuardVerdict(new CauseSearch.NoCause());
     } else {
-      causeSearch = new CauseSearch(tree, chain, evaluation);
-      failure = createGuardVerdict(causeSearch.findCause());
+      failure = createGuardVerdict(new CauseSearch(tree, chain, evaluation).findCause());
     }
   }
 

@@ -10,7 +10,6 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,11 +95,7 @@ record VerdictChecker(
       return option;
     }
     ExpectedVerdict.Option alternative =
-        Stream.concat(
-                expected.getAlternatives().stream(),
-                entry.isCommitted()
-                    ? Stream.empty()
-                    : expected.listSharedLockAlternatives().stream())
+        expected.getAlternatives().stream()
             .filter(candidate -> candidate.verdict().equals(actual))
             .findFirst()
             .orElse(null);

@@ -142,13 +142,13 @@ class AmendedRuleTest {
   }
 
   @Test
-  void failedOperationIsACauseIfTheCounterDiffersOnlyByAConcurrentAddition() {
+  void failedOperationIsNoCauseIfTheCounterDiffersOnlyByAConcurrentAddition() {
     Scenario.Upload refused = scenario.refuseAfter(office, rep, add(ACME, "stock", 10));
     office.commit(add(ACME, "stock", -3), add(ACME, "stock", 3));
     Scenario.Upload sale = rep.send(addWithin(ACME, "stock", -15, "0", "")).setTimestamp(1000);
     office.commit(add(ACME, "stock", -1));
     sale.failWith(BOUND_BROKEN, refused);
-    scenario.assertPasses();
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
   }
 
   @ParameterizedTest
@@ -170,19 +170,14 @@ class AmendedRuleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void expectNamesTheSecondAdditionOnlyIfItCanHaveMissedTheOneThatCreatedTheField(
-      boolean isConcurrent) {
+  void expectNamesTheAdditionThatCreatedTheField(boolean isConcurrent) {
     Transaction read = rep.save(Operations.expectAtMost(ACME, "visits", -16));
     Scenario.Upload sent = isConcurrent ? rep.send(read) : null;
     office.commit(add(ACME, "visits", -4));
     sent = isConcurrent ? sent : rep.send(read);
     Scenario.Upload second = office.commit(add(ACME, "visits", -2));
     sent.setTimestamp(1000).refuse(GuardFailure.PREDICATE_FALSE, second.getOperation(0));
-    if (isConcurrent) {
-      scenario.assertPasses();
-    } else {
-      scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
-    }
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
   }
 
   private Scenario.Upload refuseOrderThatCanBeRetried() {

@@ -259,29 +259,22 @@ class CauseSearchTest {
   }
 
   @Test
-  void acceptsOlderCauseOfBrokenBoundOnlyBesideConcurrentAddition() {
+  void rejectsOlderCauseOfBrokenBoundBesideConcurrentAddition() {
     Scenario.Upload older = office.commit(add(ACME, "stock", -6));
     Scenario.Upload concurrent = office.send(add(ACME, "stock", -1));
     Scenario.Upload order = rep.send(addWithin(ACME, "stock", -5, "0", ""));
     concurrent.commit();
     order.refuse(BOUND_BROKEN, older.getOperation(0));
-    scenario.assertPasses();
-
-    rep.send(addWithin(ACME, "stock", -5, "0", "")).refuse(BOUND_BROKEN, older.getOperation(0));
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
   }
 
   @Test
-  void acceptsSearchThatMissesOnlyConcurrentAdditions() {
+  void rejectsSearchThatMissesOnlyConcurrentAdditions() {
     rep.evictEast();
     Scenario.Upload concurrent = office.send(add(BOLT, "stock", -1));
     Scenario.Upload order = rep.send(addWithin(BOLT, "stock", -5, "0", ""));
     concurrent.commit();
     order.reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
-    scenario.assertPasses();
-
-    rep.send(addWithin(BOLT, "stock", -5, "0", ""))
-        .reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {REFUSED");
   }
 

@@ -115,12 +115,12 @@ class RuleBoundaryTest {
     }
 
     @Test
-    void olderAdditionIsACauseIfTheBoundIsBrokenInEveryOrder() {
+    void olderAdditionIsNoCauseAlthoughTheBoundIsBrokenInEveryOrder() {
       Scenario.Upload older = office.commit(add(ACME, "stock", -8));
       Scenario.Upload sale = sendSale(5);
       office.commit(add(ACME, "stock", -1));
       sale.refuse(BOUND_BROKEN, older.getOperation(0));
-      scenario.assertPasses();
+      assertExpects("REFUSED");
     }
 
     @Test
