@@ -3,7 +3,6 @@ package io.nomadtree.server.shard;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
@@ -64,21 +63,25 @@ public record Escrow(
   }
 
   /**
-   * Returns whether every guard of every holder has the same outcome for every subset and order of
-   * all their operations. It calls {@code currentValue} only if the answer depends on it.
+   * Returns whether all guards of all holders pass, or all fail, for every subset and order of
+   * their operations. A guard that fails must see every earlier write, because its verdict names
+   * one. It calls {@code currentValue} only if the answer depends on it.
    */
   static boolean canShare(List<Escrow> holders, Supplier<Value> currentValue) {
     boolean hasBound = false;
-    boolean hasDelta = false;
+    boolean canChangeValue = false;
     for (Escrow holder : holders) {
-      hasBound |= holder.lowerBound != null || holder.upperBound != null;
-      hasDelta |= holder.decrease.signum() != 0 || holder.increase.signum() != 0;
+      boolean isBounded = holder.lowerBound != null || holder.upperBound != null;
+      hasBound |= isBounded;
+      // An unbounded addition of 0 can precede, by timestamp, the write that created the field.
+      canChangeValue |=
+          !isBounded || holder.decrease.signum() != 0 || holder.increase.signum() != 0;
     }
     if (!hasBound) {
       return true;
     }
     Value value = currentValue.get();
-    if (!hasDelta) {
+    if (!canChangeValue) {
       // An addition of 0 creates an absent field, which makes a range expect true.
       return !Values.isAbsent(value);
     }
@@ -88,27 +91,18 @@ public record Escrow(
     BigDecimal lowest = Values.toNumber(value);
     BigDecimal highest = lowest;
     for (Escrow holder : holders) {
+      lowest = lowest.add(holder.decrease);
       highest = highest.add(holder.increase);
     }
-    List<Escrow> effective = new ArrayList<>();
+    boolean allPass = true;
+    boolean allFail = true;
     for (Escrow holder : holders) {
-      // A holder whose guards always fail, as for a sold-out product, changes nothing.
-      if (holder.failsBelow == null || highest.compareTo(holder.failsBelow) >= 0) {
-        effective.add(holder);
-        lowest = lowest.add(holder.decrease);
-      }
+      allPass &=
+          (holder.lowerBound == null || lowest.compareTo(holder.lowerBound) >= 0)
+              && (holder.upperBound == null || highest.compareTo(holder.upperBound) <= 0);
+      allFail &= holder.failsBelow != null && highest.compareTo(holder.failsBelow) < 0;
     }
-    // Nothing that the others do can change the outcomes of the only holder with an effect.
-    if (effective.size() == 1) {
-      return true;
-    }
-    for (Escrow holder : effective) {
-      if ((holder.lowerBound != null && lowest.compareTo(holder.lowerBound) < 0)
-          || (holder.upperBound != null && highest.compareTo(holder.upperBound) > 0)) {
-        return false;
-      }
-    }
-    return true;
+    return allPass || allFail;
   }
 
   private Escrow withBoundsOf(Escrow other, BigDecimal newDecrease, BigDecimal newIncrease) {

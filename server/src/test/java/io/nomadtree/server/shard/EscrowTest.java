@@ -61,12 +61,12 @@ class EscrowTest {
   }
 
   @Test
-  void sharesTheLastUnitsWithOrdersThatCannotGetThem() {
+  void doesNotShareTheLastUnitsWithOrdersThatCannotGetThem() {
     Escrow mixed = toEscrow(createAdd(-2, "0", false)).add(toEscrow(createAdd(-5, "0", false)));
     Escrow tooLarge = toEscrow(createAdd(-4, "0", false));
     Value stock = Values.ofDecimal(BigDecimal.valueOf(3));
 
-    assertThat(Escrow.canShare(List.of(mixed, tooLarge), () -> stock)).isTrue();
+    assertThat(Escrow.canShare(List.of(mixed, tooLarge), () -> stock)).isFalse();
     assertThat(Escrow.canShare(List.of(mixed, mixed), () -> stock)).isFalse();
   }
 
