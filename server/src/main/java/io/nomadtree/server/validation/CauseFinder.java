@@ -1,5 +1,6 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     Failure cause =
         failed.ownOperation == null
             ? searchFacts(failed, involvedNodes, expansions)
-            : searchOwnWork(failed.guard, List.of(failed.ownOperation), _ -> true, expansions);
+            : searchOwnWork(
+                failed.guard, List.of(failed.ownOperation), _ -> true, () -> true, expansions);
     return cause != null
         ? cause
         : Failure.createInvalid(
@@ -122,7 +125,13 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         possibleCauses.addAll(operations);
       }
     }
-    cause = searchOwnWork(failed.guard, ownOperations, possibleCauses::contains, expansions);
+    cause =
+        searchOwnWork(
+            failed.guard,
+            ownOperations,
+            possibleCauses::contains,
+            () -> canMergeAffect(facts),
+            expansions);
     return cause != null ? cause : searchAnyWrite(failed.guard, expectedFacts);
   }
 
@@ -145,14 +154,41 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       GuardFailure guard,
       Collection<OwnOperation> operations,
       Predicate<OwnOperation> isPossibleCause,
+      BooleanSupplier canMergeBeCause,
       List<EndingGuards.Expansion> expansions) {
     Failure cause = searchOwnOperations(guard, operations, isPossibleCause);
     if (cause == null
         && (operations.stream().anyMatch(own -> chain.isCurrent(own) && own.isForwarded())
-            || chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null)) {
+            || (chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null
+                && canMergeBeCause.getAsBoolean()))) {
       return searchBehindMerge(guard, expansions);
     }
     return cause;
+  }
+
+  /**
+   * Returns whether an own merge with children can have changed the guard's outcome on the view.
+   * For an operation that observes nothing, a predecessor's merge does that only by an ensured
+   * copy.
+   */
+  private boolean canMergeAffect(Collection<Fact> facts) {
+    boolean observesView =
+        switch (chain.getCurrentOperation()) {
+          case DecodedOperation.Insertion _, DecodedOperation.Ensuring _ -> false;
+          case DecodedOperation.FieldAccess access -> access.isOverwrite();
+          case DecodedOperation.Other _ -> true;
+        };
+    return observesView
+        || chain.findLastDivergent(own -> chain.isCurrent(own) && own.isMergeWithChildren()) != null
+        || facts.stream()
+            .filter(fact -> fact.kind() == Fact.Kind.EXISTENCE)
+            .map(Fact::node)
+            .anyMatch(node -> node.isEnsured() && !isLiveSinceEffectiveBase(node));
+  }
+
+  private boolean isLiveSinceEffectiveBase(NodeId node) {
+    return history.isLive(node)
+        && tree.getHeader(node).creator().timestamp() <= chain.getEffectiveBase();
   }
 
   /** Step 1, with every change of {@code facts} counted as adverse. */
