@@ -72,7 +72,8 @@ record DiscardGuard(
   /** A resend cannot repeat the proof from history, so its receipt says what was discarded. */
   private void recordHash(Supplier<DiscardedFacts> discarded, Observed observed) {
     try {
-      ByteString hash = resend.isRecording() ? computeHash(discarded.get()) : null;
+      DiscardedFacts facts = resend.isRecording() ? loadTexts(discarded.get()) : null;
+      ByteString hash = facts == null ? null : facts.computeHash();
       if (hash != null && !hash.equals(observed.hash())) {
         resend.recordDiscardedHash(hash);
       }
@@ -82,10 +83,12 @@ record DiscardGuard(
   }
 
   private boolean hasHash(DiscardedFacts discarded, ByteString hash) {
-    return hash.equals(computeHash(discarded));
+    DiscardedFacts facts = loadTexts(discarded);
+    return facts != null
+        && (hash.equals(facts.computeHash()) || hash.equals(facts.computeHash(chain.getBase())));
   }
 
-  private @Nullable ByteString computeHash(DiscardedFacts discarded) {
+  private @Nullable DiscardedFacts loadTexts(DiscardedFacts discarded) {
     long textBytes =
         discarded.losses().stream()
             .flatMap(loss -> loss.fields().values().stream())
@@ -105,7 +108,7 @@ record DiscardGuard(
                     loss.parent(),
                     loss.name(),
                     BatchingTree.loadTexts(tree, loss.node(), loss.fields()))));
-    return new DiscardedFacts(losses).computeHash();
+    return new DiscardedFacts(losses);
   }
 
   /** Returns at least the discarded facts that were written after {@code since}. */
