@@ -97,6 +97,15 @@ final class DiscardGuard {
       cause = chain.findOwnExpansion();
       cause = cause == null && !chain.isReplayed() ? chain.findHidingEnding() : cause;
     }
+    if (cause == null
+        && !chain.isReplayed()
+        && getObservedHash().equals(ModelHashes.hashLosses(Map.of()))) {
+      cause =
+          chain.listOwnOperations().stream()
+              .filter(own -> own.hasFailed() && ModelOperations.isEnding(own.getOperation()))
+              .findFirst()
+              .orElse(null);
+    }
     return cause == null ? null : FailedGuard.ofOwnCause(cause);
   }
 

@@ -185,7 +185,7 @@ class RuleBoundaryTest {
       scenario.refuseAfter(office, rep, mergeWithChildren(ACME, EAST));
       Scenario.Upload order =
           rep.send(insert(BOLT_CONTACT, "")).addRedirect(0, BOLT_CONTACT, BOLT).commit();
-      rep.send(FALSE_GUARD).refuse(BOUND_BROKEN, order.getOperation(0));
+      rep.send(rename(WEST, "east")).refuse(GuardFailure.NAME_TAKEN, order.getOperation(0));
       assertExpects("REFUSED");
     }
 
@@ -193,7 +193,7 @@ class RuleBoundaryTest {
     void newerFailedOperationComesBeforeAMerge() {
       Scenario.Upload merged = rep.commit(mergeWithChildren(ACME, BOLT));
       scenario.refuseAfter(office, rep);
-      rep.send(FALSE_GUARD).refuse(BOUND_BROKEN, merged.getOperation(0));
+      rep.send(rename(WEST, "east")).refuse(GuardFailure.NAME_TAKEN, merged.getOperation(0));
       assertExpects("REFUSED");
     }
 
@@ -201,7 +201,7 @@ class RuleBoundaryTest {
     void mergeAtTheBaseIsNoCause() {
       Scenario.Upload merged = rep.commit(mergeWithChildren(ACME, BOLT));
       rep.advanceBase();
-      rep.send(FALSE_GUARD).refuse(BOUND_BROKEN, merged.getOperation(0));
+      rep.send(rename(WEST, "east")).refuse(GuardFailure.NAME_TAKEN, merged.getOperation(0));
       assertExpects("INVALID");
     }
   }
