@@ -208,6 +208,15 @@ record DiscardGuard(
       // Successive deletes can have hidden the node since long before the effective base.
       cause = cause == null && !chain.isReplayed() ? chain.findLastHidingEnding() : cause;
     }
+    if (cause == null && !chain.isReplayed() && observed.hash().equals(HASH_OF_NOTHING)) {
+      // The node can have been anywhere below what the failed operation ended in the view.
+      cause =
+          chain.findLastDivergent(
+              own ->
+                  own.hasFailed()
+                      && (own.getKind() == OperationKind.DELETE
+                          || own.getKind() == OperationKind.MERGE));
+    }
     if (cause != null) {
       throw new FailedGuard(GUARD, problem, cause);
     }

@@ -1,14 +1,18 @@
 package io.nomadtree.simulator.deterministic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A delete commits over unchanged data that only own work hid, and the checker reports no loss. */
+/** Deletes and edits of unchanged data that only own work hid. */
 class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
   private NodeId note;
 
@@ -20,6 +24,31 @@ class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
     queue(tx -> tx.delete(acme));
 
     assertCommitted(queue(tx -> tx.delete(note)));
+  }
+
+  @Test
+  void deleteDependsOnTheFailedDeleteThatHidItsNode() {
+    TransactionId hidingDelete = queueRefused(tx -> tx.delete(acme));
+
+    assertDepends(queue(tx -> tx.delete(contact)), hidingDelete);
+    assertThat(findId("/west/acme/contact")).isEqualTo(contact);
+  }
+
+  @Test
+  void deleteDependsOnTheFailedMergeThatShowedItsOrdersElsewhere() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.insert(orders, "4711", Map.of()));
+    TransactionId merge = queueRefused(tx -> tx.mergeWithChildren(acme, bolt));
+
+    assertDepends(queue(tx -> tx.delete(orders)), merge);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void editDependsOnTheFailedEditThatHidTheValue() {
+    TransactionId hidingEdit = queueRefused(tx -> tx.set(acme, "stock", 5));
+
+    assertDepends(queue(tx -> tx.set(acme, "stock", 0)), hidingEdit);
   }
 
   @Test
