@@ -16,6 +16,8 @@ import io.nomadtree.cli.simulate.SimulateCommand;
 import io.nomadtree.cli.simulate.SimulateDevicesCommand;
 import io.nomadtree.cli.transactions.TransactionsCommand;
 import io.nomadtree.server.runtime.Failures;
+import java.io.IOException;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -61,6 +63,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Some locales have other digits, which would reach files and JSON.
+    Locale.setDefault(Locale.ROOT);
     System.exit(createCommandLine().execute(arguments));
   }
 
@@ -84,7 +88,21 @@ public final class Main {
                 .formatted(argument, System.getProperty("native.encoding")));
       }
     }
-    return new CommandLine.RunLast().execute(parsed);
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.asCommandLineList().getLast();
+    try {
+      checkOutput(command);
+      return exitCode;
+    } catch (IOException e) {
+      return reportFailure(e, command);
+    }
+  }
+
+  /** Flushes the output of {@code command}, and throws if it is closed or full. */
+  public static void checkOutput(CommandLine command) throws IOException {
+    if (command.getOut().checkError() || System.out.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
   }
 
   private static int reportUsageError(ParameterException error) {

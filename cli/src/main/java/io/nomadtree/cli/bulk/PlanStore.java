@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.runtime.NativeLibraries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteJDBCLoader;
 
 /**
  * The plan of one run, in temporary SQLite tables, so that memory does not grow with the input.
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class PlanStore implements AutoCloseable {
+  private static final String LIBRARY_DIRECTORY_PROPERTY = "org.sqlite.tmpdir";
 
   private static final String SCHEMA =
       """
@@ -59,9 +62,21 @@ final class PlanStore implements AutoCloseable {
   /** Keys go to the table only when there are more than {@code maxBufferedNodeCount}. */
   PlanStore(int maxBufferedNodeCount) throws SQLException {
     this.maxBufferedNodeCount = maxBufferedNodeCount;
+    loadSqlite();
     connection = DriverManager.getConnection("jdbc:sqlite::memory:");
     try (Statement statement = connection.createStatement()) {
       statement.executeUpdate(SCHEMA);
+    }
+  }
+
+  private static synchronized void loadSqlite() {
+    if (System.getProperty(LIBRARY_DIRECTORY_PROPERTY) == null) {
+      NativeLibraries.loadLibrary(
+          "SQLite",
+          directory -> {
+            System.setProperty(LIBRARY_DIRECTORY_PROPERTY, directory);
+            SQLiteJDBCLoader.initialize();
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package io.nomadtree.cli.office;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.ConnectionOptions;
+import io.nomadtree.cli.Main;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
@@ -30,8 +31,6 @@ abstract class JsonLinesCommand implements Callable<Integer> {
   void printItems(JsonNode items) throws IOException {
     PrintWriter output = spec.commandLine().getOut();
     items.forEach(item -> output.println(Json.formatAscii(item)));
-    if (output.checkError() || System.out.checkError()) {
-      throw new IOException("cannot write to standard output");
-    }
+    Main.checkOutput(spec.commandLine());
   }
 }

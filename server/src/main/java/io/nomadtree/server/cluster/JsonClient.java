@@ -14,6 +14,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,7 @@ public final class JsonClient {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int READ_TIMEOUT_MILLIS = 90_000;
+  private static final int HEALTH_TIMEOUT_MILLIS = 3_000;
 
   private final List<String> urls;
   private final AdminClient connections;
@@ -56,7 +61,7 @@ public final class JsonClient {
     Long deadlineNanos = null;
     while (true) {
       try {
-        return send(urls.get(urlIndex) + target, body);
+        return sendWhileHealthy(urls.get(urlIndex), target, body);
       } catch (IOException | NomadtreeException e) {
         if (deadlineNanos == null) {
           deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
@@ -68,6 +73,50 @@ public final class JsonClient {
         urlIndex = (urlIndex + 1) % urls.size();
         Thread.sleep(RETRY_DELAY);
       }
+    }
+  }
+
+  /**
+   * A request can take long, so only a second one tells a paused node from one that works on it.
+   */
+  private JsonNode sendWhileHealthy(String url, String target, @Nullable JsonNode body)
+      throws IOException, InterruptedException {
+    FutureTask<JsonNode> reply = new FutureTask<>(() -> send(url + target, body));
+    Thread.startVirtualThread(reply);
+    try {
+      while (true) {
+        try {
+          return reply.get(HEALTH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+          if (!isHealthy(url)
+              && urls.stream().anyMatch(other -> !other.equals(url) && isHealthy(other))
+              && !reply.isDone()) {
+            throw new IOException(url + " does not answer", e);
+          }
+        }
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException failure) {
+        throw failure;
+      }
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+    } finally {
+      // An interrupt closes the socket of a virtual thread.
+      reply.cancel(true);
+    }
+  }
+
+  private boolean isHealthy(String url) {
+    try {
+      HttpURLConnection connection =
+          connections.openConnection(url + "/health", HEALTH_TIMEOUT_MILLIS);
+      try {
+        return connection.getResponseCode() > 0;
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException _) {
+      return false;
     }
   }
 

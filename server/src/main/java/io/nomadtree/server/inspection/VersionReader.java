@@ -37,7 +37,7 @@ record VersionReader(ShardState state, TreeReader reader) {
       List<Edge> edges = reader.getEdges().find(parent, query.getNames(i), timestamp, timestamp);
       Edge edge = edges.isEmpty() ? null : edges.getFirst();
       if (edge == null && query.getIncludesFormerChildren()) {
-        edge = reader.getEdges().findLastHolder(parent, query.getNames(i));
+        edge = reader.getEdges().findLastHolder(parent, query.getNames(i), timestamp);
       }
       result.addChildren(edge == null ? ByteString.EMPTY : edge.child().toBytes());
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,8 @@ public final class NodeMain {
 
   /** The entry point for the nodes of a local cluster. Its argument is the configuration file. */
   public static void main(String[] arguments) throws InterruptedException {
+    // Some locales have other digits, which would reach files and the options of RocksDB.
+    Locale.setDefault(Locale.ROOT);
     try {
       runNode(Path.of(arguments[0]));
       System.exit(0);

@@ -5,6 +5,7 @@ import static io.nomadtree.server.runtime.DurableFiles.syncDirectory;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.nomadtree.server.runtime.NativeLibraries;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
 /**
@@ -49,6 +51,10 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
    */
   public FileStorageEngine(
       Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered) {
+    // With that variable, RocksDB reuses one file.
+    if (System.getenv("ROCKSDB_SHAREDLIB_DIR") == null) {
+      NativeLibraries.loadLibrary("RocksDB", NativeLibraryLoader.getInstance()::loadLibrary);
+    }
     RocksDB.loadLibrary();
     storesDirectory = dataDirectory.resolve("stores");
     quarantineDirectory = dataDirectory.resolve(QUARANTINE_DIRECTORY_NAME);

@@ -103,9 +103,13 @@ public final class EdgeReader {
 
   /** Returns the child that has {@code name} now, or else the one that had it last, or null. */
   public @Nullable Edge findLastHolder(NodeId parent, String name) {
-    return list(
-            parent, name, NodeHistory.LATEST, NodeHistory.LATEST, START, Integer.MAX_VALUE, true)
-        .stream()
+    return findLastHolder(parent, name, NodeHistory.LATEST);
+  }
+
+  /** Like {@link #findLastHolder(NodeId, String)}, as of {@code timestamp}. */
+  public @Nullable Edge findLastHolder(NodeId parent, String name, long timestamp) {
+    return list(parent, name, timestamp, timestamp, START, Integer.MAX_VALUE, true).stream()
+        .filter(edge -> edge.timestamp() != 0)
         .max(
             Comparator.comparing(Edge::isPresent)
                 .thenComparingLong(Edge::timestamp)
