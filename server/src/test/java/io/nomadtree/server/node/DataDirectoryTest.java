@@ -73,7 +73,7 @@ class DataDirectoryTest {
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class).formatVersion()).isEqualTo(1);
     openAndClose(layout, 1);
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class))
-        .isEqualTo(new DataDirectory.Identity(4, owner));
+        .isEqualTo(new DataDirectory.Identity(5, owner));
   }
 
   @Test
