@@ -8,17 +8,18 @@
 
 ## Cause
 
-The guards of each operation read all headers of its node, with the locks held.
+The guards of each operation read all headers of its node, with the locks held. Headers are never pruned.
 
 ## Fix
 
 A transaction that writes more than 200 headers of one node is `invalid`. The script gets that verdict after 0.5 s.
+Many transactions can still build a long history, so `CommitLimit.HEADER_READS` also bounds the work of one
+evaluation.
 
 ## Cost
 
-A new limit. Headers are never pruned, so an operation still takes time in proportion to all earlier moves, renames
-and deletes of its node.
+Two new limits. An operation still takes time in proportion to all earlier moves, renames and deletes of its node.
 
 ## Test
 
-`LargeNodeTest.transactionThatReopensOneNodeThousandsOfTimesIsInvalid`.
+`LargeNodeTest.transactionThatReopensOneNodeThousandsOfTimesIsInvalid` and `workOnNodeWithLongHistoryIsLimited`.

@@ -199,6 +199,29 @@ class LargeNodeTest extends LargeDataTestBase {
         "{'op':'expectChildren','node':'~/orders'}");
   }
 
+  @Test
+  void workOnNodeWithLongHistoryIsLimited() {
+    for (int index = 0; index < 20; index++) {
+      commitTransaction(
+          device,
+          transaction ->
+              IntStream.range(0, 100)
+                  .forEach(_ -> transaction.delete(transaction.ensure(top, "draft"))));
+    }
+
+    Verdict verdict =
+        runTransaction(
+            device,
+            transaction -> {
+              NodeId draft = transaction.ensure(top, "draft");
+              IntStream.range(0, 20_000)
+                  .forEach(_ -> transaction.delete(transaction.insert(draft, "", Map.of())));
+            });
+
+    assertThat(verdict.getError().getMessage()).contains("past parents and names");
+    commitTransaction(device, transaction -> transaction.delete(transaction.ensure(top, "draft")));
+  }
+
   /** Returns the last commit timestamp. */
   private String addPhotos(NodeId node) {
     syncDevice(device);

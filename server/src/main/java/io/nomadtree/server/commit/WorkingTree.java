@@ -16,6 +16,7 @@ import io.nomadtree.server.proto.DetailFact;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.shard.CommitLimit;
 import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
@@ -51,6 +52,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   /** Of one node in one transaction. The guards of each further one read all that precede it. */
   private static final int MAX_HEADER_WRITE_COUNT = 200;
 
+  /** So many headers of a node do not count toward {@link CommitLimit#HEADER_READS}. */
+  private static final int UNCOUNTED_HEADER_COUNT = 256;
+
   private final Facts facts;
   private final Needs needs;
   private final LongPredicate isChunkNonce;
@@ -65,6 +69,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private final List<Runnable> undoLog = new ArrayList<>();
   private final EffectWriter effects = new EffectWriter();
   private int structureVersion;
+  private long headerReadCount;
   private long firstTimestamp = NodeHistory.LATEST;
   private long nonce;
 
@@ -176,6 +181,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     if (history == null) {
       needs.addNode(getNode(node), Lock.READ);
       throw new MissingFact();
+    }
+    if (history.headers().size() > UNCOUNTED_HEADER_COUNT) {
+      headerReadCount += history.headers().size() - UNCOUNTED_HEADER_COUNT;
+      CommitLimit.HEADER_READS.checkSize(headerReadCount);
     }
     return history;
   }

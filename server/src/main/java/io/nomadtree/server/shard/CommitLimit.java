@@ -9,28 +9,31 @@ import io.nomadtree.protocol.ErrorCode;
  */
 public enum CommitLimit {
   /** Of all rounds and shards. One answer has to fit in a message. */
-  FACTS("the stored facts that validation needs", 120 << 20),
+  FACTS("bytes of stored facts", 120 << 20),
 
   /** Of one answer. */
-  TEXTS("the stored texts that are copied, hashed or ordered", 48 << 20),
+  TEXTS("bytes of stored texts to copy, hash or order", 48 << 20),
 
   /** Of one round on one shard, which has to fit in a log entry. */
-  LOCKS("the locks", 40 << 20);
+  LOCKS("bytes of locks", 40 << 20),
+
+  /** Of one evaluation, which holds its locks. A guard can read all headers of a node. */
+  HEADER_READS("reads of past parents and names", 200_000_000);
 
   private final String description;
-  private final int maxBytes;
+  private final int maxSize;
 
-  CommitLimit(String description, int maxBytes) {
+  CommitLimit(String description, int maxSize) {
     this.description = description;
-    this.maxBytes = maxBytes;
+    this.maxSize = maxSize;
   }
 
-  /** Throws {@code LIMIT_EXCEEDED} if {@code byteCount} is past the limit. */
-  public void checkSize(long byteCount) {
-    if (byteCount > maxBytes) {
+  /** Throws {@code LIMIT_EXCEEDED} if {@code size} is past the limit. */
+  public void checkSize(long size) {
+    if (size > maxSize) {
       throw new NomadtreeException(
           ErrorCode.LIMIT_EXCEEDED,
-          description + " exceed " + maxBytes + " bytes; divide the transaction");
+          "the transaction needs over " + maxSize + " " + description + "; divide it");
     }
   }
 }

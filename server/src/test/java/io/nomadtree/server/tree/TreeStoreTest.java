@@ -90,6 +90,22 @@ class TreeStoreTest {
   }
 
   @Test
+  void summaryCountsResultsOfRelativeWrites() {
+    tree.storeIndex(0);
+    for (long timestamp = 1; timestamp <= 40; timestamp++) {
+      PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
+      TreeFixture.addField(record, new Cell(NodeId.ROOT, "text" + timestamp), OperationKind.MAX, 0)
+          .setOperand(Values.ofText("a"))
+          .setPreviousValue(Values.ofText("x".repeat(1 << 20)));
+      tree.apply(record);
+    }
+
+    try (TreeReader reader = tree.openReader()) {
+      assertThat(reader.loadNetChanges(0, 0, 40, false)).isNull();
+    }
+  }
+
+  @Test
   void pruningStepEndsAfterLargeRecord() {
     tree.storeIndex(0);
     for (long timestamp = 1; timestamp <= 8; timestamp++) {
