@@ -21,9 +21,6 @@ A page without a chunk is sent only after the work of a full-size page.
 Accepting a resumed download that the same sync had begun was rejected on paper. A resumed scan does not
 probe a shard that it newly reaches, so it can miss an acknowledged commit.
 
-One value that is larger than what a connection carries still stops a download. It needs a frame for a
-part of a chunk.
-
 ## Cost
 
 None is expected. It was not measured.

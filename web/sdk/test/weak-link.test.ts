@@ -3,7 +3,13 @@ import { toBinary } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
 import { SyncRequestSchema } from "../src/generated/nomadtree/v1/api_pb.js";
 import { cutReply, failRequest, FaultyLink, replyWithFrames } from "./faulty-link.js";
-import { commitTransaction, createTree, insertRandomNodes, syncDevice } from "./fixtures.js";
+import {
+  commitTransaction,
+  createTree,
+  insertRandomNodes,
+  listNodes,
+  syncDevice,
+} from "./fixtures.js";
 
 test("a download without changes has no resume token, however small its pages are", async () => {
   const { office, openRep, acme } = await createTree();
@@ -38,15 +44,16 @@ test("uploads and downloads although the link cannot carry the resume token", as
   expect(await syncDevice(rep)).toEqual(["committed"]);
 });
 
-// A download resumes only between chunks, and a chunk holds whole nodes.
-test.fails("downloads a value that is larger than what one connection carries", async () => {
+test("downloads a value that is larger than what one connection carries", async () => {
   const { office, openRep, acme } = await createTree();
   const link = new FaultyLink();
   const rep = await openRep(link);
   await commitTransaction(office, (tx) => insertRandomNodes(tx, acme, 1, 200_000));
   link.fault = cutReply(50_000);
 
-  expect(await rep.sync({ timeoutMillis: 5000 })).toMatchObject({ isComplete: true });
+  await syncDevice(rep);
+
+  expect(listNodes(rep, acme)).toEqual(listNodes(office, acme));
 });
 
 // An upload resumes only between transactions, and each needs its predecessor's verdict.

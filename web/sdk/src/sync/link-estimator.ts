@@ -38,6 +38,10 @@ export class LinkEstimator {
     return Math.min(this.#uploadBytes, this.#bytesPerSecond * MAX_BATCH_SECONDS);
   }
 
+  get hasSmallestPages(): boolean {
+    return this.pageBytes === MIN_BYTES;
+  }
+
   toEstimate(timeoutCount: number): LinkEstimate {
     return create(LinkEstimateSchema, {
       uploadBytes: this.#uploadBytes === MAX_UPLOAD_BYTES ? 0 : this.#uploadBytes,

@@ -12,6 +12,7 @@ import type { Verdict } from "../model/transaction.js";
 import type { SyncState, Upload } from "../state/sync-state.js";
 import type { OutboxEntry } from "../store/outbox-entry.js";
 import { isOutOfSpace } from "../store/space-reserve.js";
+import { ChunkAssembler } from "./chunk-assembler.js";
 import {
   isNodeReachable,
   LinkError,
@@ -36,6 +37,7 @@ const MIN_OMITTED_BYTES = 16 << 10;
 export class SyncSession {
   /** The verdicts that this session received, in queue order. */
   readonly verdicts: Verdict[] = [];
+  readonly #assembler = new ChunkAssembler();
   readonly #link: LinkEstimator;
   #storedEstimate: LinkEstimate;
   #hasStartedResend = false;
@@ -93,6 +95,9 @@ export class SyncSession {
       return false;
     }
     request.pageBytes = this.#link.pageBytes;
+    if (this.#link.hasSmallestPages) {
+      request.receivedParts = this.#assembler.receivedParts;
+    }
     const remainingMillis = Math.max(1, Math.floor(call.getRemainingMillis()));
     request.timeoutMillis = remainingMillis <= MAX_TIMER_MILLIS ? remainingMillis : 0;
     // The server may have committed any pending entry already. A download that contained the
@@ -177,7 +182,10 @@ export class SyncSession {
         }
         lastFrame = frame;
         syncCall.idleTimeoutMillis = call.idleTimeoutMillis + (frame.queued?.nextFrameMillis ?? 0);
-        if (!stream.hasEnded && (await stream.processFrame(frame))) {
+        const assembled = this.#assembler.processFrame(frame);
+        if (!assembled) {
+          this.failover.recordProgress();
+        } else if (!stream.hasEnded && (await stream.processFrame(assembled))) {
           this.failover.recordProgress();
           this.#link.recordProgress();
         }

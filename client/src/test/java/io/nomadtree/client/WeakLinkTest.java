@@ -7,10 +7,43 @@ import static io.nomadtree.client.TestFrames.createResumeToken;
 import static io.nomadtree.client.TestFrames.createVerdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.ChunkPart;
+import io.nomadtree.protocol.SyncFrame;
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WeakLinkTest extends DeviceTestBase {
+  @Test
+  void assemblesAChunkFromThePartsOfSeveralConnections() {
+    downloadTree();
+    ByteString chunk =
+        TestFrames.compressNodes(TestFrames.createNode(ACME, WEST, "acme", Map.of("total", 7)));
+    for (int count = 0; count < 30; count++) {
+      server.addReply(
+          (request, frameConsumer) -> {
+            if (request.hasReceivedParts()) {
+              int start = request.getReceivedParts().getByteCountsOrDefault(-1, 0);
+              int end = Math.min(start + 20, chunk.size());
+              ChunkPart.Builder part =
+                  ChunkPart.newBuilder()
+                      .setDigest(-1)
+                      .setContent(chunk.substring(start, end))
+                      .setIsLast(end == chunk.size());
+              frameConsumer.accept(SyncFrame.newBuilder().setChunkPart(part).build());
+              if (start == end) {
+                frameConsumer.accept(createEnd(BASE + 1));
+              }
+            }
+          });
+    }
+
+    assertThat(sync().isComplete()).isTrue();
+
+    assertThat(getNumber(ACME, "total")).isEqualTo(7);
+  }
+
   @Test
   void uploadsAndDownloadsAlthoughTheLinkCannotCarryTheResumeToken() {
     downloadTree();

@@ -55,6 +55,10 @@ final class LinkEstimator {
     return pageBytes;
   }
 
+  boolean hasSmallestPages() {
+    return pageBytes == MIN_BYTES;
+  }
+
   /** Returns how much longer than the idle timeout {@code byteCount} bytes may take to drain. */
   long getUploadMillis(int byteCount) {
     return Math.max(0, 1000L * byteCount / bytesPerSecond - INCLUDED_UPLOAD_MILLIS);

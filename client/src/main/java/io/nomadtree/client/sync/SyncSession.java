@@ -57,6 +57,7 @@ public final class SyncSession {
   private final SyncState state;
   private final Failover failover;
   private final List<Verdict> verdicts = new ArrayList<>();
+  private final ChunkAssembler assembler = new ChunkAssembler();
   private LinkEstimator link = new LinkEstimator(LinkEstimate.getDefaultInstance());
   private @Nullable LinkEstimate storedEstimate;
   private @Nullable SyncStream stream;
@@ -121,6 +122,9 @@ public final class SyncSession {
     if (!entries.isEmpty() && Objects.equals(builder.getTransactions(0).getId(), oversizedId)) {
       builder.setTransactions(0, Placeholders.createTooLarge(builder.getTransactions(0)));
     }
+    if (link.hasSmallestPages()) {
+      builder.setReceivedParts(assembler.getReceivedParts());
+    }
     SyncRequest request = builder.build();
     stream = new SyncStream(request, entries, state, verdicts::addAll);
     return new Request(
@@ -141,7 +145,12 @@ public final class SyncSession {
     if (!current.hasFrame()) {
       link.recordReplyStart(current.request.getSerializedSize(), failover.getCallMillis());
     }
-    if (current.hasEnded() || !current.processFrame(frame)) {
+    SyncFrame assembled = assembler.processFrame(frame);
+    if (assembled == null) {
+      failover.recordProgress();
+      return;
+    }
+    if (current.hasEnded() || !current.processFrame(assembled)) {
       return;
     }
     failover.recordProgress();

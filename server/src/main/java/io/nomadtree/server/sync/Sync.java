@@ -190,7 +190,12 @@ final class Sync {
     // A download that had to wait is admitted on the HTTP layer's thread, and must leave it.
     CompletableFuture<Void> admitted = sink.beginDownload();
     return admitted.thenComposeAsync(
-        _ -> prepared.run(limitWatermarkAge(start), end, sink::send, sink::tryReserveChunks),
+        _ ->
+            prepared.run(
+                limitWatermarkAge(start),
+                end,
+                new ChunkSplitter(request, sink::send, services.executor())::sendFrame,
+                sink::tryReserveChunks),
         admitted.isDone() ? Runnable::run : services.executor());
   }
 
