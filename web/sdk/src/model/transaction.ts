@@ -18,6 +18,8 @@ export interface Transaction {
   readonly metadata: Metadata;
   /** Only in a retry: the first attempt of this work. */
   readonly firstAttempt?: TransactionId | undefined;
+  /** Only in a retry: the nodes that it and the earlier attempts have replaced. */
+  readonly redirects?: readonly { from: NodeId; to: NodeId }[] | undefined;
   /** A later release made it, so `operations` is empty, and this SDK cannot retry it. */
   readonly hasUnknownFields?: true;
 }

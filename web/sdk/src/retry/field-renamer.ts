@@ -23,7 +23,7 @@ export class FieldRenamer {
     private readonly original: Transaction,
     verdict: Refusal["verdict"] | undefined,
     private readonly rules: RuleChecker,
-    private readonly redirects: ReadonlyMap<NodeId, NodeId>,
+    private readonly mapNode: (node: NodeId) => NodeId,
   ) {
     if (verdict?.status === "invalid") {
       verdict.renamedFields?.forEach(({ node, name, newName }) =>
@@ -44,7 +44,7 @@ export class FieldRenamer {
       return field;
     }
     const named = insert?.parent ?? node;
-    const target = this.redirects.get(named) ?? named;
+    const target = this.mapNode(named);
     const newName = this.rules.getCurrentFieldName(
       target,
       insert?.name,

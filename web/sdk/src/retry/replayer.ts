@@ -18,6 +18,7 @@ import type { TransactionDraft } from "../view/transaction-draft.js";
 import type { CurrentFacts, RetryConflict } from "./conflict.js";
 import { FieldRenamer } from "./field-renamer.js";
 import { ReplayTrial, type Comparison } from "./replay-trial.js";
+import { RetryRedirects } from "./retry-redirects.js";
 
 type Body = (transaction: TransactionBuilder) => unknown;
 
@@ -54,25 +55,68 @@ interface Plan extends Omit<Amendments, "redirects"> {
  * draft's view. A draft for which it returns conflicts must be discarded.
  */
 export class Replayer {
-  readonly #newIds: Map<NodeId, NodeId>;
+  readonly #redirects: RetryRedirects;
+  /** The nodes that a skipped operation or an omitted dependent was to create. */
+  readonly #omittedIds = new Set<NodeId | undefined>();
 
   constructor(redirects?: Amendments["redirects"]) {
-    this.#newIds = new Map(redirects);
+    this.#redirects = new RetryRedirects(redirects);
   }
 
   /** Makes a person's retry, which is consent to overwrite the refusal's `foundValue`. */
   replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
     amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
-    return new Attempt({ ...amendments, ...refusal }, this.#newIds, draft).run();
+    return new Attempt(
+      { ...amendments, ...refusal },
+      this.#redirects,
+      this.#omittedIds,
+      draft,
+    ).run();
   }
 
   /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
   replayUnchanged(transaction: Transaction, draft: TransactionDraft) {
-    return new Attempt({ transaction }, this.#newIds, draft).run();
+    let isQueued = false;
+    try {
+      const conflicts = new Attempt({ transaction }, this.#redirects, this.#omittedIds, draft)
+        .run()
+        .concat(this.#listUsesOfOmittedNodes(transaction));
+      isQueued = conflicts.length === 0;
+      return conflicts;
+    } finally {
+      if (!isQueued) {
+        transaction.operations.forEach((operation, index) =>
+          this.#omittedIds.add(findCreatedNode(transaction.id, index, operation)),
+        );
+      }
+    }
+  }
+
+  /**
+   * A view takes such a node for one that it does not carry, and a commit accepts a pin of it.
+   * Anyone can have created an ensured one.
+   */
+  #listUsesOfOmittedNodes({ operations }: Transaction): RetryConflict[] {
+    return operations.flatMap((operation, operationIndex) => {
+      const node = listNodes(operation).find((id) => this.#omittedIds.has(id) && !isEnsured(id));
+      if (!node) {
+        return [];
+      }
+      const message = `the retry leaves out the work that creates node ${node}`;
+      return {
+        operationIndex,
+        operation,
+        failure: "NODE_MISSING",
+        message,
+        current: {},
+        consentToken: undefined,
+      };
+    });
   }
 }
 
 class Attempt {
+  readonly #mapNode: (node: NodeId) => NodeId;
   readonly #trial: ReplayTrial;
   readonly #conflicts: RetryConflict[] = [];
   /** The node that the current operation of the original created, until the retry creates it. */
@@ -82,9 +126,11 @@ class Attempt {
 
   constructor(
     private readonly plan: Plan,
-    private readonly newIds: Map<NodeId, NodeId>,
+    private readonly redirects: RetryRedirects,
+    private readonly omittedIds: Set<NodeId | undefined>,
     private readonly draft: TransactionDraft,
   ) {
+    this.#mapNode = redirects.beginReplay(plan.transaction);
     this.#trial = new ReplayTrial(draft);
   }
 
@@ -109,7 +155,7 @@ class Attempt {
       draft.append({ op: "resolve", transaction: original.id, dismissed: false });
     }
     const renamer =
-      draft.rules && new FieldRenamer(original, this.plan.verdict, draft.rules, this.newIds);
+      draft.rules && new FieldRenamer(original, this.plan.verdict, draft.rules, this.#mapNode);
     original.operations.forEach((operation, index) => {
       this.#formerId = findCreatedNode(original.id, index, operation);
       if (replacements?.has(index)) {
@@ -118,13 +164,16 @@ class Attempt {
         const renamed = renamer?.renameFields(operation, index) ?? operation;
         this.#replayOperation(index, { ...this.#mapNodes(renamed), isReplayed: true });
       }
-      if (this.#formerId && this.#substitute && !this.newIds.has(this.#formerId)) {
-        this.newIds.set(this.#formerId, this.#substitute);
+      if (this.#formerId && this.#substitute) {
+        this.redirects.addRedirect(this.#formerId, this.#substitute);
+      } else {
+        this.omittedIds.add(this.#formerId);
       }
       this.#substitute = undefined;
     });
     this.#formerId = undefined;
     checkSynchronous(append?.(builder));
+    draft.redirects = this.redirects.listRedirects();
     return this.#conflicts;
   }
 
@@ -221,7 +270,7 @@ class Attempt {
   }
 
   #mapNodes(operation: Operation): Operation {
-    return mapNodes(operation, (node) => this.newIds.get(node) ?? node);
+    return mapNodes(operation, this.#mapNode);
   }
 }
 

@@ -18,6 +18,7 @@ export class TransactionDraft {
   readonly rules: RuleChecker | undefined;
   metadata = { label: "", businessKey: "" };
   firstAttempt: TransactionId | undefined;
+  redirects: Transaction["redirects"];
   /** The operations whose `otherwise` list ran on the view. */
   readonly fallbackIndexes: number[] = [];
   readonly insertedIds = new Set<NodeId>();
@@ -59,11 +60,11 @@ export class TransactionDraft {
   }
 
   finish(): Transaction {
-    const { id, firstAttempt } = this;
+    const { id, firstAttempt, redirects } = this;
     const operations = this.#operations;
     checkOperationCounts(operations);
     const metadata = { ...this.metadata, deviceTimeMillis: Date.now() };
-    return { id, base: this.view.watermark, operations, metadata, firstAttempt };
+    return { id, base: this.view.watermark, operations, metadata, firstAttempt, redirects };
   }
 
   #checkOperation(operation: Operation): void {

@@ -42,6 +42,10 @@ export function encodeTransaction(transaction: Transaction, position: QueuePosit
     })),
     metadata,
     firstAttempt: mapDefined(transaction.firstAttempt, encodeTransactionId),
+    redirects: transaction.redirects?.map(({ from, to }) => ({
+      from: encodeNodeId(from),
+      to: encodeNodeId(to),
+    })),
   });
   const bytes = toBinary(wire.TransactionSchema, message);
   checkLimit("transaction size in bytes", bytes.length, MAX_TRANSACTION_BYTES);
@@ -70,6 +74,13 @@ export function decodeTransaction(message: wire.Transaction): Transaction {
     ),
     metadata: { label, businessKey, deviceTimeMillis: Number(deviceTimeMillis) },
     firstAttempt: mapDefined(message.firstAttempt, decodeTransactionId),
+    redirects:
+      message.redirects.length > 0
+        ? message.redirects.map(({ from, to }) => ({
+            from: decodeNodeId(from),
+            to: decodeNodeId(to),
+          }))
+        : undefined,
   };
 }
 

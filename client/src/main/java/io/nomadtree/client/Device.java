@@ -209,7 +209,8 @@ public final class Device implements AutoCloseable {
    * @throws RetryConflictException if {@link #previewRetry} is not empty
    */
   public List<SavedTransaction> retry(Retry retry) {
-    return local.saveTransactions(batch -> retry.addTransactions(batch, options.random()));
+    return local.saveResolution(
+        retry.getRefusal(), batch -> retry.addTransactions(batch, options.random()));
   }
 
   /** Queues the dismissal of one of {@link #getRefusals}. Its dependents stay listed. */
@@ -219,13 +220,15 @@ public final class Device implements AutoCloseable {
 
   /** Queues the dismissal of one of {@code refusals}, which can come from the server. */
   public SavedTransaction dismiss(TransactionId id, List<TransactionRecord> refusals) {
-    Transaction refusal = Resolutions.getRefusal(id, refusals).getTransaction();
-    return transact(
-        transaction -> {
-          transaction.setMetadata(
-              Resolutions.DISMISSAL_LABEL, refusal.getMetadata().getBusinessKey());
-          transaction.append(Resolutions.createDismissal(refusal));
-        });
+    TransactionRecord refusal = Resolutions.getRefusal(id, refusals);
+    Predicate<TransactionDraft> body =
+        draft -> {
+          draft.copyMetadata(refusal.getTransaction());
+          draft.getMetadata().setLabel(Resolutions.DISMISSAL_LABEL);
+          draft.append(Resolutions.createDismissal(refusal.getTransaction()));
+          return true;
+        };
+    return local.saveResolution(refusal, batch -> batch.addTransaction(body)).get(0);
   }
 
   /** Erases the replica, as for a logout. The outbox, refusals and subscriptions stay. */

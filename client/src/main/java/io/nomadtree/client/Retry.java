@@ -127,6 +127,10 @@ public final class Retry {
     return this;
   }
 
+  TransactionRecord getRefusal() {
+    return refusal;
+  }
+
   /** Returns the conflicts of the first transaction, and adds nothing to {@code batch}. */
   List<RetryConflict> listConflicts(TransactionBatch batch, Random random) {
     List<RetryConflict> conflicts = new ArrayList<>();

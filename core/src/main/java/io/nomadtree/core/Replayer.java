@@ -4,6 +4,7 @@ import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
@@ -11,11 +12,13 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ public final class Replayer {
     Observations.View getView();
 
     void setFirstAttempt(TransactionId id);
+
+    void setRedirects(List<Redirect> redirects);
 
     /**
      * Adds an operation and applies it to the view. One with {@code is_replayed} is added as it is,
@@ -54,7 +59,11 @@ public final class Replayer {
   /** The ordinals of a first attempt's inserts are below this. */
   private static final int MIN_ADDED_ORDINAL = 1 << 20;
 
-  private final Map<NodeId, NodeId> newIds;
+  private final RetryRedirects redirects;
+
+  /** The nodes that a skipped operation or an omitted dependent was to create. */
+  private final Set<NodeId> omittedNodes = new HashSet<>();
+
   private final Random random;
 
   /**
@@ -63,7 +72,7 @@ public final class Replayer {
    * @param redirects the nodes to use in place of those that the originals name
    */
   public Replayer(Map<NodeId, NodeId> redirects, Random random) {
-    newIds = new HashMap<>(redirects);
+    this.redirects = new RetryRedirects(redirects);
     this.random = random;
   }
 
@@ -75,8 +84,51 @@ public final class Replayer {
 
   /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
   public List<RetryConflict> replayUnchanged(Transaction original, Draft draft) {
-    return new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft)
-        .run();
+    boolean isQueued = false;
+    try {
+      List<RetryConflict> conflicts =
+          new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft)
+              .run();
+      if (conflicts.isEmpty() && !omittedNodes.isEmpty()) {
+        conflicts = listUsesOfOmittedNodes(original);
+      }
+      isQueued = conflicts.isEmpty();
+      return conflicts;
+    } finally {
+      for (int index = 0; !isQueued && index < original.getOperationsCount(); index++) {
+        NodeId node =
+            Operations.findCreatedNode(original.getId(), index, original.getOperations(index));
+        if (node != null) {
+          omittedNodes.add(node);
+        }
+      }
+    }
+  }
+
+  /**
+   * A view takes such a node for one that it does not carry, and a commit accepts a pin of it.
+   * Anyone can have created an ensured one.
+   */
+  private List<RetryConflict> listUsesOfOmittedNodes(Transaction original) {
+    List<RetryConflict> conflicts = new ArrayList<>();
+    for (int index = 0; index < original.getOperationsCount(); index++) {
+      Operation operation = original.getOperations(index);
+      for (NodeId node : Operations.listNodes(operation)) {
+        if (omittedNodes.contains(node) && !node.isEnsured()) {
+          String message = "the retry leaves out the work that creates node " + node;
+          conflicts.add(
+              new RetryConflict(
+                  index,
+                  operation,
+                  GuardFailure.NODE_MISSING,
+                  message,
+                  RetryConflict.Current.NONE,
+                  null));
+          break;
+        }
+      }
+    }
+    return conflicts;
   }
 
   private final class Attempt {
@@ -86,6 +138,7 @@ public final class Replayer {
     private final Draft draft;
     private final TransactionId firstAttempt;
     private final ReplayTrial trial;
+    private final UnaryOperator<NodeId> mapping;
     private final FieldRenamer renamer;
     private final List<RetryConflict> conflicts = new ArrayList<>();
 
@@ -102,8 +155,8 @@ public final class Replayer {
       this.draft = draft;
       firstAttempt = Resolutions.getFirstAttempt(original);
       trial = new ReplayTrial(draft.getView());
-      renamer =
-          new FieldRenamer(original, verdict, draft.getRules(), id -> newIds.getOrDefault(id, id));
+      mapping = redirects.beginReplay(original);
+      renamer = new FieldRenamer(original, verdict, draft.getRules(), mapping);
     }
 
     List<RetryConflict> run() {
@@ -123,12 +176,15 @@ public final class Replayer {
               index, mapNodes(renamer.renameFields(index)).toBuilder().setIsReplayed(true).build());
         }
         if (formerId != null && substitute != null) {
-          newIds.putIfAbsent(formerId, substitute);
+          redirects.addRedirect(formerId, substitute);
+        } else if (formerId != null) {
+          omittedNodes.add(formerId);
         }
         substitute = null;
       }
       formerId = null;
       amendments.additions.forEach(addition -> addition.accept(this::appendAmendment));
+      draft.setRedirects(redirects.listRedirects());
       return conflicts;
     }
 
@@ -233,7 +289,7 @@ public final class Replayer {
     }
 
     private Operation mapNodes(Operation operation) {
-      return Operations.mapNodes(operation, id -> newIds.getOrDefault(id, id));
+      return Operations.mapNodes(operation, mapping);
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Metadata;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayList;
@@ -95,6 +96,9 @@ public final class TransactionReader {
         .setStoreSecret(input.readFixed64Field(Transaction.STORE_SECRET_FIELD_NUMBER));
     if (input.acceptDelimited(Transaction.FIRST_ATTEMPT_FIELD_NUMBER)) {
       envelope.setFirstAttempt(readId(input));
+    }
+    while (input.acceptDelimited(Transaction.REDIRECTS_FIELD_NUMBER)) {
+      envelope.addRedirects(input.parseMessage(Redirect.parser(), input.skipContent()));
     }
     envelope.setOmissionValue(input.readUint32Field(Transaction.OMISSION_FIELD_NUMBER));
     input.requireEnd();

@@ -14,8 +14,11 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -249,6 +252,41 @@ class InboxRetryTest extends OfficeTestBase {
                 "/status",
                 "/firstAttempt"))
         .endsWith("committed " + order);
+  }
+
+  @Test
+  void deviceDoesNotResolveRefusalsOfItsFormerSubject() {
+    AtomicReference<String> token = new AtomicReference<>(west.token());
+    try (Device shared =
+        Device.open(new MemoryStore(), ClientOptions.of(cluster::getUrls, token::get))) {
+      TransactionId id = shared.transact(tx -> tx.add(bolt, "credit", 1)).id();
+      shared.sync(SYNC_TIMEOUT);
+      List<TransactionRecord> refusals = shared.getRefusals();
+      token.set(issueToken("east", Duration.ofHours(1)));
+
+      assertFails(() -> shared.retry(Retry.of(id, refusals)), "another subject");
+      assertFails(() -> shared.dismiss(id, refusals), "another subject");
+    }
+  }
+
+  @Test
+  void dependentsDoNotKeepTheRedirectOfAnotherAttemptThanTheNamedOne() {
+    String order = queueOrder();
+    queueLine("1", tx -> tx.add(acme, "refund", 7));
+    refuseOrderAndRestock();
+    String base = admin.commit(formatSet("~/east/bolt", "stock", 10));
+    admin.commit(formatSet("~/east/bolt", "stock", 0));
+    admin.post(
+        "/v1/inbox/retry",
+        "{'transaction':'%s','base':'%s','redirects':{'%s':'%s'}}",
+        order,
+        base,
+        acme,
+        bolt);
+
+    assertThat(listOutcomes(retry(order))).containsExactly("committed", "committed");
+    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/refund").asInt())
+        .isEqualTo(7);
   }
 
   private void mergeAcmeIntoCole() {

@@ -8,9 +8,12 @@ import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.client.view.LocalView;
 import io.nomadtree.client.view.TreeReader;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.CompiledRules;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -125,6 +128,23 @@ public final class LocalState implements AutoCloseable {
   /** Saves the transactions that {@code body} adds, or none if it throws. */
   public List<SavedTransaction> saveTransactions(Consumer<TransactionBatch> body) {
     return saveTransactions(selectTokenSubject(), body, ChangeCause.TRANSACTION_SAVED);
+  }
+
+  /**
+   * Saves the retry or dismissal of {@code refusal}. A record without an author is from {@link
+   * #getRefusals}, which can have been called before the token's subject changed.
+   */
+  public List<SavedTransaction> saveResolution(
+      TransactionRecord refusal, Consumer<TransactionBatch> body) {
+    SubjectStore target = selectTokenSubject();
+    TransactionId id = refusal.getTransaction().getId();
+    if (refusal.getAuthor().isEmpty()
+        && runLocked(() -> stores.isHomeKeyOfOther(target, id.getHomeKey()))) {
+      throw new NomadtreeException(
+          ErrorCode.NOT_FOUND,
+          "transaction " + TransactionIds.format(id) + " is a refusal of another subject");
+    }
+    return saveTransactions(target, body, ChangeCause.TRANSACTION_SAVED);
   }
 
   List<SavedTransaction> saveTransactions(

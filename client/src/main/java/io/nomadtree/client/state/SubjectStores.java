@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The stores of the token subjects that share one device. Each has its own home key, outbox and
@@ -47,6 +48,12 @@ final class SubjectStores implements AutoCloseable {
 
   SubjectStore getCurrent() {
     return current;
+  }
+
+  /** Returns whether an open store of another subject than that of {@code own} has the key. */
+  boolean isHomeKeyOfOther(SubjectStore own, long homeKey) {
+    return Stream.concat(Stream.of(first), othersBySubject.values().stream())
+        .anyMatch(other -> !other.equals(own) && other.store().readState().getHomeKey() == homeKey);
   }
 
   /** Returns the store of {@code subject}, or the current one if {@code subject} is empty. */

@@ -9,6 +9,7 @@ import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
@@ -63,6 +64,11 @@ public final class TransactionDraft implements Replayer.Draft {
   @Override
   public void setFirstAttempt(TransactionId id) {
     transaction.setFirstAttempt(id);
+  }
+
+  @Override
+  public void setRedirects(List<Redirect> redirects) {
+    transaction.clearRedirects().addAllRedirects(redirects);
   }
 
   public NodeId resolvePath(String path) {

@@ -258,7 +258,13 @@ final class InboxRetry {
     } while (page.getHasMore());
     List<Transaction> originals =
         Resolutions.listOriginals(firstAttempt.getTransaction().getId(), records);
-    return originals.stream().skip(1).map(Transaction::getId).toList();
+    // A later attempt than the named one can have redirected the dependents elsewhere.
+    boolean hasSameRedirects =
+        originals.getFirst().getRedirectsList().equals(attempt.getTransaction().getRedirectsList());
+    return originals.stream()
+        .skip(1)
+        .map(latest -> hasSameRedirects ? latest.getId() : Resolutions.getFirstAttempt(latest))
+        .toList();
   }
 
   /** Returns a copy that shares no bytes with the page of {@code record}. */

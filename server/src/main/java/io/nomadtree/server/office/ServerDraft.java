@@ -12,6 +12,7 @@ import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
@@ -117,6 +118,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   @Override
   public void setFirstAttempt(TransactionId id) {
     transaction.setFirstAttempt(id);
+  }
+
+  @Override
+  public void setRedirects(List<Redirect> redirects) {
+    transaction.clearRedirects().addAllRedirects(redirects);
   }
 
   @Override
