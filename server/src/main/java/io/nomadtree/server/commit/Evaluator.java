@@ -98,7 +98,12 @@ final class Evaluator {
         takenNonces.add(node.group());
       }
     }
-    tree = new WorkingTree(facts, needs, nonce -> nonces.contains(nonce) && !isTaken(nonce));
+    tree =
+        new WorkingTree(
+            facts,
+            needs,
+            nonce -> nonces.contains(nonce) && !isTaken(nonce),
+            upload.epochs().hasForcedRejoin());
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
@@ -266,6 +271,18 @@ final class Evaluator {
       } catch (Failure failure) {
         if (!isIncomplete) {
           return addRenamedFields(failure, queued, writer).atOperation(index);
+        }
+      } catch (IllegalStateException e) {
+        if (!upload.epochs().hasForcedRejoin()) {
+          throw e;
+        }
+        // A move or delete can have lost its part on one shard. No resend would get further.
+        if (!isIncomplete) {
+          return Failure.createInvalid(
+                  ErrorCode.PARTLY_LOST,
+                  "a forced rejoin lost a part of the data that the operation needs: "
+                      + e.getMessage())
+              .atOperation(index);
         }
       }
     }

@@ -75,7 +75,6 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail
   void reusesTheNameOfALostChildAndDeletesItsParent() {
     NodeId territory = insertNamed(1, "territory");
     SimulatedDevice author = addDeviceOnShard(1);
