@@ -7,11 +7,13 @@ import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs operations into transactions, and those into waves. An operation follows the nodes that it
@@ -19,14 +21,21 @@ import java.util.SequencedMap;
  * independent. The result depends only on the sequence of calls and on the target's seed.
  */
 final class Batcher {
-  static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_BATCH_OPERATIONS = 2000;
   private static final int MAX_OPEN_BATCHES = 32;
+
+  /** A weight is a size in bytes, to which each operation adds its share of a batch. */
+  static final int OPERATION_WEIGHT = MAX_BATCH_BYTES / MAX_BATCH_OPERATIONS;
+
+  /** The heaviest subtree that stays in one transaction. */
+  static final int MAX_UNIT_WEIGHT = 2 * MAX_BATCH_BYTES;
 
   private final byte[] seed;
   private final PlanStore store;
   private final Report report;
   private final SequencedMap<Integer, Batch> openBatchesByWave = new LinkedHashMap<>();
+  private @Nullable Batch lastBatch;
   private long batchCount;
   private int waveCount;
 
@@ -36,10 +45,25 @@ final class Batcher {
     this.report = report;
   }
 
-  /** Returns the batch for one operation that needs {@code dependencies}. */
-  Batch selectBatch(List<PlannedNode> dependencies) {
+  /** Returns the dependencies of the pinned references in {@code fields}, whose targets exist. */
+  static List<ScheduledNode> listPinnedTargets(List<Field> fields) {
+    return fields.stream()
+        .map(field -> field.getValue().getReference())
+        .filter(Reference::getPinned)
+        .map(reference -> ScheduledNode.ofExisting(NodeId.of(reference.getNode())).asPinnedTarget())
+        .toList();
+  }
+
+  /**
+   * Returns the batch for operations that need {@code dependencies}. It stays open until the next
+   * call.
+   */
+  Batch selectBatch(List<ScheduledNode> dependencies) {
+    if (lastBatch != null && lastBatch.isFull()) {
+      lastBatch.close();
+    }
     int wave = 0;
-    for (PlannedNode node : dependencies) {
+    for (ScheduledNode node : dependencies) {
       Batch open = openBatchesByWave.get(node.wave());
       boolean isOpen = open != null && open.index == node.batchIndex();
       wave = Math.max(wave, isOpen ? node.wave() : node.wave() + 1);
@@ -54,6 +78,7 @@ final class Batcher {
       openBatchesByWave.put(wave, batch);
       waveCount = Math.max(waveCount, wave + 1);
     }
+    lastBatch = batch;
     return batch;
   }
 
@@ -85,7 +110,7 @@ final class Batcher {
       transaction.setId(TransactionIds.create(homeKey | 1, deriveBits("nonce") | 1));
     }
 
-    PlannedNode addInsert(PlannedNode parent, Insert.Builder builder, Placement placement) {
+    ScheduledNode addInsert(ScheduledNode parent, Insert.Builder builder, Placement placement) {
       int operationIndex = transaction.getOperationsCount();
       if (placement != Placement.INHERIT) {
         long bits = deriveBits("placement " + operationIndex);
@@ -94,42 +119,33 @@ final class Batcher {
       Insert insert = builder.setParent(parent.id().toBytes()).build();
       NodeId id = NodeId.ofInserted(transaction.getId(), operationIndex, insert);
       addOperation(Operation.newBuilder().setInsert(insert).build());
-      return new PlannedNode(
-          id, index, wave, placement == Placement.INHERIT ? parent.depth() + 1 : 1, 0);
+      return new ScheduledNode(id, index, wave);
     }
 
-    PlannedNode addEnsure(PlannedNode parent, String name) {
+    ScheduledNode addEnsure(ScheduledNode parent, String name) {
       Ensure.Builder ensure = Ensure.newBuilder().setParent(parent.id().toBytes()).setName(name);
       addOperation(Operation.newBuilder().setEnsure(ensure).build());
-      return new PlannedNode(
-          NodeId.ofEnsured(parent.id(), name), index, wave, parent.depth() + 1, 0);
+      return new ScheduledNode(NodeId.ofEnsured(parent.id(), name), index, wave);
     }
 
     /** Writes {@code field}, unless an edit has replaced its {@code expected} value. */
-    void addSet(NodeId node, Field field, Value expected) {
-      Operation set = NodeContent.createSet(node, field);
-      // The base of a later wave is above edits that the plan has not seen, so the set alone would
-      // overwrite them.
-      addOperations(
-          wave == 0
-              ? List.of(set)
-              : List.of(NodeContent.createExpect(node, field.getName(), expected), set));
+    ScheduledNode addSet(NodeId node, Field field, Value expected) {
+      // The base of a later wave is above edits that the plan has not seen.
+      if (wave > 0) {
+        addOperation(NodeContent.createExpect(node, field.getName(), expected));
+      }
+      addOperation(NodeContent.createSet(node, field));
+      return new ScheduledNode(node, index, wave);
     }
 
     void addOperation(Operation operation) {
-      addOperations(List.of(operation));
+      transaction.addOperations(operation);
+      byteCount += operation.getSerializedSize();
     }
 
-    /** Keeps {@code operations} in one transaction. */
-    private void addOperations(List<Operation> operations) {
-      for (Operation operation : operations) {
-        transaction.addOperations(operation);
-        byteCount += operation.getSerializedSize();
-      }
-      if (transaction.getOperationsCount() >= MAX_BATCH_OPERATIONS
-          || byteCount >= MAX_BATCH_BYTES) {
-        close();
-      }
+    private boolean isFull() {
+      return transaction.getOperationsCount() >= MAX_BATCH_OPERATIONS
+          || byteCount >= MAX_BATCH_BYTES;
     }
 
     private void close() {

@@ -6,8 +6,10 @@ import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -25,8 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the text of a cell to a field value. It never guesses a format. */
 final class ColumnType {
+  /** A quoted literal of a date pattern, or a run of its letters. */
+  private static final Pattern PATTERN_TOKEN = Pattern.compile("'[^']*'|[A-Za-z]+");
+
   /** Group 1 is a year in a date pattern. A quoted literal matches without it. */
   private static final Pattern YEAR_LETTERS = Pattern.compile("'[^']*'|(y+|u+)");
+
+  private static final Pattern UNAMBIGUOUS_ZONE =
+      Pattern.compile(
+          "(?<![A-Za-z])([A-Z][a-z]+(/[A-Z][\\w+-]*)+|(UTC|GMT|Z)([+-]\\d\\d:\\d\\d)?(?![A-Za-z]))");
 
   private static final Pattern FIRST_YEAR = Pattern.compile("(.*) from ([0-9]{4})");
 
@@ -75,12 +84,12 @@ final class ColumnType {
   }
 
   boolean acceptsCell(String text) {
-    return parser.apply(text.strip()) != null;
+    return parser.apply(Cells.stripWhitespace(text)) != null;
   }
 
   /** Returns the value of a cell that is not null, or throws {@link BadRowException}. */
   Value parse(String column, String text) {
-    Value value = parser.apply(isText() ? text : text.strip());
+    Value value = parser.apply(isText() ? text : Cells.stripWhitespace(text));
     if (value == null) {
       throw new BadRowException(
           "column %s: %s is not a valid %s; correct it, or the column's type or \"nullValues\"%s"
@@ -88,7 +97,7 @@ final class ColumnType {
                   column,
                   BadRowException.quote(text),
                   specification,
-                  describeAlternatives(text.strip())));
+                  describeAlternatives(Cells.stripWhitespace(text))));
     }
     return value;
   }
@@ -96,6 +105,9 @@ final class ColumnType {
   private String describeAlternatives(String cell) {
     if (numberParser != null) {
       return numberParser.describeAlternatives(cell);
+    }
+    if (hasZoneName(specification)) {
+      return "; a zone abbreviation other than UTC and GMT is ambiguous, so write an offset or a region";
     }
     return specification.equals("date") || specification.equals("dateTime")
         ? "; other notations need a pattern, as in \"" + specification + ":dd/MM/yyyy\""
@@ -120,16 +132,44 @@ final class ColumnType {
     }
     List<DateTimeFormatter> formats =
         parts.length == 1 ? DEFAULT_TIME_FORMATS : List.of(createTimeFormat(parts[1]));
+    boolean hasZoneName = hasZoneName(specification);
     return text -> {
       for (DateTimeFormatter format : formats) {
         try {
-          return convertTime(format.parse(text), isDate);
+          TemporalAccessor parsed = format.parse(text);
+          ZoneId offset = parsed.query(TemporalQueries.offset());
+          if (offset != null || isDate) {
+            return convertTime(parsed, offset, isDate);
+          }
+          return convertTime(
+              parsed,
+              hasZoneName ? parseZoneName(text) : parsed.query(TemporalQueries.zoneId()),
+              isDate);
         } catch (DateTimeException _) {
           // The next format can match.
         }
       }
       return null;
     };
+  }
+
+  private static boolean hasZoneName(String specification) {
+    return PATTERN_TOKEN
+        .matcher(specification)
+        .results()
+        .anyMatch(token -> token.group().matches("[^']*[zv].*"));
+  }
+
+  /**
+   * The JDK reads an abbreviation such as IST or EST as some region, and ignores whether it names
+   * summer time.
+   */
+  private static ZoneId parseZoneName(String cell) {
+    Matcher zone = UNAMBIGUOUS_ZONE.matcher(cell);
+    if (!zone.find()) {
+      throw new DateTimeException("the zone name is ambiguous");
+    }
+    return ZoneId.of(zone.group());
   }
 
   private static DateTimeFormatter addOptionalTime(DateTimeFormatter dateFormat) {
@@ -148,7 +188,10 @@ final class ColumnType {
   private static DateTimeFormatter createTimeFormat(String specification) {
     Matcher firstYear = FIRST_YEAR.matcher(specification);
     boolean hasFirstYear = firstYear.matches();
-    String pattern = hasFirstYear ? firstYear.group(1) : specification;
+    String pattern =
+        PATTERN_TOKEN
+            .matcher(hasFirstYear ? firstYear.group(1) : specification)
+            .replaceAll(token -> convertToken(token.group()));
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     int end = 0;
     for (MatchResult year :
@@ -162,7 +205,7 @@ final class ColumnType {
       } else {
         throw new IllegalArgumentException(
             "pattern \"%s\" has a two-digit year, whose century is ambiguous; add the first possible year, as in \"%s from 1950\""
-                .formatted(pattern, pattern));
+                .formatted(specification, specification));
       }
     }
     return builder
@@ -171,8 +214,14 @@ final class ColumnType {
         .withResolverStyle(ResolverStyle.STRICT);
   }
 
+  /** A day, month or hour between separators needs no leading zero. */
+  private static String convertToken(String token) {
+    return token.matches("dd|MM|HH|hh") ? token.substring(1) : Matcher.quoteReplacement(token);
+  }
+
   /** Returns ISO 8601 text, or null if that would lose a part of {@code parsed}. */
-  private static @Nullable Value convertTime(TemporalAccessor parsed, boolean isDate) {
+  private static @Nullable Value convertTime(
+      TemporalAccessor parsed, @Nullable ZoneId zone, boolean isDate) {
     LocalDate date = LocalDate.from(parsed);
     boolean hasTime =
         parsed.isSupported(ChronoField.HOUR_OF_DAY) || parsed.isSupported(ChronoField.HOUR_OF_AMPM);
@@ -180,10 +229,16 @@ final class ColumnType {
     if (isDate) {
       return time.equals(LocalTime.MIDNIGHT) ? Values.ofText(date.toString()) : null;
     }
-    ZoneId zone = parsed.query(TemporalQueries.zone());
-    return Values.ofText(
-        zone == null
-            ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(date.atTime(time))
-            : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(date.atTime(time).atZone(zone)));
+    LocalDateTime dateTime = date.atTime(time);
+    if (zone == null) {
+      return Values.ofText(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(dateTime));
+    }
+    // A region has two offsets in the hour that autumn repeats, and none in the one that spring
+    // skips.
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(dateTime);
+    return offsets.size() == 1
+        ? Values.ofText(
+            DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(dateTime.atOffset(offsets.getFirst())))
+        : null;
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -27,6 +28,12 @@ import org.apache.commons.csv.CSVRecord;
 final class CsvFile {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW_NUMBER = 20;
+
+  /**
+   * In concatenated files, a byte order mark hides the quotes of the header's first cell from the
+   * parser.
+   */
+  private static final Pattern QUOTED_AFTER_MARK = Pattern.compile("^\\uFEFF\"(.*)\"$");
 
   private final Path file;
   private final Charset encoding;
@@ -62,6 +69,9 @@ final class CsvFile {
           file.toString(),
           "skipped the columns that \"columns\" does not list: " + quoteNames(extraColumns));
     }
+    if (header.names().reversed().stream().dropWhile(String::isEmpty).anyMatch(String::isEmpty)) {
+      report.reportNote(file.toString(), "skipped the columns without a name");
+    }
     long lastLineNumber = 0;
     InputReader input = new InputReader(file, encoding);
     try (CSVParser parser = header.format().parse(input)) {
@@ -69,7 +79,7 @@ final class CsvFile {
         String location = file + ":" + (lastLineNumber + 1);
         lastLineNumber = parser.getCurrentLineNumber();
         input.beginRow();
-        if (row.stream().allMatch(String::isBlank) || row.getRecordNumber() == header.rowNumber()) {
+        if (row.stream().allMatch(Cells::isBlank) || row.getRecordNumber() == header.rowNumber()) {
           continue;
         }
         if (row.getRecordNumber() > header.rowNumber()) {
@@ -81,7 +91,7 @@ final class CsvFile {
         } else {
           report.reportNote(location, "skipped a row above the header");
           row.stream()
-              .map(String::strip)
+              .map(Cells::stripWhitespace)
               .filter(cell -> !cell.isEmpty())
               .forEach(cell -> titleHandler.accept(cell, location));
         }
@@ -99,7 +109,7 @@ final class CsvFile {
         IntStream.range(0, names.size()).filter(i -> !names.get(i).isEmpty()).boxed().toList();
     return indexes.stream()
             .allMatch(i -> i < row.size() && isValidCell.test(names.get(i), row.get(i)))
-        && indexes.stream().filter(i -> !row.get(i).isBlank()).count()
+        && indexes.stream().filter(i -> !Cells.isBlank(row.get(i))).count()
             >= Math.min(2, indexes.size());
   }
 
@@ -109,8 +119,15 @@ final class CsvFile {
     for (int i = 0; i < row.size(); i++) {
       if (i < names.size() && !names.get(i).isEmpty()) {
         cells.put(names.get(i), row.get(i));
-        repeatsHeader &= names.get(i).equalsIgnoreCase(row.get(i).strip());
-      } else if (!row.get(i).isBlank()) {
+        repeatsHeader =
+            repeatsHeader
+                && names
+                    .get(i)
+                    .equalsIgnoreCase(
+                        table.normalizeColumnName(
+                            QUOTED_AFTER_MARK.matcher(row.get(i)).replaceFirst("$1")));
+      } else if (!Cells.isBlank(row.get(i)) && names.stream().skip(i).allMatch(String::isEmpty)) {
+        // After the last named column, it can be the rest of a cell with an unquoted delimiter.
         throw new BadRowException(
             "cell %d, %s, has no column in the header"
                 .formatted(i + 1, BadRowException.quote(row.get(i))));

@@ -6,16 +6,20 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionFormat;
+import io.nomadtree.core.TreePaths;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.runtime.Failures;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +48,33 @@ final class ExportReader {
     this.planner = planner;
     this.report = report;
     this.server = server;
+  }
+
+  /**
+   * Returns whether the root of the export {@code file} is an ensured node with the last name of
+   * {@code path}.
+   */
+  static boolean hasEnsuredRoot(Path file, String path) throws IOException {
+    try (BufferedReader input = new BufferedReader(new InputReader(file, StandardCharsets.UTF_8))) {
+      List<JsonNode> lines =
+          input
+              .lines()
+              .filter(line -> !line.isBlank())
+              .limit(2)
+              .map(JsonLines::parseObject)
+              .toList();
+      return lines.size() == 2
+          && NodeId.parse(getText(lines.getLast(), "id")).isEnsured()
+          && getLastName(getText(lines.getFirst(), "path")).equals(getLastName(path));
+    } catch (BadRowException | NomadtreeException | UncheckedIOException _) {
+      // The method read reports it, with its line.
+      return false;
+    }
+  }
+
+  private static String getLastName(String path) {
+    List<String> names = TreePaths.parse(path);
+    return names.isEmpty() ? "" : NodeNames.normalize(names.getLast());
   }
 
   void read(Path file) throws IOException {

@@ -139,16 +139,24 @@ public final class ImportCommand implements Callable<Integer> {
                       importer, new SharedTarget(server, targetPath, settings, report), errorOutput)
                   .importParts(inputs, threadCount)
               : importer.importInput(
-                  inputs.getFirst(),
-                  fingerprint ->
-                      isUpdate
-                          ? new UpdateTarget(server, targetPath, deletesMissing)
-                          : new NewTarget(server, targetPath, fingerprint, report),
-                  report);
+                  inputs.getFirst(), selectTarget(server, settings, report), report);
       result.checkDifferences();
       spec.commandLine().getOut().println(formatResult(result));
       return result.errorCount() > 0 ? EXIT_CODE_SKIPPED_ROWS : ExitCode.OK;
     }
+  }
+
+  private InputImporter.TargetOpener selectTarget(
+      ServerClient server, Uploader.Settings settings, Report report) throws IOException {
+    if (isUpdate) {
+      return _ -> new UpdateTarget(server, targetPath, deletesMissing);
+    }
+    if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
+      return fingerprint ->
+          new SharedTarget(server, targetPath, settings, report)
+              .createOnlyPart(fingerprint, settings, report);
+    }
+    return fingerprint -> new NewTarget(server, targetPath, fingerprint, report);
   }
 
   private String formatResult(InputImporter.Result result) {

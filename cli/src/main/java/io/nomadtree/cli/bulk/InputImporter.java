@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,15 +68,16 @@ record InputImporter(
     }
   }
 
-  /**
-   * Imports {@code input}. The result's {@code nodeCount} excludes the target.
-   *
-   * @param openTarget receives the fingerprint of the input
-   */
-  Result importInput(Path input, LongFunction<ImportTarget> openTarget, Report report)
+  /** Finds the target of an input. */
+  interface TargetOpener {
+    ImportTarget openTarget(long fingerprint) throws InterruptedException;
+  }
+
+  /** Imports {@code input}. The result's {@code nodeCount} excludes the target. */
+  Result importInput(Path input, TargetOpener opener, Report report)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     long fingerprint = computeFingerprint(input);
-    ImportTarget target = openTarget.apply(fingerprint);
+    ImportTarget target = opener.openTarget(fingerprint);
     try (PlanStore store = new PlanStore(maxBufferedNodeCount)) {
       Batcher batcher = new Batcher(target.getSeed(), store, report);
       Planner planner = new Planner(target, store, batcher, report);
@@ -112,7 +112,7 @@ record InputImporter(
     }
   }
 
-  private static void checkListedNodes(TreeVerifier verifier) throws IOException, SQLException {
+  private static void checkListedNodes(TreeVerifier verifier) throws IOException {
     String endedNode = verifier.findDifferences().endedNode();
     if (endedNode != null) {
       throw new IOException(

@@ -120,7 +120,7 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
 
     /** Returns the spelling of {@code name} in {@code columns}, or else {@code name} stripped. */
     String normalizeColumnName(String name) {
-      String stripped = name.strip();
+      String stripped = Cells.stripWhitespace(name);
       return columns.containsKey(stripped)
           ? stripped
           : columns.keySet().stream()

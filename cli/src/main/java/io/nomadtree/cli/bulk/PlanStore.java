@@ -37,9 +37,9 @@ final class PlanStore implements AutoCloseable {
       PRAGMA temp.page_size = 16384;
       PRAGMA temp.journal_mode = OFF;
       PRAGMA temp.cache_size = -65536;
-      CREATE TEMP TABLE nodes (scope, name, id, batch, wave, depth, hash,
+      CREATE TEMP TABLE nodes (scope, name, id, draft, depth, hash,
         PRIMARY KEY (scope, name)) WITHOUT ROWID;
-      CREATE TEMP TABLE deferred (id, batch, wave, field, type, key, pinned, pinned_at, location);
+      CREATE TEMP TABLE deferred (id, draft, field, type, key, pinned, pinned_at, location, is_late);
       CREATE TEMP TABLE deferred_rows (type, key, table_index, rule_index, cells, location, blocked);
       CREATE INDEX rows_by_parent ON deferred_rows (type, key);
       CREATE INDEX rows_by_state ON deferred_rows (blocked);
@@ -99,12 +99,11 @@ final class PlanStore implements AutoCloseable {
 
   private void storeNode(NodeKey key, PlannedNode node) {
     update(
-        "INSERT INTO nodes VALUES (?, ?, ?, ?, ?, ?, ?)",
+        "INSERT INTO nodes VALUES (?, ?, ?, ?, ?, ?)",
         key.type(),
         key.value(),
-        node.id().toByteArray(),
-        node.batchIndex(),
-        node.wave(),
+        node.existingId().toByteArray(),
+        node.index(),
         node.depth(),
         node.contentHash());
   }
@@ -113,15 +112,15 @@ final class PlanStore implements AutoCloseable {
     NodeContent.KeyReference reference = deferred.reference();
     update(
         "INSERT INTO deferred VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        deferred.source().id().toByteArray(),
-        deferred.source().batchIndex(),
-        deferred.source().wave(),
+        deferred.source().existingId().toByteArray(),
+        deferred.source().index(),
         reference.field(),
         reference.target().type(),
         reference.target().value(),
         reference.pinned(),
         reference.pinnedTimestamp(),
-        deferred.location());
+        deferred.location(),
+        deferred.isLate());
   }
 
   void forEachDeferredReference(Consumer<DeferredReference> action) {
@@ -136,7 +135,8 @@ final class PlanStore implements AutoCloseable {
                     target,
                     rows.getBoolean("pinned"),
                     rows.getLong("pinned_at")),
-                rows.getString("location")));
+                rows.getString("location"),
+                rows.getBoolean("is_late")));
       }
     } catch (SQLException e) {
       throw createFailure(e);
@@ -231,7 +231,7 @@ final class PlanStore implements AutoCloseable {
 
   private static PlannedNode readNode(ResultSet rows, int depth, long hash) throws SQLException {
     NodeId id = NodeId.read(ByteBuffer.wrap(rows.getBytes("id")));
-    return new PlannedNode(id, rows.getLong("batch"), rows.getInt("wave"), depth, hash);
+    return new PlannedNode(id, rows.getLong("draft"), depth, hash);
   }
 
   /** Returns the number of rows that changed. */
@@ -243,7 +243,27 @@ final class PlanStore implements AutoCloseable {
     }
   }
 
-  PreparedStatement prepare(String sql, Object... parameters) throws SQLException {
+  /** Returns the first row of a query, or null. */
+  <T> @Nullable T findRow(String sql, RowReader<T> reader, Object... parameters) {
+    try (ResultSet rows = prepare(sql, parameters).executeQuery()) {
+      return rows.next() ? reader.readRow(rows) : null;
+    } catch (SQLException | IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  /** {@code action} must not run the same {@code sql}. */
+  <T> void forEachRow(String sql, RowReader<T> reader, Consumer<T> action, Object... parameters) {
+    try (ResultSet rows = prepare(sql, parameters).executeQuery()) {
+      while (rows.next()) {
+        action.accept(reader.readRow(rows));
+      }
+    } catch (SQLException | IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  private PreparedStatement prepare(String sql, Object... parameters) throws SQLException {
     PreparedStatement statement = statements.get(sql);
     if (statement == null) {
       statement = connection.prepareStatement(sql);
@@ -255,14 +275,22 @@ final class PlanStore implements AutoCloseable {
     return statement;
   }
 
-  static IllegalStateException createFailure(Exception cause) {
+  private static IllegalStateException createFailure(Exception cause) {
     return new IllegalStateException(
         "the temporary file in SQLITE_TMPDIR or TMPDIR failed: " + cause.getMessage(), cause);
   }
 
-  /** A reference whose target was not in the plan when the row at {@code location} was read. */
+  /** Converts the current row of a result. */
+  interface RowReader<T> {
+    T readRow(ResultSet row) throws SQLException, IOException;
+  }
+
+  /**
+   * A reference of the row at {@code location}. It becomes a {@link DraftStore.Link} once all keys
+   * are defined.
+   */
   record DeferredReference(
-      PlannedNode source, NodeContent.KeyReference reference, String location) {}
+      PlannedNode source, NodeContent.KeyReference reference, String location, boolean isLate) {}
 
   /** A row whose entry {@code ruleIndex} of "nodes" needs a {@code parent} that was not defined. */
   record DeferredRow(

@@ -5,10 +5,11 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
-import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,18 +27,18 @@ final class Planner {
   private final ImportTarget importTarget;
   private final PlannedNode root;
   private final PlanStore store;
+  private final DraftStore drafts;
   private final Batcher batcher;
   private final Report report;
 
   /** Null unless the input updates existing nodes. */
   private final @Nullable Updater updater;
 
-  private long nodeCount;
-
   Planner(ImportTarget importTarget, PlanStore store, Batcher batcher, Report report) {
     this.importTarget = importTarget;
     root = PlannedNode.ofExisting(importTarget.getId(), 1);
     this.store = store;
+    drafts = new DraftStore(store);
     this.batcher = batcher;
     this.report = report;
     updater = importTarget.createUpdater(store, batcher, report);
@@ -58,7 +59,7 @@ final class Planner {
 
   /** Returns the number of nodes that the plan creates. */
   long getNodeCount() {
-    return nodeCount;
+    return drafts.getDraftCount();
   }
 
   @Nullable PlannedNode findNode(NodeKey key) {
@@ -130,10 +131,7 @@ final class Planner {
       throw new BadRowException("an ensured node needs a name");
     }
     checkPosition(parent, name);
-    PlannedNode node = batcher.selectBatch(List.of(parent)).addEnsure(parent, name);
-    recordChild(parent, name, node);
-    setContent(node, content);
-    return node;
+    return addDraft(parent, name, null, content);
   }
 
   PlannedNode insertNode(
@@ -144,40 +142,42 @@ final class Planner {
       setContent(match, content);
       content
           .nullFields()
-          .forEach(field -> addSet(List.of(match), NodeContent.createField(field, Values.ABSENT)));
+          .forEach(field -> setField(match, NodeContent.createField(field, Values.ABSENT)));
       return match;
     }
-    Insert.Builder insert = Insert.newBuilder().setName(name);
-    if (isTooLargeForInsert(content)) {
-      PlannedNode node = batcher.selectBatch(List.of(parent)).addInsert(parent, insert, placement);
-      recordChild(parent, name, node);
-      setContent(node, content);
-      return node;
+    return addDraft(parent, name, placement, content);
+  }
+
+  /** Writes {@code content} with {@code set} operations. */
+  void setContent(PlannedNode node, NodeContent content) {
+    if (node.isExisting()) {
+      content.fields().forEach(field -> setField(node, field));
+    } else {
+      content
+          .fields()
+          .forEach(
+              field -> drafts.addLink(node, field, 0, report.getLocation(), /* isLate= */ true));
     }
-    insert.addAllFields(content.fields());
-    List<PlannedNode> dependencies = new ArrayList<>(List.of(parent));
-    List<NodeContent.KeyReference> unresolved = new ArrayList<>();
-    for (NodeContent.KeyReference reference : content.references()) {
-      PlannedNode target = store.findNode(reference.target());
-      if (target == null) {
-        unresolved.add(reference);
-      } else {
-        dependencies.add(target);
-        insert.addFields(reference.resolve(target.id()));
-      }
+    addReferences(node, content, /* isLate= */ true);
+  }
+
+  /** A null {@code placement} makes an ensured node. */
+  private PlannedNode addDraft(
+      PlannedNode parent, String name, @Nullable Placement placement, NodeContent content) {
+    long index = drafts.addDraft(parent, name, placement, content, report.getLocation());
+    int depth = placement == null || placement == Placement.INHERIT ? parent.depth() + 1 : 1;
+    PlannedNode node = new PlannedNode(parent.existingId(), index, depth, 0);
+    if (!name.isEmpty()) {
+      store.addNode(getChildKey(parent, name), node);
     }
-    PlannedNode node = batcher.selectBatch(dependencies).addInsert(parent, insert, placement);
-    recordChild(parent, name, node);
-    setContent(node, new NodeContent(List.of(), unresolved));
+    addReferences(node, content, /* isLate= */ false);
     return node;
   }
 
-  /** Writes {@code content} with {@code set} operations. References wait for {@link #finish}. */
-  void setContent(PlannedNode node, NodeContent content) {
-    content.fields().forEach(field -> addSet(List.of(node), field));
+  private void addReferences(PlannedNode node, NodeContent content, boolean isLate) {
     for (NodeContent.KeyReference reference : content.references()) {
       store.addDeferredReference(
-          new PlanStore.DeferredReference(node, reference, report.getLocation()));
+          new PlanStore.DeferredReference(node, reference, report.getLocation(), isLate));
     }
   }
 
@@ -190,16 +190,19 @@ final class Planner {
   void finish(Function<NodeContent.KeyReference, @Nullable Value> externalResolver) {
     store.forEachDeferredReference(
         deferred -> {
-          report.setLocation(deferred.location());
           NodeContent.KeyReference reference = deferred.reference();
           PlannedNode target = store.findNode(reference.target());
-          if (target != null) {
-            addSet(List.of(deferred.source(), target), reference.resolve(target.id()));
-            return;
-          }
-          Value value = externalResolver.apply(reference);
+          Value value =
+              target == null
+                  ? externalResolver.apply(reference)
+                  : reference.resolve(target.existingId()).getValue();
           if (value != null) {
-            addSet(List.of(deferred.source()), NodeContent.createField(reference.field(), value));
+            drafts.addLink(
+                deferred.source(),
+                NodeContent.createField(reference.field(), value),
+                target == null ? 0 : target.index(),
+                deferred.location(),
+                deferred.isLate());
           } else {
             report.reportError(
                 deferred.location(),
@@ -207,19 +210,49 @@ final class Planner {
                     .formatted(BadRowException.quote(reference.field()), reference.target()));
           }
         });
+    new UnitSorter(drafts, this::writeUnit).sortUnits();
+    drafts.forEachLateLink(this::writeLateLink);
     if (updater != null) {
       updater.finish();
     }
     batcher.closeBatches();
   }
 
-  /** The first of {@code dependencies} is the node that gets {@code field}. */
-  private void addSet(List<PlannedNode> dependencies, Field field) {
-    if (updater != null && dependencies.getFirst().isExisting()) {
-      updater.updateField(dependencies, field);
-      return;
+  private void writeUnit(SequencedMap<Long, DraftStore.Draft> unit) {
+    report.setLocation(unit.firstEntry().getValue().location());
+    report.reportProgress(() -> "planned the rows up to " + report.getLocation());
+    new UnitWriter(drafts, batcher, unit).writeUnit();
+  }
+
+  private void writeLateLink(DraftStore.Link link) {
+    report.setLocation(link.location());
+    ScheduledNode source =
+        link.sourceIndex() == 0
+            ? ScheduledNode.ofExisting(link.sourceId())
+            : Objects.requireNonNull(drafts.findScheduled(link.sourceIndex()));
+    if (link.field().getValue().hasReference()) {
+      ScheduledNode target = Objects.requireNonNull(UnitWriter.findTarget(drafts, link));
+      addSet(source, link.resolveField(target), List.of(target));
+    } else {
+      addSet(source, link.field(), List.of());
     }
-    batcher.selectBatch(dependencies).addSet(dependencies.getFirst().id(), field, Values.ABSENT);
+  }
+
+  private void setField(PlannedNode existing, Field field) {
+    addSet(
+        ScheduledNode.ofExisting(existing.existingId()),
+        field,
+        Batcher.listPinnedTargets(List.of(field)));
+  }
+
+  private void addSet(ScheduledNode node, Field field, List<ScheduledNode> targets) {
+    List<ScheduledNode> dependencies = new ArrayList<>(List.of(node));
+    dependencies.addAll(targets);
+    if (updater != null && node.isExisting()) {
+      updater.updateField(dependencies, field);
+    } else {
+      batcher.selectBatch(dependencies).addSet(node.id(), field, Values.ABSENT);
+    }
   }
 
   /** Returns the existing child that an update keeps, or null. */
@@ -234,12 +267,6 @@ final class Planner {
     return match;
   }
 
-  private static boolean isTooLargeForInsert(NodeContent content) {
-    return content.fields().size() + content.references().size() > Limits.MAX_FIELDS_PER_INSERT
-        || content.fields().stream().mapToLong(Field::getSerializedSize).sum()
-            > Batcher.MAX_BATCH_BYTES;
-  }
-
   private void checkPosition(PlannedNode parent, String name) {
     if (parent.depth() >= Limits.MAX_DEPTH) {
       throw new BadRowException("the node would be deeper than " + Limits.MAX_DEPTH + " levels");
@@ -250,15 +277,8 @@ final class Planner {
     }
   }
 
-  private void recordChild(PlannedNode parent, String name, PlannedNode child) {
-    nodeCount++;
-    if (!name.isEmpty()) {
-      store.addNode(getChildKey(parent, name), child);
-    }
-  }
-
   /** The parent's ID serves as the type. It is unpredictable, so no type of a mapping equals it. */
   private static NodeKey getChildKey(PlannedNode parent, String name) {
-    return new NodeKey(parent.id().toString(), name);
+    return new NodeKey(parent.existingId() + "/" + parent.index(), name);
   }
 }

@@ -56,6 +56,28 @@ final class SharedTarget {
     return new Part(name, fingerprint);
   }
 
+  /**
+   * Returns the target of an input that has the node to itself. Throws if the node has content,
+   * unless an earlier run of this input has claimed it.
+   */
+  ImportTarget createOnlyPart(long fingerprint, Uploader.Settings settings, Report report)
+      throws InterruptedException {
+    // No directory has this name, and other input has another.
+    Part part = new Part("/" + fingerprint, fingerprint);
+    ReadRequest.Builder request = ReadRequest.newBuilder().setNode(part.getId().toBytes());
+    if (snapshot.getNodes(0).getFieldsCount() > 0 || SnapshotIndex.hasChildren(server, request)) {
+      Verdict probe =
+          part.claimName(
+              new Uploader(settings, snapshot.getEpoch(), report),
+              part.getValidFrom(),
+              NO_PLAN_HASH);
+      if (probe.getError().getCode() != ErrorCode.ID_REUSED) {
+        throw NewTarget.createExistsFailure(TreePaths.format(targetNames));
+      }
+    }
+    return part;
+  }
+
   private void ensureNode(List<String> names, Uploader uploader) throws InterruptedException {
     ReadResponse parent = NewTarget.readParent(server, names);
     SecureRandom random = new SecureRandom();

@@ -9,9 +9,6 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Value;
-import java.io.IOException;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.text.Normalizer;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -108,20 +105,19 @@ final class SnapshotIndex {
   }
 
   private void forEachNode(String sql, Consumer<Node> action) {
-    try (ResultSet rows = store.prepare(sql).executeQuery()) {
-      while (rows.next()) {
-        action.accept(Node.parseFrom(rows.getBytes(1)));
-      }
-    } catch (SQLException | IOException e) {
-      throw PlanStore.createFailure(e);
-    }
+    store.forEachRow(sql, row -> Node.parseFrom(row.getBytes(1)), action);
   }
 
   boolean hasChildren(NodeId node) {
-    ReadRequest.Builder request = createRequest(node).setMaxNodeCount(2);
+    return hasChildren(server, createRequest(node));
+  }
+
+  /** Returns whether the node that {@code request} selects has children. */
+  static boolean hasChildren(ServerClient server, ReadRequest.Builder request) {
+    request.setDepth(1).setMaxNodeCount(2);
     long nodeCount = 0;
     do {
-      ReadResponse page = readPage(request);
+      ReadResponse page = server.readPage(request.build());
       nodeCount += page.getNodesList().stream().filter(part -> !part.getHasMoreFields()).count();
       request.setPageToken(page.getNextPageToken());
     } while (nodeCount < 2 && !request.getPageToken().isEmpty());
@@ -177,10 +173,6 @@ final class SnapshotIndex {
   }
 
   private @Nullable Node queryNode(String sql, Object... parameters) {
-    try (ResultSet rows = store.prepare(sql, parameters).executeQuery()) {
-      return rows.next() ? Node.parseFrom(rows.getBytes(1)) : null;
-    } catch (SQLException | IOException e) {
-      throw PlanStore.createFailure(e);
-    }
+    return store.findRow(sql, row -> Node.parseFrom(row.getBytes(1)), parameters);
   }
 }

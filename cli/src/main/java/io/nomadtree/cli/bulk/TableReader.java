@@ -54,6 +54,9 @@ final class TableReader {
       new CsvFile(file, mapping.encoding(), table, report, this::isValidCell)
           .read(this::addRow, this::addTitleCell);
     }
+    if (totalRows != null) {
+      totalRows.checkLastRow(report.getLocation());
+    }
     if (report.getRowCount() == previousRowCount) {
       report.reportNote(file.toString(), "the file has no rows");
     }
@@ -161,8 +164,8 @@ final class TableReader {
   }
 
   private boolean isNull(ColumnType type, String text) {
-    boolean isEmpty = type.isText() ? text.isEmpty() && !table.isJsonLines() : text.isBlank();
-    return isEmpty || mapping.nullValues().contains(text.strip());
+    boolean isEmpty = type.isText() ? text.isEmpty() && !table.isJsonLines() : Cells.isBlank(text);
+    return isEmpty || mapping.nullValues().contains(Cells.stripWhitespace(text));
   }
 
   private RowNode expandRule(
@@ -192,7 +195,7 @@ final class TableReader {
               } else {
                 fields.add(
                     NodeContent.createReference(
-                        field, getExistingNode(target, row).id(), target.pinned()));
+                        field, getExistingNode(target, row).existingId(), target.pinned()));
               }
             });
     List<String> path = new ArrayList<>();
@@ -261,7 +264,7 @@ final class TableReader {
     long computeHash() {
       Hasher hasher = new Hasher().addText(parent == null ? "" : parent.value()).addText(name);
       if (existingParent != null) {
-        hasher.addBytes(existingParent.id().toByteArray());
+        hasher.addBytes(existingParent.existingId().toByteArray());
       }
       path.forEach(hasher::addText);
       content.fields().forEach(field -> hasher.addBytes(field.toByteArray()));

@@ -69,7 +69,7 @@ final class Template {
   static String formatCell(Map<String, Value> row, String column) {
     Value value = row.getOrDefault(column, Values.ABSENT);
     return switch (value.getKindCase()) {
-      case TEXT -> value.getText().strip();
+      case TEXT -> Cells.stripWhitespace(value.getText());
       case DECIMAL -> value.getDecimal();
       case BOOLEAN -> String.valueOf(value.getBoolean());
       case REFERENCE, KIND_NOT_SET -> "";

@@ -2,6 +2,7 @@ package io.nomadtree.cli.bulk;
 
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of one table that hold totals. Such a row has at most one text cell, and either a
@@ -21,6 +23,9 @@ final class TotalRowDetector {
           "((grand |sub)?totals?|sum|(gesamt|zwischen)?summe|gesamt|totaal|totale):?",
           Pattern.CASE_INSENSITIVE);
 
+  private static final String MESSAGE =
+      "the row appears to hold totals; remove it, or set the table's \"keepTotalRows\"";
+
   /** A shorter sum, as in the rows 1, 2, 3, is often a coincidence. */
   private static final int MIN_SIGNIFICANT_DIGIT_COUNT = 3;
 
@@ -31,6 +36,8 @@ final class TotalRowDetector {
 
   /** The columns that have a value in each data row so far. */
   private final Set<String> filledColumns;
+
+  private boolean endsWithSums;
 
   TotalRowDetector(Mapping.Table table) {
     this.table = table;
@@ -57,22 +64,42 @@ final class TotalRowDetector {
     }
     if (isTotalRow(row, amounts)) {
       groupSums = new Sums();
-      throw new BadRowException(
-          "the row appears to hold totals; remove it, or set the table's \"keepTotalRows\"");
+      endsWithSums = false;
+      throw new BadRowException(MESSAGE);
     }
+    endsWithSums = findLabel(row) != null && tableSums.matches(amounts);
     filledColumns.retainAll(row.keySet());
     tableSums.addRow(amounts);
     groupSums.addRow(amounts);
   }
 
-  private boolean isTotalRow(Map<String, Value> row, Map<String, BigDecimal> amounts) {
+  /**
+   * Throws if the last row, at {@code location}, holds sums that were too short to reject it. There
+   * they are as likely totals as a coincidence.
+   */
+  void checkLastRow(String location) throws IOException {
+    if (endsWithSums) {
+      throw new IOException(location + ": " + MESSAGE);
+    }
+  }
+
+  /** Returns the only text cell, which can be empty, or null if there are several. */
+  private @Nullable String findLabel(Map<String, Value> row) {
     String label = "";
     for (Map.Entry<String, ColumnType> column : table.columns().entrySet()) {
       String text = column.getValue().isText() ? Template.formatCell(row, column.getKey()) : "";
       if (!text.isEmpty() && !label.isEmpty()) {
-        return false;
+        return null;
       }
       label += text;
+    }
+    return label;
+  }
+
+  private boolean isTotalRow(Map<String, Value> row, Map<String, BigDecimal> amounts) {
+    String label = findLabel(row);
+    if (label == null) {
+      return false;
     }
     return LABEL.matcher(label).matches()
         || ((tableSums.matches(amounts) || groupSums.matches(amounts))

@@ -16,6 +16,7 @@ import io.nomadtree.protocol.Verdict;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,17 +100,18 @@ final class TreeVerifier {
   }
 
   /** Reads the expected nodes, up to the first that has ended. */
-  Differences findDifferences() throws SQLException, IOException {
+  Differences findDifferences() {
     store.update("UPDATE expected SET is_equal = NULL");
     String sql =
         "SELECT parent, count(*) FROM expected WHERE parent != '' GROUP BY 1 HAVING count(*) >= ?";
-    try (ResultSet parents = store.prepare(sql, MIN_LISTED_CHILD_COUNT).executeQuery()) {
-      while (parents.next()) {
-        compareNodes(
-            ReadRequest.newBuilder().setNode(ByteString.copyFrom(parents.getBytes(1))).setDepth(1),
-            parents.getLong(2) * MAX_LISTED_NODES_PER_CHILD);
-      }
-    }
+    store.forEachRow(
+        sql,
+        row -> Map.entry(ByteString.copyFrom(row.getBytes(1)), row.getLong(2)),
+        childCount ->
+            compareNodes(
+                ReadRequest.newBuilder().setNode(childCount.getKey()).setDepth(1),
+                childCount.getValue() * MAX_LISTED_NODES_PER_CHILD),
+        MIN_LISTED_CHILD_COUNT);
     for (Expectation unread = findExpectation("is_equal IS NULL", 0);
         unread != null;
         unread = findExpectation("is_equal IS NULL", unread.rowId())) {
@@ -122,8 +124,7 @@ final class TreeVerifier {
   }
 
   /** Compares whole pages until they hold {@code minNodeCount} nodes, and returns their count. */
-  private long compareNodes(ReadRequest.Builder request, long minNodeCount)
-      throws SQLException, IOException {
+  private long compareNodes(ReadRequest.Builder request, long minNodeCount) {
     NodeParts parts = new NodeParts();
     long nodeCount = 0;
     do {
@@ -140,15 +141,16 @@ final class TreeVerifier {
     return nodeCount;
   }
 
-  private void compareNode(Node actual) throws SQLException, IOException {
-    String sql = "SELECT rowid, node FROM expected WHERE id = ?";
-    try (ResultSet rows =
-        store.prepare(sql, (Object) actual.getId().toByteArray()).executeQuery()) {
-      while (rows.next()) {
-        boolean isEqual = matchesNode(Node.parseFrom(rows.getBytes(2)), actual);
-        store.update("UPDATE expected SET is_equal = ? WHERE rowid = ?", isEqual, rows.getLong(1));
-      }
-    }
+  private void compareNode(Node actual) {
+    store.forEachRow(
+        "SELECT rowid, node, location FROM expected WHERE id = ?",
+        TreeVerifier::readExpectation,
+        expected ->
+            store.update(
+                "UPDATE expected SET is_equal = ? WHERE rowid = ?",
+                matchesNode(expected.node(), actual),
+                expected.rowId()),
+        (Object) actual.getId().toByteArray());
   }
 
   private static boolean matchesNode(Node expected, Node actual) {
@@ -163,15 +165,14 @@ final class TreeVerifier {
                         Values.findField(actual.getFieldsList(), field.getName())));
   }
 
-  private @Nullable Expectation findExpectation(String condition, long afterRowId)
-      throws SQLException, IOException {
+  private @Nullable Expectation findExpectation(String condition, long afterRowId) {
     String sql =
         "SELECT rowid, node, location FROM expected WHERE rowid > ? AND %s ORDER BY rowid LIMIT 1"
             .formatted(condition);
-    try (ResultSet rows = store.prepare(sql, afterRowId).executeQuery()) {
-      return rows.next()
-          ? new Expectation(rows.getLong(1), Node.parseFrom(rows.getBytes(2)), rows.getString(3))
-          : null;
-    }
+    return store.findRow(sql, TreeVerifier::readExpectation, afterRowId);
+  }
+
+  private static Expectation readExpectation(ResultSet row) throws SQLException, IOException {
+    return new Expectation(row.getLong(1), Node.parseFrom(row.getBytes(2)), row.getString(3));
   }
 }

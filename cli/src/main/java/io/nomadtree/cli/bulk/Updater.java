@@ -48,12 +48,13 @@ final class Updater {
 
   /** See {@link SnapshotIndex#matchChild}. */
   @Nullable PlannedNode matchChild(PlannedNode parent, String name, boolean isRow) {
-    NodeId child = parent.isExisting() ? snapshot.matchChild(parent.id(), name, isRow) : null;
+    NodeId child =
+        parent.isExisting() ? snapshot.matchChild(parent.existingId(), name, isRow) : null;
     return child == null ? null : PlannedNode.ofExistingChild(parent, child);
   }
 
   /** Writes {@code field} to the first of {@code dependencies}, a matched node, if it differs. */
-  void updateField(List<PlannedNode> dependencies, Field field) {
+  void updateField(List<ScheduledNode> dependencies, Field field) {
     NodeId node = dependencies.getFirst().id();
     Value current = snapshot.getValue(node, field.getName());
     if (Values.areEqual(current, field.getValue())) {
@@ -104,7 +105,7 @@ final class Updater {
             deletedCount++;
             report.setLocation("the deletion of " + BadRowException.quote(node.getName()));
             batcher
-                .selectBatch(List.of(PlannedNode.ofExisting(NodeId.of(node.getId()), 1)))
+                .selectBatch(List.of(ScheduledNode.ofExisting(NodeId.of(node.getId()))))
                 .addOperation(
                     Operation.newBuilder()
                         .setDelete(Delete.newBuilder().setNode(node.getId()))

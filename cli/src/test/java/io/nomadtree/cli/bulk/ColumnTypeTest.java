@@ -33,6 +33,10 @@ class ColumnTypeTest {
           date:dd/MM/yy from 1950   | 02/01/96                | 1996-01-02
           date:yyMMdd from 1950     | 000229                  | 2000-02-29
           date:yyyyMMdd             | 19960102                | 1996-01-02
+          date:dd/MM/yyyy           | 3/7/2025                | 2025-07-03
+          dateTime:yyyyMMdd HHmm z  | 20260701 1200 GMT       | 2026-07-01T12:00:00Z
+          dateTime:yyyyMMdd HHmm z  | 20260701 1200 Asia/Tokyo | 2026-07-01T12:00:00+09:00
+          dateTime:yyyyMMdd HHmmX VV | 20261025 0230+01 Europe/Paris | 2026-10-25T02:30:00+01:00
           integer                   | 17850.0                 | 17850
           date                      | 1996-07-04 00:00:00.000 | 1996-07-04
           date:d MMM yyyy           | 4 JUL 1996              | 1996-07-04
@@ -63,6 +67,10 @@ class ColumnTypeTest {
           decimal:,                | 1.234
           integer                  | 1.5
           integer                  | 1.000
+          date:yyyyMMdd            | 2025111
+          dateTime:yyyyMMdd HHmm z | 20260701 1200 BST
+          dateTime:yyyyMMdd HHmm z | 20260115 1200 IST
+          dateTime:yyyyMMdd HHmm VV | 20261025 0230 Europe/Paris
           boolean                  | 2
           date                     | 01/02/2024
           date                     | 2023-02-30

@@ -96,6 +96,28 @@ class ExportTest extends BulkTestBase {
     assertThat(file).hasContent("earlier export");
   }
 
+  @Test
+  void restoresEnsuredRootUnderItsName() throws IOException {
+    Path file = directory.resolve("orders.jsonl");
+    String orders = target + "/a/orders";
+    try (Device device = openDevice()) {
+      createTree(device);
+    }
+    List<String> expected = describeSubtree(orders);
+    assertExitCode(runOnCluster("export", orders, file), 0);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      runOnCluster("import", file, "--into", orders).assertFailure(1, "exists");
+    }
+    commitEdit(transaction -> transaction.delete(transaction.resolve(orders)));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertExitCode(runOnCluster("import", file, "--into", orders), 0);
+    }
+
+    assertThat(server.resolvePath(orders).isEnsured()).isTrue();
+    assertThat(describeSubtree(orders)).isEqualTo(expected);
+  }
+
   /** Has references that are forward, cyclic, to the root and to a node outside the subtree. */
   private void createTree(Device device) {
     device.transact(

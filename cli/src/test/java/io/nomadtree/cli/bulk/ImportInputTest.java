@@ -165,6 +165,36 @@ class ImportInputTest extends BulkTestBase {
         .containsExactly(".", "./K\u00f6ln", "./K\u00f6ln/ann", "./people", "./people/ann");
   }
 
+  @Test
+  void skipsUnnamedIndexColumn() throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING);
+    writeFile("items.csv", ",id,price,since\n0,Köln,1219.25,1996-01-02\n");
+
+    assertThat(assertCleanResult()).contains("skipped the columns without a name");
+  }
+
+  @Test
+  void stripsInvisibleCharactersAroundKeysAndHeaders() throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING.replace("decimal", "text").replace("date", "text"));
+    writeFile(
+        "items.csv",
+        "id,price,since\na\u00a0,,\n\uFEFFid,price,since\n\uFEFF\"id\",price,since\n\u200bb,,\n");
+
+    assertThat(assertExitCode(runImport("--skip-bad-rows"), 3)).contains("repeats the header");
+
+    assertThat(describeSubtree(target)).containsExactly(".", "./a", "./b");
+  }
+
+  @Test
+  void rejectsShortSumsInTheLastRow() throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING);
+    writeFile("items.csv", "id,price,since\na,10,\nb,25,\nRazem,35,\n");
+
+    assertThat(assertExitCode(runImport(), 1))
+        .contains("items.csv:4: the row appears to hold totals");
+    assertThat(readSubtree(target)).isEmpty();
+  }
+
   /** Returns the output of the import. */
   private String assertCleanResult() {
     String output = assertExitCode(runImport(), 0);

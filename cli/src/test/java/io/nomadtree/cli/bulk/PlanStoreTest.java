@@ -26,6 +26,6 @@ class PlanStoreTest {
   }
 
   private static PlannedNode createNode(int index) {
-    return new PlannedNode(new NodeId(1, 2, index), 3, 4, 5, index);
+    return new PlannedNode(new NodeId(1, 2, index), 3, 5, index);
   }
 }

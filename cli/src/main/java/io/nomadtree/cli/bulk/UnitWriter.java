@@ -1,0 +1,144 @@
+package io.nomadtree.cli.bulk;
+
+import io.nomadtree.cli.bulk.DraftStore.Draft;
+import io.nomadtree.cli.bulk.DraftStore.Link;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Insert;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds one unit of the {@link UnitSorter} to one batch. Only the fields of a single node can take
+ * several. Used once.
+ */
+final class UnitWriter {
+  /** Bounds the recursion along references. */
+  private static final int MAX_VISITING_COUNT = 256;
+
+  private final DraftStore drafts;
+  private final Batcher batcher;
+  private final SequencedMap<Long, Draft> unit;
+  private final Map<Long, ScheduledNode> nodesByIndex = new HashMap<>();
+
+  /** The targets that precede the unit, by the {@code rowId} of their link. */
+  private final Map<Long, ScheduledNode> outsideTargets = new HashMap<>();
+
+  private final Set<Long> visitingIndexes = new HashSet<>();
+
+  UnitWriter(DraftStore drafts, Batcher batcher, SequencedMap<Long, Draft> unit) {
+    this.drafts = drafts;
+    this.batcher = batcher;
+    this.unit = unit;
+  }
+
+  /**
+   * Returns what the operation that writes {@code link} depends on, or null if the target is not
+   * scheduled.
+   */
+  static @Nullable ScheduledNode findTarget(DraftStore drafts, Link link) {
+    ScheduledNode target =
+        link.targetIndex() == 0
+            ? ScheduledNode.ofExisting(NodeId.of(link.field().getValue().getReference().getNode()))
+            : drafts.findScheduled(link.targetIndex());
+    return target != null && link.isPinned() ? target.asPinnedTarget() : target;
+  }
+
+  void writeUnit() {
+    Batcher.Batch batch = batcher.selectBatch(resolveDependencies());
+    unit.values().forEach(draft -> createNode(draft, batch));
+    unit.values().forEach(draft -> drafts.markScheduled(draft.index(), addSets(draft, batch)));
+  }
+
+  private List<ScheduledNode> resolveDependencies() {
+    Draft root = unit.firstEntry().getValue();
+    ScheduledNode parent =
+        root.parentIndex() == 0
+            ? ScheduledNode.ofExisting(NodeId.of(root.content().getParent()))
+            : Objects.requireNonNull(drafts.findScheduled(root.parentIndex()));
+    nodesByIndex.put(root.parentIndex(), parent);
+    List<ScheduledNode> dependencies = new ArrayList<>(List.of(parent));
+    for (Draft draft : unit.values()) {
+      dependencies.addAll(Batcher.listPinnedTargets(draft.content().getFieldsList()));
+      for (Link link : draft.links()) {
+        ScheduledNode target = findTarget(drafts, link);
+        if (target != null) {
+          dependencies.add(target);
+          outsideTargets.put(link.rowId(), target);
+        }
+      }
+    }
+    return dependencies;
+  }
+
+  /**
+   * Creates the parent and the targets of {@code draft}, and then {@code draft} unless its parent
+   * waits for it.
+   */
+  private void createNode(@Nullable Draft draft, Batcher.Batch batch) {
+    if (draft == null
+        || nodesByIndex.containsKey(draft.index())
+        || visitingIndexes.size() == MAX_VISITING_COUNT
+        || !visitingIndexes.add(draft.index())) {
+      return;
+    }
+    createNode(unit.get(draft.parentIndex()), batch);
+    ScheduledNode parent = nodesByIndex.get(draft.parentIndex());
+    if (parent != null) {
+      draft.links().forEach(link -> createNode(unit.get(link.targetIndex()), batch));
+      Placement placement = draft.placement();
+      nodesByIndex.put(
+          draft.index(),
+          placement == null
+              ? batch.addEnsure(parent, draft.content().getName())
+              : batch.addInsert(parent, createInsert(draft), placement));
+    }
+    visitingIndexes.remove(draft.index());
+  }
+
+  /** Moves the references whose targets exist from {@code draft} to the insert. */
+  private Insert.Builder createInsert(Draft draft) {
+    Insert.Builder insert = draft.content().toBuilder();
+    return draft.hasFieldsInInsert()
+        ? insert.addAllFields(takeResolvedLinks(draft))
+        : insert.clearFields();
+  }
+
+  private List<Field> takeResolvedLinks(Draft draft) {
+    List<Field> fields = new ArrayList<>();
+    for (Iterator<Link> links = draft.links().iterator(); links.hasNext(); ) {
+      Link link = links.next();
+      ScheduledNode target =
+          outsideTargets.getOrDefault(link.rowId(), nodesByIndex.get(link.targetIndex()));
+      if (target != null) {
+        fields.add(link.resolveField(target));
+        links.remove();
+      }
+    }
+    return fields;
+  }
+
+  /** Writes the fields that the insert lacks, and returns the node as of its last write. */
+  private ScheduledNode addSets(Draft draft, Batcher.Batch unitBatch) {
+    List<Field> fields = takeResolvedLinks(draft);
+    if (!draft.hasFieldsInInsert()) {
+      fields.addAll(draft.content().getFieldsList());
+    }
+    ScheduledNode node = Objects.requireNonNull(nodesByIndex.get(draft.index()));
+    for (Field field : fields) {
+      Batcher.Batch batch = unit.size() > 1 ? unitBatch : batcher.selectBatch(List.of(node));
+      node = batch.addSet(node.id(), field, Values.ABSENT);
+    }
+    return node;
+  }
+}
