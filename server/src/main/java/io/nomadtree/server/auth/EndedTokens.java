@@ -2,7 +2,6 @@ package io.nomadtree.server.auth;
 
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.proto.TokenEndingList;
 import java.time.Instant;
@@ -80,6 +79,11 @@ public final class EndedTokens {
     startMillis = monotonicMillis.getAsLong();
   }
 
+  public static NomadtreeException createRevokedError(String subject) {
+    return new NomadtreeException(
+        ErrorCode.DEVICE_REVOKED, "device \"" + subject + "\" is revoked");
+  }
+
   TokenEndingList getList() {
     return copy.list;
   }
@@ -127,7 +131,7 @@ public final class EndedTokens {
         current -> {
           checkEndings(token, current);
           if (use != TokenUse.SYNC && current.revokedSubjects.contains(token.subject())) {
-            throw ScanService.createRevokedError(token.subject());
+            throw createRevokedError(token.subject());
           }
         });
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Node;
+import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
@@ -92,7 +93,7 @@ final class Scan {
 
   private void checkAccess() {
     if (state.isRevoked(request.getSubject())) {
-      throw ScanService.createRevokedError(request.getSubject());
+      throw EndedTokens.createRevokedError(request.getSubject());
     }
     long oldestTimestamp = request.getFrom() == 0 ? request.getTo() : request.getFrom();
     // The tree at timestamp 0 is empty, and needs no history.

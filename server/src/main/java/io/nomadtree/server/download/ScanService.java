@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.proto.HeadersRequest;
 import io.nomadtree.server.proto.HeadersResponse;
 import io.nomadtree.server.proto.PathRequest;
@@ -47,8 +47,7 @@ public final class ScanService {
   }
 
   public static NomadtreeException createRevokedError(String subject) {
-    return new NomadtreeException(
-        ErrorCode.DEVICE_REVOKED, "device \"" + subject + "\" is revoked");
+    return EndedTokens.createRevokedError(subject);
   }
 
   public CompletableFuture<ScanResponse> scan(ScanRequest request) {

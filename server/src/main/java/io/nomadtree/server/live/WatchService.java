@@ -7,9 +7,9 @@ import io.nomadtree.protocol.ScopeChange;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.WatchFrame;
 import io.nomadtree.protocol.WatchRequest;
+import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
-import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.proto.ChangedPaths;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -198,7 +198,7 @@ public final class WatchService {
   private void endRevokedStreams(Set<String> subjects) {
     for (Watcher watcher : revokedSubjects.containsAll(subjects) ? uncheckedWatchers : watchers) {
       if (subjects.contains(watcher.subject)) {
-        watcher.end.completeExceptionally(ScanService.createRevokedError(watcher.subject));
+        watcher.end.completeExceptionally(EndedTokens.createRevokedError(watcher.subject));
       }
     }
     revokedSubjects = subjects;

@@ -12,6 +12,7 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.inspection.NodePath;
+import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.NodeJson;
@@ -88,11 +89,21 @@ final class TreeRequests {
     String field = request.getText("field", "");
     boolean isFiltered = !author.isEmpty() || !field.isEmpty();
     Predicate<List<String>> grants = cluster.getReadGrants();
+    NodePositions positions = cluster.loadPositions(List.of(node), to);
     ChangeFormatter formatter =
-        new ChangeFormatter(
-            cluster.loadPositions(List.of(node), to), path -> grants.test(path.getNames()));
-    NodePath lastPath = formatter.findVisiblePath(node, to);
-    if (lastPath == null) {
+        new ChangeFormatter(positions, path -> grants.test(path.getNames()));
+    NodePath pathAtEnd = positions.findPathAtEnd(node, to);
+    NodePath lastPath = pathAtEnd != null ? pathAtEnd : positions.findPath(node, to);
+    if (lastPath == null || !grants.test(lastPath.getNames())) {
+      // A path must not reveal that a node exists which the token could never read.
+      boolean wasReadable =
+          positions.getHistory(node).headers().stream()
+              .filter(header -> !header.isTombstone())
+              .anyMatch(
+                  header -> formatter.findVisiblePath(node, header.writer().timestamp()) != null);
+      if (!wasReadable && request.getText("node").startsWith("/")) {
+        throw ClusterAccess.createNoPath(request.getText("node"));
+      }
       throw grants.test(List.of())
           ? new NomadtreeException(ErrorCode.NOT_FOUND, "node " + node + " has never existed")
           : ClusterAccess.createNoGrant("node " + node);

@@ -122,6 +122,23 @@ class DeadShardScriptTest {
   }
 
   @Test
+  void commitsOrderWhoseBaseWasDownloadedWithoutTheHomeAfterOtherGrantsWereRecorded() {
+    Principal withdrawn =
+        new Principal("reader", false, List.of(ACCOUNT_PATH), List.of(), List.of());
+    SimulatedDevice clone = fleet.addClone(reader);
+    clone.setPrincipal(withdrawn);
+    fleet.drain(List.of(clone));
+    removeMajority(5);
+    commit(writer, tx -> tx.set(account, "credit", 1));
+    fleet.drain(List.of(reader));
+    simulation.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+
+    reader.setPrincipal(withdrawn);
+
+    commit(reader, tx -> insert(tx, account, "order", ACCOUNT_SHARD_ID));
+  }
+
+  @Test
   void waitsForHomeShardIfGrantsAreNotRecorded() {
     reader.setPrincipal(
         new Principal("reader", false, List.of(), List.of("/territories"), List.of()));
