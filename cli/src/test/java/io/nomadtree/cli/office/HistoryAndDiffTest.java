@@ -47,6 +47,22 @@ class HistoryAndDiffTest extends OfficeTestBase {
   }
 
   @Test
+  void pinningTheSameTargetAgainIsAChange() {
+    String pin = "{'op':'set','node':'~/west/acme','field':'terms','value':%s}";
+    String first = admin.commit(pin.formatted("{'ref':'~/east','pinned':true}"));
+    JsonNode terms = admin.get("/v1/tree?node=~/west/acme").at("/node/fields/terms");
+    String expect = "{'op':'expect','node':'~/west/acme','field':'terms','equals':" + terms + "}";
+    admin.commit(expect, pin.formatted(terms));
+
+    JsonNode change =
+        admin.get("/v1/diff?path=~/west&from=%s", first).at("/changes/0/fields/terms");
+
+    assertThat(change.get("before")).isEqualTo(terms).isNotEqualTo(change.get("after"));
+    assertThat(admin.get("/v1/history?node=~/west/acme&field=terms").get("versions")).hasSize(2);
+    assertThat(admin.transact("stale", expect).toString()).contains("PREDICATE_FALSE");
+  }
+
+  @Test
   void hidesStatesOutsideGrantsAfterMoves() {
     String acme = admin.getId("~/west/acme");
     admin.commit(formatInsert("~/east/bolt", "contact", "{'secret':'hidden'}"));
