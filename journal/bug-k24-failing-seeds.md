@@ -18,6 +18,7 @@ In the full seed, the search missed a concurrent addition. The contract allowed 
 
 The contract now says that no view shows such an addition, and `DisplayedTree` skips it. With that change alone on `6cee6fea`, both
 conflict seeds pass. For the third, the checker was not widened again: [K21](bug-k21-shared-lock-cause.md) removes the allowance.
+With its change of `Escrow` on `6cee6fea`, that seed passes too.
 
 ## Cost
 
