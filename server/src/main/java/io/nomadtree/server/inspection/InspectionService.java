@@ -200,15 +200,8 @@ public final class InspectionService {
         .thenApplyAsync(
             _ -> {
               ShardState state = leadership.getState();
-              while (true) {
-                long horizon = state.getCounters().getHorizon();
-                try (TreeReader reader = state.getTree().openReader()) {
-                  T result = read.apply(new VersionReader(state, reader));
-                  // Otherwise pruning can have overtaken the read.
-                  if (state.getCounters().getHorizon() == horizon) {
-                    return result;
-                  }
-                }
+              try (TreeReader reader = state.getTree().openReader()) {
+                return read.apply(new VersionReader(state, reader));
               }
             },
             leadership.getEnvironment().getBulkPool());

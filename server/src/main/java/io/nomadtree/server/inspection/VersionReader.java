@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.proto.NodeChanges;
 import io.nomadtree.server.proto.StoredFieldVersion;
+import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
@@ -17,6 +18,7 @@ import io.nomadtree.server.tree.TreeReader;
 import io.nomadtree.server.tree.Writer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,15 @@ record VersionReader(ShardState state, TreeReader reader) {
 
   /** Returns the state of each node at both ends of the query. */
   NodeChanges compareNodes(ComparisonQuery query) {
-    state.checkRetained(query.getFrom() == 0 ? query.getTo() : query.getFrom());
+    long oldestTimestamp = query.getFrom() == 0 ? query.getTo() : query.getFrom();
+    state.checkRetained(oldestTimestamp);
+    NodeChanges result = readChanges(query);
+    // Pruning can have overtaken the read.
+    state.checkRetained(oldestTimestamp);
+    return result;
+  }
+
+  private NodeChanges readChanges(ComparisonQuery query) {
     NodeChanges.Builder result = NodeChanges.newBuilder();
     NodeComparer comparer = new NodeComparer(reader, query.getIncludesUnchangedFields());
     if (!query.getOnlyField().isEmpty()) {
@@ -76,6 +86,22 @@ record VersionReader(ShardState state, TreeReader reader) {
    */
   NodeChanges readHistory(HistoryQuery query) {
     state.checkRetained(query.getTo());
+    NodeChanges page = readVersions(query);
+    // Pruning can have overtaken the oldest versions during the read.
+    long horizon = state.getCounters().getHorizon();
+    state.checkRetained(query.getTo());
+    List<NodeChange> retained =
+        page.getChangesList().stream()
+            .filter(change -> change.getWriter().getTimestamp() > horizon)
+            .toList();
+    return NodeChanges.newBuilder()
+        .addAllChanges(retained)
+        .setHorizon(horizon)
+        .setHasMore(page.getHasMore() && retained.size() == page.getChangesCount())
+        .build();
+  }
+
+  private NodeChanges readVersions(HistoryQuery query) {
     NodeId node = NodeId.of(query.getNode());
     NodeChanges.Builder result =
         NodeChanges.newBuilder().setHorizon(state.getCounters().getHorizon());
@@ -96,11 +122,19 @@ record VersionReader(ShardState state, TreeReader reader) {
                 timestamp - 1,
                 timestamp,
                 timestamp == query.getTo() ? query.getAfterField() : "");
-        result.addChanges(
-            change.setWriter(
-                write.writer != null
-                    ? write.writer.toStored()
-                    : reader.readFieldVersions(cell, timestamp, 1).getFirst().getWriter()));
+        Optional<StoredWriter> writer =
+            write.writer != null
+                ? Optional.of(write.writer.toStored())
+                : reader.readFieldVersions(cell, timestamp, 1).stream()
+                    .map(StoredFieldVersion::getWriter)
+                    .findFirst();
+        if (writer.isEmpty()) {
+          // The version has been pruned meanwhile.
+          break;
+        }
+        result
+            .addChanges(change.setWriter(writer.get()))
+            .setHasMore(!change.getLastField().isEmpty());
         lastTimestamp = timestamp;
       }
       if (write.writer == null) {
