@@ -17,7 +17,10 @@ interface Reply<T> {
  * Loads `target`, and again when it changes. One request is in flight at a time, so a slider that
  * moves quickly skips positions instead of flooding the node.
  */
-export function useReply<T>(target: string): Reply<T> {
+export function useReply<T>(
+  target: string,
+  load: (target: string) => Promise<T> = requestJson,
+): Reply<T> {
   const [reloadCount, setReloadCount] = useState(0);
   const [loaded, setLoaded] = useState<{ key?: string; data?: T; error?: unknown }>({});
   const isInFlight = useRef(false);
@@ -25,7 +28,7 @@ export function useReply<T>(target: string): Reply<T> {
   useEffect(() => {
     if (loaded.key !== key && !isInFlight.current) {
       isInFlight.current = true;
-      void requestJson<T>(target)
+      void load(target)
         .then(
           (data) => ({ key, data }),
           (error: unknown) => ({ key, error }),

@@ -15,6 +15,7 @@ export interface TreeNode {
   parent: string | null;
   validFrom: string | null;
   fields: Record<string, Value>;
+  hasMoreFields?: true;
 }
 
 export interface NodePage {

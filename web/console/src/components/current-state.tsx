@@ -1,5 +1,6 @@
 import { formatTarget } from "../api.js";
 import { useReply } from "../hooks.js";
+import { useNodePage } from "../node-pages.js";
 import type { HistoryPage, NodePage, TreeNode } from "../replies.js";
 import { ErrorBanner, FieldTable, FieldValue, NodeLink, Timestamp } from "./controls.js";
 import { DeletedNode } from "./deleted-node.js";
@@ -8,9 +9,7 @@ const MAX_CHILD_COUNT = 10;
 
 /** A node in the latest snapshot: its path, fields and first children, or its deletion. */
 export function CurrentState({ id }: { id: string }) {
-  const { data, error } = useReply<NodePage>(
-    formatTarget("/v1/nodes", { node: id, depth: 1, limit: 1 + MAX_CHILD_COUNT }),
-  );
+  const { data, error } = useNodePage({ node: id, depth: 1, limit: 1 + MAX_CHILD_COUNT });
   return (
     <section class="current" aria-label="Current state">
       <ErrorBanner text={error} />

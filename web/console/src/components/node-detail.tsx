@@ -2,7 +2,8 @@ import { useState } from "preact/hooks";
 import type { AddressQuery } from "../address.js";
 import { formatTarget, type Query } from "../api.js";
 import { useReply } from "../hooks.js";
-import type { HistoryPage, NodePage, Version } from "../replies.js";
+import { useNodePage } from "../node-pages.js";
+import type { HistoryPage, Version } from "../replies.js";
 import {
   Badge,
   ErrorBanner,
@@ -30,9 +31,7 @@ export function NodeDetail(props: {
   onChange: (changes: AddressQuery) => void;
 }) {
   const { at, latestTimestamp, query } = props;
-  const { data, error } = useReply<NodePage>(
-    formatTarget("/v1/nodes", { node: props.node, at, depth: 0 }),
-  );
+  const { data, error } = useNodePage({ node: props.node, at, depth: 0 });
   const snapshot = data?.timestamp ?? "";
   // A link can name a commit that followed the loading of the page.
   const to = snapshot > latestTimestamp ? snapshot : latestTimestamp;

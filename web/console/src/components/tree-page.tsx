@@ -1,9 +1,9 @@
 import { useState } from "preact/hooks";
 import { formatTreeAddress, openAddress, type AddressQuery } from "../address.js";
-import { formatTarget, type Query } from "../api.js";
+import type { Query } from "../api.js";
 import { parseTimeMillis, toUnixMillis } from "../format.js";
-import { useReply } from "../hooks.js";
-import type { NodePage, TreeNode } from "../replies.js";
+import { useNodePage } from "../node-pages.js";
+import type { TreeNode } from "../replies.js";
 import { ErrorBanner, ReplyState, SearchForm } from "./controls.js";
 import { NodeDetail } from "./node-detail.js";
 import { TimeSlider } from "./time-slider.js";
@@ -26,9 +26,7 @@ interface View {
  */
 export function TreePage(props: { top: string; query: AddressQuery; horizon: bigint }) {
   const { top, query } = props;
-  const latest = useReply<NodePage>(
-    formatTarget("/v1/nodes", { node: "/", depth: 1, limit: PAGE_SIZE }),
-  );
+  const latest = useNodePage({ node: "/", depth: 1, limit: PAGE_SIZE });
   if (!latest.data) {
     return <ReplyState error={latest.error} />;
   }
@@ -89,9 +87,7 @@ function Subtree(props: {
   onChange: (changes: AddressQuery) => void;
 }) {
   const { top, at, query } = props;
-  const { data, error } = useReply<NodePage>(
-    formatTarget("/v1/nodes", { node: top, at, depth: 0 }),
-  );
+  const { data, error } = useNodePage({ node: top, at, depth: 0 });
   const node = data?.nodes[0];
   const selected = query.selected ?? node?.id;
   const select = (id: string) => props.onChange({ selected: id });
@@ -154,9 +150,7 @@ function Row(props: { node: TreeNode; view: View; label?: string; isTop?: boolea
 
 /** One page of children, and on request the next. */
 function ChildRows({ parentId, query, view }: { parentId: string; query: Query; view: View }) {
-  const { data, error } = useReply<NodePage>(
-    formatTarget("/v1/nodes", { ...query, limit: PAGE_SIZE }),
-  );
+  const { data, error } = useNodePage({ ...query, limit: PAGE_SIZE });
   const [showsNextPage, setShowsNextPage] = useState(false);
   const pageToken = data?.nextPageToken ?? undefined;
   return (
