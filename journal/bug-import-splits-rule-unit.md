@@ -12,6 +12,8 @@ first. In a cycle it leaves a reference to a later row for a `set`, or else spli
 forgot those decisions when it unwound its stack, and did not end on random references. The importer still
 evaluates no rules, so a row that breaks one stops it after earlier writes.
 
-**Cost.** Each node passes through the temporary file once more. Not measured.
+**Cost.** Each node passes through the temporary file once more. For 100,000 rows with a heap of 96 MB,
+in three alternating runs on an overloaded machine, the importer took 17.8 to 19.1 s of CPU and 12.5 to 17.6 s of
+wall time. Release 0.2.0 took 10.4 to 12.3 s and 7.3 to 9.9 s.
 
 **Test.** `ImportOrderTest.importsRowsThatSatisfyARule` and `importsRandomHierarchyWithRandomReferences`.
