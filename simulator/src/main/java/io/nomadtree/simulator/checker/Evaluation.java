@@ -137,6 +137,9 @@ final class Evaluation {
 
   /** Returns the operation with the IDs and values that are used. */
   private Operation evaluateGuard() throws InapplicableException {
+    if (resend != null && !operation.hasResolve() && resend.lacksEnding()) {
+      throw abort(FailedGuard.of(GuardFailure.GUARD_FAILURE_UNSPECIFIED, List.of()));
+    }
     if (resend != null && isSettled(resend)) {
       isSuperseded = true;
       runsFallback = resend.hasRunFallback();
@@ -380,7 +383,7 @@ final class Evaluation {
 
   private Operation evaluateDelete(Delete delete) throws InapplicableException {
     ModelNode node = findGranted(delete.getNode(), null, Permission.WRITE);
-    if (node.isLive() || chain.isReplayed()) {
+    if (node.isLive() || !allowsRepetition(node)) {
       checkDiscarded(new DiscardGuard(tree, chain, requireLive(node), null));
     }
     return operation;
@@ -388,7 +391,7 @@ final class Evaluation {
 
   private Operation evaluateMerge(Merge merge) throws InapplicableException {
     ModelNode node = findGranted(merge.getNode(), null, Permission.WRITE);
-    if (!chain.isReplayed() && isEndedBy(node, merge)) {
+    if (allowsRepetition(node) && isEndedBy(node, merge)) {
       chain.getExpansionFacts().add(Fact.ofExistence(node.getId()));
       return operation;
     }
@@ -404,6 +407,10 @@ final class Evaluation {
       chain.getExpansionFacts().addAll(expansion.listReadFacts(tree));
     }
     return operation;
+  }
+
+  private boolean allowsRepetition(ModelNode ended) {
+    return !chain.isReplayed() && (resend == null || !resend.isEndedLater(ended));
   }
 
   /** Returns whether the node's own tombstone is the one that {@code merge} would write. */

@@ -34,6 +34,18 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
         .orElse(null);
   }
 
+  /** Returns whether a delete or merge that the first commit had followed is still missing. */
+  boolean lacksEnding() {
+    return getReceiptIndex() == 0
+        && receipt.getEndedNodesList().stream()
+            .map(tree::findNode)
+            .anyMatch(
+                node ->
+                    node == null
+                        || node.streamVersions().noneMatch(PositionVersion::opensInterval)
+                        || (node.isLive() && isEarlier(node.getCreation())));
+  }
+
   boolean isEarlier(Write write) {
     Receipt other = write.transaction().getReceipt();
     return write.getTimestamp() <= backupTimestamp
