@@ -42,3 +42,7 @@ None of this was measured.
 
 An insert behind a later resend that ended its parent or took its name, and an addition behind a later `max` or `min`,
 wait in the inbox. They would need a rewritten history. `RestoreGapScriptTest` shows them.
+
+`ReorderScenario` first ended with 8 silent differences and 138 inboxes in seeds 1 to 3,000. Making a resend wait for the
+deletes and merges that it had followed left 4 and 93. One cause is known: a `mergeWithChildren` does not check which
+namesakes its ensured children have at the target.

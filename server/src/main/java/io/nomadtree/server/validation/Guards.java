@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class Guards {
   private final Chain chain;
-  private final Resend resend;
+  private final ResendOrder order;
   private final NodeResolver resolver;
   private final FieldGuards fields;
   private final PositionGuards positions;
@@ -34,7 +34,8 @@ public final class Guards {
 
   public Guards(
       TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access, ResendOrder order) {
-    resend = order.resend;
+    this.order = order;
+    Resend resend = order.resend;
     this.chain = chain;
     FactHistory history = new FactHistory(tree);
     AuthorHistory author = new AuthorHistory(tree, history, chain);
@@ -71,6 +72,7 @@ public final class Guards {
   public void evaluateOperation(DecodedOperation operation, Writer writer) {
     chain.setOperationIndex(writer.operationIndex());
     resolver.beginOperation();
+    order.requireEndings();
     switch (operation) {
       case DecodedOperation.Insertion insertion -> positions.insert(insertion, writer);
       case DecodedOperation.Ensuring ensure -> positions.ensure(ensure, writer);
@@ -97,7 +99,7 @@ public final class Guards {
    * @throws MissingFact if the search needs another round
    */
   public Failure findCause(FailedGuard failed) {
-    if (resend.hasReceipt()) {
+    if (order.resend.hasReceipt()) {
       return Failure.createBaseLost(failed.guard, failed.getMessage());
     }
     List<NodeId> involvedNodes = new ArrayList<>(chain.getCurrentOperation().listNamedNodes());

@@ -141,6 +141,7 @@ final class NodeResolver {
         continue;
       }
       passedNodes.add(current);
+      resend.recordEndedNode(current, end);
       if (end.mergedInto() == null || ++mergeCount > MAX_MERGE_COUNT) {
         return null;
       }

@@ -79,7 +79,11 @@ record PositionGuards(
     boolean isForwarded = !parent.equals(requestedParent);
     NodeId node = isForwarded ? NodeId.ofEnsured(parent, name) : ensure.node();
     NodeHistory history = getEnsuredHistory(parent, name, node);
-    if (history.isEmpty() || tree.findEnd(node, NodeHistory.LATEST) != null) {
+    Header end = history.isEmpty() ? null : tree.findEnd(node, NodeHistory.LATEST);
+    if (end != null) {
+      order.resend.recordEndedNode(node, end);
+    }
+    if (history.isEmpty() || end != null) {
       TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ true);
       if (isForwarded && slot.isPresent()) {
         node = Objects.requireNonNull(slot.child());

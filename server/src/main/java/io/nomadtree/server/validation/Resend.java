@@ -1,6 +1,7 @@
 package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.protocol.Discard;
 import io.nomadtree.protocol.Receipt;
@@ -8,12 +9,15 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,7 @@ public final class Resend {
   final Epochs epochs;
   final CommutingRuns runs;
   private final Map<Integer, ByteString> discardedHashes = new TreeMap<>();
+  private final Set<NodeId> endedNodes = new TreeSet<>();
   private Set<Integer> fallbackIndexes = Set.of();
   private @Nullable Receipt receipt;
 
@@ -58,6 +63,7 @@ public final class Resend {
   public void beginTransaction(@Nullable Receipt verified) {
     receipt = verified;
     discardedHashes.clear();
+    endedNodes.clear();
     fallbackIndexes =
         verified == null ? Set.of() : new HashSet<>(verified.getFallbackIndexesList());
     if (verified != null) {
@@ -88,6 +94,7 @@ public final class Resend {
     discardedHashes.forEach(
         (index, hash) ->
             created.addDiscards(Discard.newBuilder().setOperationIndex(index).setHash(hash)));
+    endedNodes.forEach(node -> created.addEndedNodes(node.toBytes()));
     return created.build();
   }
 
@@ -145,6 +152,22 @@ public final class Resend {
     if (isRecording()) {
       discardedHashes.put(getReceiptIndex(), hash);
     }
+  }
+
+  /** Records that the current operation relies on the tombstone {@code end} of {@code node}. */
+  void recordEndedNode(NodeId node, Header end) {
+    if (isRecording()
+        && !end.isForwarding()
+        && end.writer().timestamp() != chain.getCurrent().timestamp) {
+      endedNodes.add(node);
+    }
+  }
+
+  /** Returns the nodes that must have ended before the current operation. */
+  List<NodeId> listEndedNodes() {
+    return receipt == null || getReceiptIndex() != 0
+        ? List.of()
+        : receipt.getEndedNodesList().stream().map(NodeId::of).toList();
   }
 
   private int getReceiptIndex() {

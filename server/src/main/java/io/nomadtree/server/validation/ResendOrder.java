@@ -56,6 +56,24 @@ public final class ResendOrder {
     return resend.isSigned();
   }
 
+  /** Throws until the deletes and merges that the first commit had followed are back. */
+  void requireEndings() {
+    List<NodeId> nodes = resend.listEndedNodes();
+    if (nodes.isEmpty()) {
+      return;
+    }
+    tree.requireHistories(nodes);
+    for (NodeId node : nodes) {
+      if (tree.getHistory(node).isEmpty()
+          || (history.isLive(node)
+              && resend.getRelation(tree.getHeader(node).creator()) == Resend.Relation.EARLIER)) {
+        throw Failure.createBaseLost(
+            GuardFailure.GUARD_FAILURE_UNSPECIFIED,
+            "the delete or merge of node " + node + " has not been resent");
+      }
+    }
+  }
+
   /** Returns whether a later resend has deleted {@code node}, with whatever was written to it. */
   boolean isDeletedLater(NodeId node) {
     return resend.hasReceipt() && hasLater(listEndings(node), kind -> kind == OperationKind.DELETE);

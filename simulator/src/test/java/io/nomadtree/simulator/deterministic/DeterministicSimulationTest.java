@@ -100,6 +100,12 @@ class DeterministicSimulationTest {
   }
 
   @Test
+  void changesNothingSilentlyInAnyOrderOfResends() {
+    Seeds.runEach(RESEND_SEED_COUNT, seed -> totals.addRun(ReorderScenario.run(seed)));
+    totals.assertReached(List.of("seedsRebuilt", "committedRetries"), RESEND_SEED_COUNT);
+  }
+
+  @Test
   void replaysASeedExactly() {
     for (long seed = 1; seed <= 10; seed++) {
       assertThat(Scenario.run(seed).traceHash())

@@ -75,6 +75,21 @@ class RestoreGapScriptTest extends ScriptedTestBase {
         .hasMessageContaining("revoked");
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void mergeWaitsForTheRenameOfANamesake() {
+    shareEnsured(acme, "orders");
+    share(tx -> tx.insert(bolt, "orders", Map.of()));
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.rename(tx.resolve("/east/bolt/orders"), "archive"));
+    sync(office);
+    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+
+    restoreAndSync(backup);
+
+    assertThat(findId("/east/bolt/orders")).isNotNull();
+  }
+
   private void restoreAndSync(BackupOperator.Backup backup) {
     restoreBackup(backup);
     List.of(office, rep, office, rep).forEach(this::sync);

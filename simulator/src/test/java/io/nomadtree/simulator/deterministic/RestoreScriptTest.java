@@ -206,6 +206,20 @@ class RestoreScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void ensureWaitsForTheDeleteThatItHadFollowed() {
+    NodeId notes = shareEnsured(acme, "notes");
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.delete(notes));
+    commit(rep, tx -> tx.ensure(acme, "notes"));
+    restoreBackup(backup);
+
+    List.of(rep, office, rep).forEach(this::sync);
+
+    assertThat(findId("/west/acme/notes")).isEqualTo(notes);
+    assertInboxIsEmpty();
+  }
+
+  @Test
   void referencedNodeIsMergedAgain() {
     share(tx -> tx.set(east, "partner", NodeReference.live(acme)));
     BackupOperator.Backup backup = createBackup();
