@@ -23,6 +23,11 @@ The founding map does not have the added nodes, so that does not cover a cluster
 replaced. A node therefore creates a file beside its configuration at its first write, and takes an empty
 directory for a loss from then on.
 
+The first version used only the committed configuration in such an answer, and lost entries at seed 25302. A group of
+two had added a third voter, which alone had that change, as a pending one, when the leader lost its disk.
+A replica also stopped asking the other nodes after its first round, and not only once it had caught up.
+`MoveTest` now scripts that case.
+
 We rejected a delay before each founding, during which the added nodes would send their map to removed ones.
 It depends on timing, and slows each new cluster.
 

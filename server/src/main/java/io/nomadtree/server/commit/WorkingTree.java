@@ -79,10 +79,6 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   /** How many of the entries of {@link Facts#nodes} hold the state of this evaluation. */
   private int initializedNodeCount;
 
-  WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce) {
-    this(facts, needs, isChunkNonce, false);
-  }
-
   /** Discards the overlay of an earlier evaluation, which the entries of {@code facts} hold. */
   WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce, boolean canHaveBrokenEdges) {
     this.canHaveBrokenEdges = canHaveBrokenEdges;

@@ -81,7 +81,7 @@ final class LeaderSession {
 
   /** Hands the queued requests to Raft, as far as it has capacity. */
   void submitRequests() {
-    long entryCount = Math.min(queuedEntries.size(), driver.getAppendCapacity());
+    long entryCount = countAppendableEntries();
     if (entryCount > 0) {
       List<Entry> entries = new ArrayList<>();
       while (entries.size() < entryCount) {
@@ -93,6 +93,23 @@ final class LeaderSession {
       roundSize = confirmationFutures.size();
       confirmationRound = driver.confirmLeadership();
     }
+  }
+
+  /**
+   * A configuration waits until all earlier entries are committed. Otherwise a new voter could help
+   * to commit them while only the leader's disk says that it votes.
+   */
+  private long countAppendableEntries() {
+    long capacity = driver.getAppendCapacity();
+    long count = 0;
+    for (Entry entry : queuedEntries) {
+      if (count >= capacity
+          || (entry.hasConfiguration() && (count > 0 || !driver.isLogCommitted()))) {
+        break;
+      }
+      count++;
+    }
+    return count;
   }
 
   /** Completes the append of the entry that was just applied. */
@@ -110,7 +127,7 @@ final class LeaderSession {
       }
     }
     if ((confirmationRound == null && !confirmationFutures.isEmpty())
-        || (!queuedEntries.isEmpty() && driver.getAppendCapacity() > 0)) {
+        || countAppendableEntries() > 0) {
       wakeUp();
     }
   }

@@ -149,6 +149,10 @@ final class RaftDriver {
     return state.leadershipTransferState() != null;
   }
 
+  boolean isLogCommitted() {
+    return state.commitIndex() == log.getLast().getIndex();
+  }
+
   /** Returns how many entries the leader can append now. */
   long getAppendCapacity() {
     return isTransferringLeadership()

@@ -117,7 +117,7 @@ final class RejoinProtocol {
             .setIsRolledBack(log.isRolledBack())
             .setIsIncomplete(log.isIncomplete())
             .setLostPosition(log.getLostPosition())
-            .setIsVerified(log.isVerified())
+            .setIsCaughtUp(isCaughtUp())
             .setHasHadLeader(membership.getPlacement().getHasHadLeader())
             .setCommittedConfiguration(membership.getCommitted());
     GroupConfiguration pending = membership.getPending();

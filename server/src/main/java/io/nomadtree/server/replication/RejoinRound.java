@@ -6,6 +6,7 @@ import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.replication.proto.MemberState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  *   <li>Every member has answered. The members are the voters of the latest committed configuration
  *       that any answer names, and of the one that is pending in the best log.
  *   <li>Every majority of the voters includes one that has lost nothing.
- *   <li>The group has not moved: enough voters are verified that one would know of it, or enough
+ *   <li>The group has not moved: enough voters have caught up that one would know of it, or enough
  *       other nodes, the <i>witnesses</i>, have answered that one would be a new voter.
  * </ul>
  */
@@ -48,10 +49,7 @@ final class RejoinRound {
 
   void addState(int nodeId, MemberState state) {
     addAnswer(nodeId, state.getCommittedConfiguration(), state.getHasHadLeader());
-    // A learner's log can end in entries that no voter has.
-    if (listPeerNodeIds().contains(nodeId)) {
-      statesByNodeId.put(nodeId, state);
-    }
+    statesByNodeId.put(nodeId, state);
   }
 
   void addPlacement(int nodeId, GroupPlacement placement) {
@@ -79,7 +77,7 @@ final class RejoinRound {
     List<Integer> voters = membership.getCommitted().getVoterNodeIdsList();
     int minoritySize = (voters.size() - 1) / 2;
     if (!silentMembers.isEmpty()
-        || filterVoters(voters, state -> !state.getIsVerified()).size() <= minoritySize) {
+        || filterVoters(voters, state -> !state.getIsCaughtUp()).size() <= minoritySize) {
       return silentMembers;
     }
     List<Integer> silentWitnesses =
@@ -94,8 +92,8 @@ final class RejoinRound {
    * majority, and otherwise nothing.
    */
   List<Integer> findLostMajority() {
-    MemberState best = getBestState();
-    if (best.getLast().getIndex() == 0
+    LogPosition best = LogPositions.max(ownState.get().getLast(), getBestPeerPosition());
+    if (getBestState().getLast().getIndex() == 0
         && !hasHadLeader
         && streamStates().noneMatch(state -> state.getIsRolledBack() || state.getHasHadLeader())) {
       // Nothing shows that the group has ever had an entry, so this is its first start.
@@ -107,7 +105,7 @@ final class RejoinRound {
               voters,
               state ->
                   state.getIsIncomplete()
-                      || !LogPositions.isAtLeast(best.getLast(), state.getLostPosition()));
+                      || !LogPositions.isAtLeast(best, state.getLostPosition()));
       if (nodeIds.size() > voters.size() / 2) {
         return nodeIds;
       }
@@ -116,7 +114,10 @@ final class RejoinRound {
   }
 
   LogPosition getBestPeerPosition() {
-    return statesByNodeId.values().stream()
+    // The log of another node can end in entries that no member has.
+    return listPeerNodeIds().stream()
+        .map(statesByNodeId::get)
+        .filter(Objects::nonNull)
         .map(MemberState::getLast)
         .reduce(LogPositions.START, LogPositions::max);
   }

@@ -2,11 +2,16 @@ package io.nomadtree.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.server.replication.proto.Append;
+import io.nomadtree.server.replication.proto.Entry;
+import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.SimulatedNetwork;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.storage.Messages;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +104,60 @@ class MoveTest {
     other.runFor(SimulatedCluster.TIMEOUT_MILLIS);
 
     assertThat(founders).allMatch(nodeId -> moved.getReplica(nodeId).getLeaderTerm() == 0);
+  }
+
+  @Test
+  void findsTheNewVoterThatAloneHasEntriesAfterTheLeaderHasLostItsDisk() {
+    Simulation other = new Simulation(1);
+    MovingGroup growing = new MovingGroup(other, 3, List.of(1, 2));
+    other.runFor(MAP_DELAY_MILLIS);
+    // From the change of voters on, node 2 gets no entry, and node 3 learns of no commit.
+    AtomicLong changeIndex = new AtomicLong(Long.MAX_VALUE);
+    other
+        .getNetwork()
+        .dropMessages(
+            (_, message) -> {
+              Append append = Messages.parse(ReplicaMessage.parser(), message).getAppend();
+              if (append.getEntriesList().stream().anyMatch(Entry::hasConfiguration)) {
+                changeIndex.compareAndSet(
+                    Long.MAX_VALUE, append.getPrevious().getIndex() + append.getEntriesCount());
+                return !append.getEntriesList().getLast().hasPayload();
+              }
+              return append.getCommitIndex() >= changeIndex.get();
+            });
+    growing.moveTo(List.of(1, 2, 3));
+    other.runUntil(
+        "the change of voters",
+        SimulatedCluster.TIMEOUT_MILLIS,
+        () -> changeIndex.get() != Long.MAX_VALUE);
+    growing.stopUpdating(1, 2, 3);
+    other.getNetwork().block(1, 2);
+    assertThat(other.await(growing.getReplica(1).append(0), SimulatedCluster.TIMEOUT_MILLIS))
+        .isTrue();
+
+    other.getNode(1).replaceDisk(new MemoryStorageEngine());
+    other.getNetwork().dropMessages((_, _) -> false);
+    other.getNetwork().heal();
+    other.getNode(1).start();
+    other.runFor(SimulatedCluster.TIMEOUT_MILLIS);
+
+    assertThat(growing.getLiveReplicas()).extracting(CheckedReplica::getEntryCount).containsOnly(1);
+  }
+
+  @Test
+  void commitsNoEntryThroughALearnerThatIsPromotedAfterIt() {
+    Simulation other = new Simulation(1);
+    MovingGroup growing = new MovingGroup(other, 3, List.of(1, 2));
+    other.runFor(MAP_DELAY_MILLIS);
+    other.getNetwork().block(3, 1);
+    growing.moveTo(List.of(1, 2, 3));
+    other.runFor(MAP_DELAY_MILLIS);
+
+    other.getNetwork().heal();
+    other.getNetwork().block(1, 2);
+
+    assertThat(other.await(growing.getReplica(1).append(0), SimulatedCluster.TIMEOUT_MILLIS))
+        .isFalse();
   }
 
   private void moveTo(Integer... nodeIds) {
