@@ -13,7 +13,7 @@ The path of a tombstone followed the later moves of its ancestors. A path also l
 
 ## Fix
 
-An ended node counts at the path where it ended. A path that leads to a node which was never positioned within the grants gets the 404 of an
+An ended node counts at the path where it ended. A path whose node had that name only outside the grants gets the 404 of an
 absent one. We first gave that 404 for every unreadable node, but a caller needs the 403 to learn that its own node has moved away.
 
 ## Cost

@@ -202,7 +202,7 @@ describe.each([
 
     const reply = await devices.office.send({
       command: "transact",
-      operations: [{ op: "add", ...target, delta: 1 }],
+      operations: expandPaths([{ op: "add", ...target, delta: 1 }], path),
     });
 
     expectViolation(reply.error, 'field "points" of node ID must be an integer');

@@ -54,13 +54,17 @@ class HiddenDataTest extends OfficeTestBase {
   @Test
   void historyHidesNodesThatWereLiveOnlyOutsideTheGrants() {
     admin.commit(formatInsert("~/east/bolt", "lawsuit", "{}"));
+    admin.commit(formatInsert("~/east/bolt", "draft", "{}"));
+    admin.commit("{'op':'rename','node':'~/east/bolt/draft','name':'final'}");
     String lawsuit = admin.getId("~/east/bolt/lawsuit");
     admin.commit("{'op':'delete','node':'~/east/bolt/lawsuit'}");
     admin.commit(formatMove("~/east/bolt", "~/west"), formatMove("~/west/acme", "~/east"));
     admin.commit(formatInsert("~/east/acme", "takeover", "{}"));
 
     assertFails(() -> west.get("/v1/history?node=%s", lawsuit), "NOT_AUTHORIZED");
-    for (String path : List.of("/west/bolt/lawsuit", "/west/acme/takeover", "/west/acme/absent")) {
+    for (String path :
+        List.of(
+            "/west/bolt/lawsuit", "/west/bolt/draft", "/west/acme/takeover", "/west/acme/absent")) {
       assertFails(
           () -> west.get("/v1/history?node=~%s", path), "NOT_FOUND", path + " does not exist");
     }

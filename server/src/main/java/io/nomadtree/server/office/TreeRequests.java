@@ -3,9 +3,11 @@ package io.nomadtree.server.office;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The requests for a snapshot of a subtree, and for the history of a node. */
 final class TreeRequests {
@@ -94,16 +97,18 @@ final class TreeRequests {
         new ChangeFormatter(positions, path -> grants.test(path.getNames()));
     NodePath pathAtEnd = positions.findPathAtEnd(node, to);
     NodePath lastPath = pathAtEnd != null ? pathAtEnd : positions.findPath(node, to);
-    if (lastPath == null || !grants.test(lastPath.getNames())) {
-      // A path must not reveal that a node exists which the token could never read.
-      boolean wasReadable =
+    boolean isReadable = lastPath != null && grants.test(lastPath.getNames());
+    String selector = request.getText("node");
+    if (selector.startsWith("/") && !grants.test(List.of())) {
+      Stream<NodePath> earlierPaths =
           positions.getHistory(node).headers().stream()
-              .filter(header -> !header.isTombstone())
-              .anyMatch(
-                  header -> formatter.findVisiblePath(node, header.writer().timestamp()) != null);
-      if (!wasReadable && request.getText("node").startsWith("/")) {
-        throw ClusterAccess.createNoPath(request.getText("node"));
-      }
+              .map(header -> header.writer().timestamp())
+              .flatMap(timestamp -> Stream.of(timestamp - 1, timestamp))
+              .flatMap(timestamp -> Stream.ofNullable(formatter.findVisiblePath(node, timestamp)));
+      checkNameWasReadable(
+          selector, Stream.concat(Stream.ofNullable(isReadable ? lastPath : null), earlierPaths));
+    }
+    if (lastPath == null || !isReadable) {
       throw grants.test(List.of())
           ? new NomadtreeException(ErrorCode.NOT_FOUND, "node " + node + " has never existed")
           : ClusterAccess.createNoGrant("node " + node);
@@ -165,6 +170,14 @@ final class TreeRequests {
       }
     }
     return history.getHasMore() ? reply.put("nextTo", Timestamps.format(earlier)) : reply;
+  }
+
+  /** A path must not confirm a name that its node had only outside the grants. */
+  private static void checkNameWasReadable(String path, Stream<NodePath> readablePaths) {
+    String name = TreePaths.parse(path).getLast();
+    if (readablePaths.noneMatch(readable -> NodeNames.selectsName(name, readable.name()))) {
+      throw ClusterAccess.createNoPath(path);
+    }
   }
 
   private static TransactionId getId(StoredWriter writer) {

@@ -10,13 +10,13 @@ import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
+import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.Download;
 import io.nomadtree.server.download.ReadServices;
-import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.UploadRequest;
@@ -172,7 +172,7 @@ final class Sync {
 
   private CompletableFuture<Void> runDownload() {
     if (isRevoked) {
-      throw ScanService.createRevokedError(principal.subject());
+      throw EndedTokens.createRevokedError(principal.subject());
     }
     SyncEnd.Builder end =
         start
