@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -81,7 +83,11 @@ final class CauseSearch {
         facts.stream().filter(fact -> !expectedFacts.contains(fact)).toList();
     Cause cause =
         ownCause == null
-            ? findOtherWrite(factsOfStepOne, this::isAdverse, findFailedOperation())
+            ? findOtherWrite(
+                factsOfStepOne,
+                this::isAdverse,
+                findFailedOperation(),
+                listRequestedChildren(ownOperations))
             : null;
     if (cause != null) {
       return cause;
@@ -98,9 +104,35 @@ final class CauseSearch {
       cause = findExpansionCause(ownOperations, related);
     }
     if (cause == null) {
-      cause = findOtherWrite(expectedFacts, this::isAdverse, null);
+      cause = findOtherWrite(expectedFacts, this::isAdverse, null, Set.of());
     }
     return cause == null ? new NoCause() : cause;
+  }
+
+  /** Returns the nodes that own work placed, and that are or are not children as it requested. */
+  private Set<ByteString> listRequestedChildren(List<Chain.OwnOperation> newestFirst) {
+    if (failure.kind() != GuardFailure.CHILDREN_CHANGED) {
+      return Set.of();
+    }
+    ModelNode parent = tree.getNode(chain.getOperation().getExpectChildren().getNode());
+    Set<ByteString> visited = new HashSet<>(Set.of(parent.getId()));
+    Set<ByteString> requested = new HashSet<>();
+    for (Chain.OwnOperation own : newestFirst) {
+      Outcome plain = Outcome.createPlain(own.transaction(), own.index());
+      Operation operation = plain.operation();
+      boolean setsParent = operation.hasInsert() || operation.hasEnsure() || operation.hasMove();
+      if ((setsParent || ModelOperations.isEnding(operation)) && visited.add(plain.nodeId())) {
+        boolean requestsEdge =
+            setsParent
+                && ModelOperations.getRequestedValue(operation, Fact.Aspect.PARENT)
+                    .equals(ModelValues.createReference(parent.getId()));
+        ModelNode child = tree.findNode(plain.nodeId());
+        if (requestsEdge == (child != null && child.getPosition().isLiveChildOf(parent))) {
+          requested.add(plain.nodeId());
+        }
+      }
+    }
+    return requested;
   }
 
   private @Nullable Cause findFailedOperation() {
@@ -110,16 +142,21 @@ final class CauseSearch {
 
   /**
    * Step 1. {@code failedCause} comes before the writes to facts that do not differ from the base.
+   * The facts of {@code requestedChildren} count as such.
    */
   private @Nullable Cause findOtherWrite(
       Collection<Fact> searchedFacts,
       BiPredicate<Fact, Version> isAdverse,
-      @Nullable Cause failedCause) {
+      @Nullable Cause failedCause,
+      Set<ByteString> requestedChildren) {
     long base = chain.getEffectiveBase();
     List<Candidate> candidates = new ArrayList<>();
     for (Fact fact : searchedFacts) {
-      for (FactHistory history : tree.listHistories(fact)) {
-        boolean differs = !ModelValues.areEqual(history.getValueAt(base), history.getValue());
+      for (Map.Entry<ByteString, FactHistory> entry : tree.getHistoriesByNode(fact).entrySet()) {
+        FactHistory history = entry.getValue();
+        boolean differs =
+            !requestedChildren.contains(entry.getKey())
+                && !ModelValues.areEqual(history.getValueAt(base), history.getValue());
         for (Version version : history.getVersionsAbove(base).reversed()) {
           if (isOtherChange(version) && isAdverse.test(fact, version)) {
             candidates.add(new Candidate(version.write(), differs));
@@ -232,7 +269,7 @@ final class CauseSearch {
                 own -> own.entry().equals(chain.getEntry()) && own.getOutcome().isForwarded())) {
       return null;
     }
-    Cause cause = findOtherWrite(chain.getExpansionFacts(), (_, _) -> true, null);
+    Cause cause = findOtherWrite(chain.getExpansionFacts(), (_, _) -> true, null, Set.of());
     if (cause != null) {
       return cause;
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -106,13 +107,24 @@ final class ModelTree {
 
   /** Returns the history of {@code fact}, or one for each edge if it is {@code CHILDREN}. */
   List<FactHistory> listHistories(Fact fact) {
+    return fact.aspect() == Aspect.CHILDREN
+        ? List.copyOf(getHistoriesByNode(fact).values())
+        : List.of(getHistory(fact));
+  }
+
+  /** As {@link #listHistories}, by the child of each edge, or else by the fact's node. */
+  Map<ByteString, FactHistory> getHistoriesByNode(Fact fact) {
     if (fact.aspect() != Aspect.CHILDREN) {
-      return List.of(getHistory(fact));
+      return Map.of(fact.nodeId(), getHistory(fact));
     }
+    Map<ByteString, FactHistory> edges = new LinkedHashMap<>();
     ModelNode parent = nodes.get(fact.nodeId());
-    return parent == null
-        ? List.of()
-        : parent.getAllChildren().stream().map(child -> getEdgeHistory(parent, child)).toList();
+    if (parent != null) {
+      parent
+          .getAllChildren()
+          .forEach(child -> edges.put(child.getId(), getEdgeHistory(parent, child)));
+    }
+    return edges;
   }
 
   List<UnpredictedWrite> getUnpredictedWrites(Fact fact) {
