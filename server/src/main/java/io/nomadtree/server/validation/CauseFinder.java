@@ -108,7 +108,10 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                 .flatMap(fact -> chain.listOperationsInView(fact).stream())
                 .filter(OwnOperation::hasFailed)
                 .max(Comparator.naturalOrder())
-                .orElse(null));
+                .orElse(null),
+            fact ->
+                failed.guard == GuardFailure.CHILDREN_CHANGED
+                    && isChildAsRequested(failed.facts.getFirst().node(), fact));
     if (cause != null) {
       return cause;
     }
@@ -147,6 +150,27 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       }
     }
     return !history.differsFrom(fact, chain.getBase());
+  }
+
+  /**
+   * Returns whether {@code fact} is about a node that is a child of {@code parent}, or is none, as
+   * the last own operation on its existence or parent requested.
+   */
+  private boolean isChildAsRequested(NodeId parent, Fact fact) {
+    NodeId child = Objects.requireNonNullElse(fact.child(), fact.node());
+    return !child.equals(parent)
+        && Stream.of(Fact.ofExistence(child), Fact.ofParent(child))
+            .flatMap(position -> chain.listOperationsInView(position).stream())
+            .sorted(Comparator.reverseOrder())
+            .map(own -> own.findRequestedPosition(Fact.ofParent(child)))
+            .filter(Objects::nonNull)
+            .limit(1)
+            .anyMatch(
+                requested ->
+                    requested.equals(Values.ofLiveReference(parent))
+                        == history
+                            .getPositionAt(Fact.ofEdge(parent, child), NodeHistory.LATEST)
+                            .getBoolean());
   }
 
   /** Steps 2 to 4, for the own operations on the facts, which are ordered newest first. */
@@ -193,20 +217,22 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** Step 1, with every change of {@code facts} counted as adverse. */
   private @Nullable Failure searchAnyWrite(GuardFailure guard, Collection<Fact> facts) {
-    return searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {}, null);
+    return searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {}, null, _ -> false);
   }
 
   /**
    * Step 1: the newest adverse write of another chain, preferring facts that differ from the base.
    *
    * @param failedOperation comes before the writes to facts that do not differ
+   * @param isRequested whether a fact counts as not differing, because own work requested its value
    */
   private @Nullable Failure searchOtherChains(
       GuardFailure guard,
       Collection<Fact> facts,
       BiPredicate<Fact, FactHistory.Version> isAdverse,
       BiConsumer<Fact, Writer> ownWriters,
-      @Nullable OwnOperation failedOperation) {
+      @Nullable OwnOperation failedOperation,
+      Predicate<Fact> isRequested) {
     long base = chain.getEffectiveBase();
     List<Write> writes = new ArrayList<>();
     MissingFact.forEach(
@@ -237,7 +263,9 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       MissingFact.forEach(
           writes,
           write -> {
-            if (differing.isEmpty() && history.differsFrom(write.fact, base)) {
+            if (differing.isEmpty()
+                && history.differsFrom(write.fact, base)
+                && !isRequested.test(write.fact)) {
               differing.add(write);
             }
           });

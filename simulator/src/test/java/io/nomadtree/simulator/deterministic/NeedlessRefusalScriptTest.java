@@ -2,7 +2,6 @@ package io.nomadtree.simulator.deterministic;
 
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,10 +21,10 @@ class NeedlessRefusalScriptTest extends ScriptedTestBase {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void refusalNamesTheWriteThatTheViewLacked() {
-    TransactionId insert = commit(office, tx -> tx.insert(acme, "4711", Map.of()));
-    commit(office, tx -> tx.delete(contact));
-    queue(tx -> tx.delete(contact));
+    TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "2"));
+    commit(office, tx -> tx.set(acme, "stock", 20));
+    queue(tx -> tx.max(acme, "stock", 20));
 
-    assertRefused(queue(tx -> tx.expectChildren(acme)), GuardFailure.CHILDREN_CHANGED, insert);
+    assertRefused(queue(tx -> tx.delete(acme)), GuardFailure.UNSEEN_CHANGE, edit);
   }
 }

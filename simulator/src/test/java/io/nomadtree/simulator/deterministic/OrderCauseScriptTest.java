@@ -15,6 +15,17 @@ import org.junit.jupiter.api.Test;
 class OrderCauseScriptTest extends ScriptedTestBase {
 
   @Test
+  void changedChildrenNameNoWriteThatTheAuthorMadeToo() {
+    TransactionId insert = commit(office, tx -> tx.insert(acme, "4711", Map.of()));
+    commit(office, tx -> tx.delete(contact));
+    commit(office, tx -> tx.ensure(acme, "visits"));
+    queue(tx -> tx.delete(contact));
+    queue(tx -> tx.ensure(acme, "visits"));
+
+    assertRefused(queue(tx -> tx.expectChildren(acme)), GuardFailure.CHILDREN_CHANGED, insert);
+  }
+
+  @Test
   void takenNameNamesTheMergeThatForwardedAnOwnMoveAndNotAnUndoneRename() {
     TransactionId merge = commit(office, tx -> tx.merge(bolt, acme));
     renameAndRestore(contact, "contact");
