@@ -402,6 +402,9 @@ final class Evaluation {
       addFailure(FailedGuard.ofError(ErrorCode.UNSUPPORTED_VERSION));
     }
     Expansion expansion = merge.getWithChildren() ? Expansion.create(tree, node, into) : null;
+    if (expansion != null && resend != null && resend.hasOtherNamesakes(expansion)) {
+      addFailure(FailedGuard.of(GuardFailure.UNSEEN_CHANGE, List.of()));
+    }
     checkDiscarded(new DiscardGuard(tree, chain, node, expansion));
     if (expansion != null && failure == null) {
       chain.getExpansionFacts().addAll(expansion.listReadFacts(tree));

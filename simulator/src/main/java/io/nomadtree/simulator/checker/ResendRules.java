@@ -9,6 +9,7 @@ import io.nomadtree.simulator.checker.Fact.Aspect;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,23 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
                     node == null
                         || node.streamVersions().noneMatch(PositionVersion::opensInterval)
                         || (node.isLive() && isEarlier(node.getCreation())));
+  }
+
+  /** Returns whether a merge combines its ensured nodes with other inserted ones than at first. */
+  boolean hasOtherNamesakes(Expansion expansion) {
+    Set<List<ByteString>> expected =
+        receipt.getNamesakesList().stream()
+            .filter(namesake -> namesake.getOperationIndex() == getReceiptIndex())
+            .map(namesake -> List.of(namesake.getFrom(), namesake.getTo()))
+            .collect(Collectors.toSet());
+    return isSigned()
+        && !expected.equals(
+            expansion.pairs().stream()
+                .filter(
+                    pair ->
+                        pair.source().isEnsured() && !Identifiers.isEnsured(pair.destinationId()))
+                .map(pair -> List.of(pair.source().getId(), pair.destinationId()))
+                .collect(Collectors.toSet()));
   }
 
   boolean isEarlier(Write write) {
