@@ -44,5 +44,6 @@ An insert behind a later resend that ended its parent or took its name, and an a
 wait in the inbox. They would need a rewritten history. `RestoreGapScriptTest` shows them.
 
 `ReorderScenario` first ended with 8 silent differences and 138 inboxes in seeds 1 to 3,000. Making a resend wait for the
-deletes and merges that it had followed left 4 and 93. One cause is known: a `mergeWithChildren` does not check which
-namesakes its ensured children have at the target.
+deletes and merges that it had followed left 4 and 93. Seeds 900,001 to 906,000 then had 8 and 217. Listing
+the namesakes of a `mergeWithChildren` in its receipt removed 2 of these 12 differences. The others are seeds 474, 2704, 2842,
+902903, 903560, 903716, 903980, 904154, 904420 and 904715. One remaining cause is known: a later merge forwards an earlier resend.

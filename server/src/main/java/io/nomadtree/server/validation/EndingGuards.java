@@ -184,6 +184,7 @@ final class EndingGuards {
   private void mergeWithChildren(
       NodeId node, NodeId into, DiscardGuard.Observed observed, Writer writer) {
     MergePlan plan = BatchingTree.compute(tree, live -> MergePlan.create(live, node, into));
+    order.resend.checkNamesakes(plan);
     Map<NodeId, Map<String, Value>> fieldsBySource = new HashMap<>();
     List<TreeFacts.Reference> incoming = new ArrayList<>();
     Set<NodeId> combined = new HashSet<>();

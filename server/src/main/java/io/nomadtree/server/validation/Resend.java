@@ -1,16 +1,20 @@
 package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.protocol.Discard;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +54,7 @@ public final class Resend {
   final CommutingRuns runs;
   private final Map<Integer, ByteString> discardedHashes = new TreeMap<>();
   private final Set<NodeId> endedNodes = new TreeSet<>();
+  private final List<Redirect> namesakes = new ArrayList<>(0);
   private Set<Integer> fallbackIndexes = Set.of();
   private @Nullable Receipt receipt;
 
@@ -64,6 +69,7 @@ public final class Resend {
     receipt = verified;
     discardedHashes.clear();
     endedNodes.clear();
+    namesakes.clear();
     fallbackIndexes =
         verified == null ? Set.of() : new HashSet<>(verified.getFallbackIndexesList());
     if (verified != null) {
@@ -95,7 +101,7 @@ public final class Resend {
         (index, hash) ->
             created.addDiscards(Discard.newBuilder().setOperationIndex(index).setHash(hash)));
     endedNodes.forEach(node -> created.addEndedNodes(node.toBytes()));
-    return created.build();
+    return created.addAllNamesakes(namesakes).build();
   }
 
   boolean hasReceipt() {
@@ -168,6 +174,34 @@ public final class Resend {
     return receipt == null || getReceiptIndex() != 0
         ? List.of()
         : receipt.getEndedNodesList().stream().map(NodeId::of).toList();
+  }
+
+  /** Records the inserted namesakes of ensured nodes, and throws if a signed receipt has others. */
+  void checkNamesakes(MergePlan plan) {
+    List<Redirect> found =
+        plan.pairs().stream()
+            .filter(pair -> pair.source().isEnsured() && !pair.destination().isEnsured())
+            .map(
+                pair ->
+                    Redirect.newBuilder()
+                        .setOperationIndex(getReceiptIndex())
+                        .setFrom(pair.source().toBytes())
+                        .setTo(pair.destination().toBytes())
+                        .build())
+            .toList();
+    namesakes.addAll(found);
+    if (receipt != null && isSigned()) {
+      List<Redirect> expected =
+          receipt.getNamesakesList().stream()
+              .filter(namesake -> namesake.getOperationIndex() == getReceiptIndex())
+              .toList();
+      if (!Set.copyOf(found).equals(Set.copyOf(expected))) {
+        throw new FailedGuard(
+            GuardFailure.UNSEEN_CHANGE,
+            "the target has other namesakes than at the first commit",
+            List.of());
+      }
+    }
   }
 
   private int getReceiptIndex() {

@@ -77,17 +77,15 @@ class RestoreGapScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void mergeWaitsForTheRenameOfANamesake() {
-    shareEnsured(acme, "orders");
-    share(tx -> tx.insert(bolt, "orders", Map.of()));
+  void additionIsNotForwardedByALaterMerge() {
     BackupOperator.Backup backup = createBackup();
-    commit(rep, tx -> tx.rename(tx.resolve("/east/bolt/orders"), "archive"));
+    commit(rep, tx -> tx.add(acme, "stock", 0));
     sync(office);
-    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+    commit(office, tx -> tx.merge(acme, east));
 
     restoreAndSync(backup);
 
-    assertThat(findId("/east/bolt/orders")).isNotNull();
+    assertThat(getNode("/east").fields()).isEmpty();
   }
 
   private void restoreAndSync(BackupOperator.Backup backup) {

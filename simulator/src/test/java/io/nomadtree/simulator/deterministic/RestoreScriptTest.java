@@ -287,6 +287,21 @@ class RestoreScriptTest extends ScriptedTestBase {
     assertInboxIsEmpty();
   }
 
+  @Test
+  void mergeWaitsForTheRenameOfANamesake() {
+    shareEnsured(acme, "orders");
+    share(tx -> tx.insert(bolt, "orders", Map.of()));
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.rename(tx.resolve("/east/bolt/orders"), "archive"));
+    sync(office);
+    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+
+    restoreBackup(backup);
+    List.of(office, rep, office, rep).forEach(this::sync);
+
+    assertThat(findId("/east/bolt/orders")).isNotNull();
+  }
+
   private void assertInboxIsEmpty() {
     assertThat(fleet.getDevices()).allMatch(device -> device.getDevice().getRefusals().isEmpty());
     assertThat(findRecords(FindTransactionsRequest.newBuilder().setUnresolvedOnly(true))).isEmpty();
