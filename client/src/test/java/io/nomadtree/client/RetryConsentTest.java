@@ -6,9 +6,11 @@ import static io.nomadtree.client.TestFrames.createNode;
 import static io.nomadtree.client.TestFrames.createRefusal;
 import static io.nomadtree.client.TestFrames.createVerdicts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.core.DiscardedFacts;
+import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.Values;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryConsentTest extends DeviceTestBase {
   private static final NodeId ORDER = TestFrames.createId(10);
@@ -152,6 +155,22 @@ class RetryConsentTest extends DeviceTestBase {
     assertThat(device.previewRetry(Retry.of(replay, device.getRefusals())))
         .map(RetryConflict::operationIndex)
         .containsExactly(1);
+  }
+
+  /** The limit counts the {@code resolve} that the retry adds. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retriesATransactionWithTheMaximumOperationCount() {
+    Retry retry =
+        createRetry(
+            tx -> {
+              for (int i = 0; i < Limits.MAX_OPERATIONS_PER_TRANSACTION; i++) {
+                tx.add(STOCK, "available", 1);
+              }
+            },
+            GuardFailure.WRONG_TYPE);
+
+    assertThatCode(() -> device.retry(retry)).doesNotThrowAnyException();
   }
 
   /** Refuses the first operation of {@code body}, and downloads {@code changes}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.connection.ClientOptions;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which work the office's retry includes, and whose grants and rules judge it. */
 class InboxRetryTest extends OfficeTestBase {
@@ -287,6 +289,22 @@ class InboxRetryTest extends OfficeTestBase {
     assertThat(listOutcomes(retry(order))).containsExactly("committed", "committed");
     assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/refund").asInt())
         .isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void commitsNoRetryThatPinsANodeOfUnresolvedWork() {
+    queueOrder();
+    String pin =
+        queue(
+            tx ->
+                tx.set(
+                    acme,
+                    "lastOrder",
+                    NodeReference.pinned(tx.resolve(topPath + "/west/acme/order"))));
+    refuseOrderAndRestock();
+
+    assertThat(listOutcomes(retry(pin))).doesNotContain("committed");
   }
 
   private void mergeAcmeIntoCole() {

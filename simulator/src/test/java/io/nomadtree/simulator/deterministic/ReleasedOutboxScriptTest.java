@@ -1,0 +1,48 @@
+package io.nomadtree.simulator.deterministic;
+
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Fallback;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.TransactionId;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Deletes that observed nothing, as those of SDK 0.1.0, behind own work and without other writers.
+ */
+class ReleasedOutboxScriptTest extends ScriptedTestBase {
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deletesAccountWithQueuedOrder() {
+    queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of("total", 5)));
+
+    assertDeleteCommits();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deletesAccountBehindQueuedMove() {
+    queue(tx -> tx.move(bolt, acme));
+
+    assertDeleteCommits();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deletesAccountBehindQueuedFallback() {
+    queue(
+        tx -> {
+          NodeId order = tx.insert(acme, "4711", Map.of("status", "open"));
+          tx.add(bolt, "stock", -1, Bounds.atLeast(0), Fallback.set(order, "status", "backorder"));
+        });
+
+    assertDeleteCommits();
+  }
+
+  private void assertDeleteCommits() {
+    TransactionId delete = queue(tx -> tx.delete(acme));
+    rep.removeUnsentObservations();
+    assertCommitted(delete);
+  }
+}
