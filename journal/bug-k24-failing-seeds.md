@@ -20,6 +20,9 @@ The contract now says that no view shows such an addition, and `DisplayedTree` s
 conflict seeds pass. For the third, the checker was not widened again: [K21](bug-k21-shared-lock-cause.md) removes the allowance.
 With its change of `Escrow` on `6cee6fea`, that seed passes too.
 
+The first version skipped the addition in reconstructed views too. Conflict seed 616002470 then reported a loss where a `set` overwrote only
+its author's addition, on a node that another device had ensured. So only the recorded view skips it.
+
 ## Cost
 
 None in the product.

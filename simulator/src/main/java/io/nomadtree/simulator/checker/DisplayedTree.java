@@ -32,8 +32,15 @@ final class DisplayedTree {
   /** The nodes that have each parent, also those that are not live. */
   private final Map<ByteString, Set<ByteString>> childrenByParent = new HashMap<>();
 
+  /** False for a reconstruction, which stands for what the author knows and not for what it saw. */
+  private final boolean isRecordedView;
+
+  private DisplayedTree(boolean isRecordedView) {
+    this.isRecordedView = isRecordedView;
+  }
+
   static DisplayedTree ofNodes(List<Node> nodes) {
-    DisplayedTree tree = new DisplayedTree();
+    DisplayedTree tree = new DisplayedTree(/* isRecordedView= */ true);
     nodes.forEach(
         node -> tree.putNode(node.getId(), node.getParent(), node.getName(), node.getFieldsList()));
     return tree;
@@ -41,7 +48,7 @@ final class DisplayedTree {
 
   /** Returns the committed tree at {@code timestamp}. */
   static DisplayedTree ofSnapshot(ModelTree model, long timestamp) {
-    DisplayedTree tree = new DisplayedTree();
+    DisplayedTree tree = new DisplayedTree(/* isRecordedView= */ false);
     for (ModelNode node : model.getNodes()) {
       Position position = node.findPositionAt(timestamp);
       if (position != null && position.isLive()) {
@@ -136,7 +143,7 @@ final class DisplayedTree {
               id, operation.getEnsure().getParent(), operation.getEnsure().getName(), List.of());
       case SET, REPOINT, ADD, MAX, MIN -> {
         // A later ensure creates the node without the sum.
-        if (!operation.hasAdd() || !Identifiers.isEnsured(id) || isLive(id)) {
+        if (!isRecordedView || !operation.hasAdd() || !Identifiers.isEnsured(id) || isLive(id)) {
           FieldOperation field = FieldOperation.of(operation);
           putValue(field.getFact(), field.applyTo(getValue(field.getFact())));
         }
