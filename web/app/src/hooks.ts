@@ -1,9 +1,8 @@
-import type { NodeId, Query, SyncStatus } from "@nomadtree/sdk";
+import type { Query, SyncStatus } from "@nomadtree/sdk";
 import { createContext } from "preact";
 import { useContext, useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { formatError } from "../../site-support/errors.js";
-import { NOTICES_NAME, type Notice } from "./notices.js";
-import type { DetailField } from "./sales.js";
+import { listCurrentNotices, NOTICES_NAME, type Notice } from "./notices.js";
 import type { Session } from "./session.js";
 import { useStoredState } from "./stored-state.js";
 import { listFailedWork } from "./work.js";
@@ -40,19 +39,14 @@ export function useLiveQuery<T>(query: Query<T>, inputs: readonly unknown[] = []
 /** Returns the work that is only saved, the work that needs attention, and the notices. */
 export function useOutbox() {
   const { device, repName } = useSession();
-  const [notices = []] = useStoredState<Notice[]>(repName, NOTICES_NAME);
+  const notices = (useStoredState(repName, NOTICES_NAME) ?? []) as Notice[];
   const readOutbox = () => ({
     pending: device.getPendingTransactions(),
     failures: listFailedWork(device),
   });
   const [outbox, setOutbox] = useState(readOutbox);
   useLayoutEffect(() => device.addChangeListener(() => setOutbox(readOutbox())), [device]);
-  return { ...outbox, notices };
-}
-
-/** Keeps input that is not saved yet through navigation, a reload and a sign-out. */
-export function useDraft<T>(account: NodeId, form: "order" | "note" | DetailField) {
-  return useStoredState<T>(useSession().repName, `draft/${account}/${form}`);
+  return { ...outbox, notices: listCurrentNotices(device, notices, outbox.failures) };
 }
 
 /**

@@ -2,15 +2,21 @@ import { render } from "preact";
 import { App } from "./components/app.js";
 import { SignInPage } from "./components/sign-in-page.js";
 import { formatError } from "../../site-support/errors.js";
+import { installDoubleTapGuard } from "./double-tap.js";
 import { SessionContext } from "./hooks.js";
 import { openSession, signIn } from "./session.js";
 import "./style.css";
 
-/** Signs in with a token in the address, removes it from there, and returns whether there was one. */
-function consumeSignInLink(): boolean {
-  const isSignedIn = location.hash.startsWith("#token=") && signIn(location.hash);
-  if (isSignedIn) {
-    history.replaceState(null, "", location.pathname);
+/** Removes a token from the address, and returns whether it has signed a rep in. */
+async function consumeSignInLink(): Promise<boolean> {
+  const link = location.hash;
+  if (!link.startsWith("#token=")) {
+    return false;
+  }
+  history.replaceState(null, "", location.pathname);
+  const isSignedIn = await signIn(link);
+  if (!isSignedIn) {
+    alert("This sign-in link is incomplete or no longer valid, so it was not used.");
   }
   return isSignedIn;
 }
@@ -36,12 +42,11 @@ async function createPage() {
   }
 }
 
-consumeSignInLink();
+installDoubleTapGuard();
 addEventListener("hashchange", () => {
-  if (consumeSignInLink()) {
-    location.reload();
-  }
+  void consumeSignInLink().then((isSignedIn) => isSignedIn && location.reload());
 });
+await consumeSignInLink();
 render(await createPage(), document.body);
 if ("serviceWorker" in navigator) {
   await navigator.serviceWorker.register("service-worker.js");

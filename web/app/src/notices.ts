@@ -1,33 +1,55 @@
 /** Outcomes that differ from what the rep sent. Each is kept until the rep acknowledges it. */
 import {
+  getFirstAttempt,
   type CommittedVerdict,
   type Device,
+  type Refusal,
   type Resolution,
+  type Timestamp,
   type Transaction,
   type TransactionId,
+  type TreeReader,
 } from "@nomadtree/sdk";
 import { formatTime } from "./format.js";
+import { toOrder } from "./sales.js";
 import { readStoredState, writeStoredState } from "./stored-state.js";
-import { describeFallbacks, describeWork, type Work } from "./work.js";
+import {
+  describeFallbacks,
+  describeShortages,
+  describeWork,
+  findCommittedNode,
+  formatOrder,
+  type Work,
+} from "./work.js";
 
 export interface Notice {
+  /** The first attempt of the work. */
   readonly transactionId: TransactionId;
   readonly work: Work;
-  readonly state: "committed" | "dismissed";
+  readonly state: "committed" | "dismissed" | "resolved";
   readonly text: string;
+  /** The commit of the office's retry, whose outcome only the replica has. */
+  readonly retryTimestamp?: Timestamp;
 }
 
 export const NOTICES_NAME = "notices";
 
 /** Stores a notice for each hold or backorder, and for each refusal that the office resolves. */
 export function recordNotices(device: Device, repName: string): void {
-  const addNotice = (transaction: Transaction, state: Notice["state"], text: string) => {
-    const notice = { transactionId: transaction.id, work: describeWork(transaction), state, text };
-    writeStoredState(repName, NOTICES_NAME, [notice, ...listOtherNotices(repName, transaction.id)]);
+  const addNotice = (
+    transaction: Transaction,
+    state: Notice["state"],
+    text: string,
+    retryTimestamp?: Timestamp,
+  ) => {
+    const transactionId = getFirstAttempt(transaction);
+    const notice = { transactionId, work: describeWork(transaction), state, text, retryTimestamp };
+    writeStoredState(repName, NOTICES_NAME, [notice, ...listOtherNotices(repName, transactionId)]);
   };
   const recordFallbacks = (transaction: Transaction, { fallbackIndexes }: CommittedVerdict) => {
-    if (fallbackIndexes.length > 0) {
-      addNotice(transaction, "committed", describeFallbacks(transaction, fallbackIndexes));
+    const text = describeFallbacks(transaction, fallbackIndexes);
+    if (text !== "") {
+      addNotice(transaction, "committed", text);
     }
   };
   const recordResolution = (transaction: Transaction, { resolvedBy, dismissed }: Resolution) => {
@@ -36,7 +58,8 @@ export function recordNotices(device: Device, repName: string): void {
       if (dismissed) {
         addNotice(transaction, "dismissed", `This was dismissed by ${cause}. It was not applied.`);
       } else {
-        addNotice(transaction, "committed", `This was sent again by ${cause}, possibly amended.`);
+        const text = `This was sent again by ${cause}, possibly amended.`;
+        addNotice(transaction, "committed", text, resolvedBy.commitTimestamp);
       }
     }
   };
@@ -53,6 +76,47 @@ export function recordNotices(device: Device, repName: string): void {
   device.addResolutionListener(({ transaction, ...resolution }) =>
     recordResolution(transaction, resolution),
   );
+}
+
+/** Returns `notices` as the replica completes them, without those of work that is in `failures`. */
+export function listCurrentNotices(
+  device: Device,
+  notices: readonly Notice[],
+  failures: readonly Refusal[],
+): Notice[] {
+  const failedIds = new Set(failures.map(({ transaction }) => getFirstAttempt(transaction)));
+  return device.read((reader) =>
+    notices
+      .filter(({ transactionId }) => !failedIds.has(transactionId))
+      .map((notice) => completeNotice(reader, device.getWatermark(), notice)),
+  );
+}
+
+/** A redirect or a merge changes the account of an order or note, and a retry can skip any part. */
+function completeNotice(reader: TreeReader, watermark: Timestamp, notice: Notice): Notice {
+  const { work, text, retryTimestamp } = notice;
+  const node = findCommittedNode(reader, work);
+  const container = node?.parent && reader.findNode(node.parent);
+  if (!node || !container) {
+    if (!retryTimestamp || !work.node) {
+      return notice;
+    }
+    const explanation =
+      watermark < retryTimestamp
+        ? "The result arrives with the next sync."
+        : "It is in none of your accounts. Ask the office whether it was applied.";
+    return { ...notice, state: "resolved", text: `${text}\n${explanation}` };
+  }
+  const account = container.parent;
+  if (!retryTimestamp || container.name !== "orders") {
+    return { ...notice, work: { ...work, account } };
+  }
+  const order = toOrder(reader, node);
+  return {
+    ...notice,
+    work: { ...work, account, content: formatOrder(order.lines, order.total) },
+    text: [text, ...describeShortages(order)].join("\n"),
+  };
 }
 
 export function acknowledgeNotice(repName: string, notice: Notice): void {

@@ -2,7 +2,7 @@
  * The app's queries and transactions. docs/modeling.md explains why they commute.
  *
  *     /sales/accounts/NAME    title, city, contact, phone, credit, revenue
- *       notes/(unnamed)       text, customer, author, time
+ *       notes/NUMBER          text, customer, author, time
  *       orders/NUMBER         status, total, customer, author, time
  *         1, 2, …             title, quantity, price, product (pinned), backorder
  *     /sales/products/SKU     title, unit, price, stock (a reference)
@@ -13,6 +13,7 @@ import {
   Decimal,
   NODE_NAME,
   parseNodeId,
+  type Device,
   type NodeId,
   type TransactionBuilder,
   type TreeNode,
@@ -24,7 +25,7 @@ export type DetailField = keyof typeof DETAIL_LABELS;
 
 export type Account = ReturnType<typeof toAccount>;
 export type Product = ReturnType<typeof toProduct>;
-export type Order = ReturnType<typeof listOrders>[number];
+export type Order = ReturnType<typeof toOrder>;
 
 export interface OrderLine {
   readonly product: Product;
@@ -82,9 +83,19 @@ function toProduct(reader: TreeReader, node: TreeNode) {
   };
 }
 
+/** Keyboards differ in their apostrophes and quotation marks, so these only separate words. */
+export function normalizeSearch(search: string): string {
+  return search.replace(/[\p{Quotation_Mark}`´ʼ]/gu, " ");
+}
+
 /** Returns the first `limit` products by title whose title or SKU has the words of `search`. */
 export function searchProducts(reader: TreeReader, search: string, limit: number) {
-  const query = { orderBy: "title", search, searchFields: ["title", NODE_NAME], limit };
+  const query = {
+    orderBy: "title",
+    search: normalizeSearch(search),
+    searchFields: ["title", NODE_NAME],
+    limit,
+  };
   const container = reader.findNode("/sales/products");
   const page = container && reader.queryChildren(container.id, query);
   return {
@@ -108,8 +119,8 @@ export function isStockDeleted(reader: TreeReader, stock: NodeId): boolean {
   return container !== undefined && reader.findNode(stock)?.parent !== container.id;
 }
 
-export function listOrders(reader: TreeReader, account: NodeId) {
-  return listNewestFirst(reader, account, "orders").map((node) => ({
+export function toOrder(reader: TreeReader, node: TreeNode) {
+  return {
     ...toEntry(node),
     number: node.name,
     total: node.getDecimal("total") ?? Decimal.ZERO,
@@ -119,13 +130,18 @@ export function listOrders(reader: TreeReader, account: NodeId) {
       quantity: line.getDecimal("quantity") ?? Decimal.ZERO,
       isBackorder: line.getBoolean("backorder") ?? false,
     })),
-  }));
+  };
+}
+
+export function listOrders(reader: TreeReader, account: NodeId): Order[] {
+  return listNewestFirst(reader, account, "orders").map((node) => toOrder(reader, node));
 }
 
 export function listNotes(reader: TreeReader, account: NodeId) {
   return listNewestFirst(reader, account, "notes").map((node) => ({
     ...toEntry(node),
     text: node.getText("text") ?? "",
+    number: node.name,
   }));
 }
 
@@ -140,17 +156,44 @@ function describeEntry(tx: TransactionBuilder, account: NodeId, author: string) 
   return { customer, author, time: new Date().toISOString() };
 }
 
+export function createEntryNumber(): string {
+  const digits = [...crypto.getRandomValues(new Uint8Array(8))].map((byte) =>
+    ORDER_NUMBER_DIGITS.charAt(byte % ORDER_NUMBER_DIGITS.length),
+  );
+  return digits.toSpliced(4, 0, "-").join("");
+}
+
+class DuplicateEntryError extends Error {}
+
+function checkUnsaved(entries: readonly { number: string }[], number: string): void {
+  if (entries.some((entry) => entry.number === number)) {
+    throw new DuplicateEntryError(`entry ${number} is already saved`);
+  }
+}
+
+/** Saves an order or a note, unless another tab has saved the same draft. */
+export async function saveEntry(
+  device: Device,
+  body: (tx: TransactionBuilder) => void,
+): Promise<void> {
+  try {
+    await device.transact(body);
+  } catch (error) {
+    if (!(error instanceof DuplicateEntryError)) {
+      throw error;
+    }
+  }
+}
+
 /** Too little stock makes a backorder, and too little credit a hold. Neither refuses the order. */
 export function placeOrder(
   tx: TransactionBuilder,
   account: NodeId,
   lines: readonly OrderLine[],
   author: string,
+  number: string,
 ): void {
-  const digits = [...crypto.getRandomValues(new Uint8Array(8))].map((byte) =>
-    ORDER_NUMBER_DIGITS.charAt(byte % ORDER_NUMBER_DIGITS.length),
-  );
-  const number = digits.toSpliced(4, 0, "-").join("");
+  checkUnsaved(listOrders(tx.snapshot, account), number);
   const total = computeTotal(lines);
   tx.setMetadata("order", number);
   const order = tx.insert(tx.ensure(account, "orders"), number, {
@@ -173,9 +216,16 @@ export function placeOrder(
   tx.add(account, "revenue", total);
 }
 
-export function addNote(tx: TransactionBuilder, account: NodeId, text: string, author: string) {
+export function addNote(
+  tx: TransactionBuilder,
+  account: NodeId,
+  text: string,
+  author: string,
+  number: string,
+) {
+  checkUnsaved(listNotes(tx.snapshot, account), number);
   tx.setMetadata("note");
-  tx.insert(tx.ensure(account, "notes"), "", { text, ...describeEntry(tx, account, author) });
+  tx.insert(tx.ensure(account, "notes"), number, { text, ...describeEntry(tx, account, author) });
 }
 
 /** Two reps' values for one field are a true conflict, so each edit is a transaction of its own. */

@@ -12,11 +12,36 @@ const REP_KEY = "rep";
 const TOKEN_PREFIX = "token/";
 const getTokenKey = (repName: string) => TOKEN_PREFIX + repName;
 
-/** Takes a token, or a link that ends in one, and returns whether it names a rep. */
-export function signIn(tokenOrLink: string): boolean {
+const TOKEN_CHECK_TIMEOUT_MILLIS = 5000;
+
+function findRepName(): string | null {
+  return sessionStorage.getItem(REP_KEY) ?? localStorage.getItem(REP_KEY);
+}
+
+/** Asks the node. Without an answer, a signature shorter than that of `storedToken` is truncated. */
+async function isValidReplacement(token: string, storedToken: string): Promise<boolean> {
+  const response = await fetch("/v1/nodes?node=/sales&depth=0", {
+    headers: { Authorization: `Bearer ${token}` },
+    signal: AbortSignal.timeout(TOKEN_CHECK_TIMEOUT_MILLIS),
+  }).catch(() => undefined);
+  const getSignatureLength = (jwt: string) => jwt.split(".")[2]?.length ?? 0;
+  return response && response.status < 500
+    ? response.status !== 401
+    : getSignatureLength(token) >= getSignatureLength(storedToken);
+}
+
+/**
+ * Takes a token, or a link that ends in one. Returns false and changes nothing if it names no rep,
+ * or if it is invalid and would replace a sign-in.
+ */
+export async function signIn(tokenOrLink: string): Promise<boolean> {
   const token = tokenOrLink.trim().replace(/^.*#token=/, "");
   const repName = parseSubject(token);
-  if (repName === "") {
+  const storedToken =
+    localStorage.getItem(getTokenKey(repName)) ??
+    localStorage.getItem(getTokenKey(findRepName() ?? ""));
+  const isReplacement = storedToken !== null && storedToken !== token;
+  if (repName === "" || (isReplacement && !(await isValidReplacement(token, storedToken)))) {
     return false;
   }
   localStorage.setItem(getTokenKey(repName), token);
@@ -46,7 +71,7 @@ export async function signOut(session: Session): Promise<void> {
 
 /** Opens the store of this tab's rep, unless nobody is signed in. */
 export async function openSession(): Promise<Session | undefined> {
-  const repName = sessionStorage.getItem(REP_KEY) ?? localStorage.getItem(REP_KEY);
+  const repName = findRepName();
   if (repName === null || localStorage.getItem(getTokenKey(repName)) === null) {
     return undefined;
   }

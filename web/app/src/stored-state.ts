@@ -20,19 +20,23 @@ export function writeStoredState(repName: string, name: string, value: unknown):
   dispatchEvent(new Event("local-write"));
 }
 
-/** Like `useState`, but the value outlasts the component, a reload and a sign-out. */
-export function useStoredState<T>(
-  repName: string,
-  name: string,
-): [T | undefined, (value: T | undefined) => void] {
+export function listStoredNames(repName: string): string[] {
+  const prefix = getStorageKey(repName, "");
+  const keys = Object.keys(localStorage).filter((key) => key.startsWith(prefix));
+  return keys.map((key) => key.slice(prefix.length)).sort();
+}
+
+/** Renders the component again after each write, of any tab. */
+export function useStorageChanges(): void {
   const [, setChangeCount] = useState(0);
   useLayoutEffect(() => {
     const countChange = () => setChangeCount((count) => count + 1);
     CHANGE_EVENTS.forEach((type) => addEventListener(type, countChange));
     return () => CHANGE_EVENTS.forEach((type) => removeEventListener(type, countChange));
   }, []);
-  return [
-    readStoredState(repName, name) as T | undefined,
-    (value) => writeStoredState(repName, name, value),
-  ];
+}
+
+export function useStoredState(repName: string, name: string): unknown {
+  useStorageChanges();
+  return readStoredState(repName, name);
 }

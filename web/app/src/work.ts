@@ -7,9 +7,11 @@ import {
   type Operation,
   type Refusal,
   type Transaction,
+  type TreeNode,
+  type TreeReader,
 } from "@nomadtree/sdk";
 import { formatMoney } from "./format.js";
-import { DETAIL_LABELS, listOrders, type DetailField } from "./sales.js";
+import { DETAIL_LABELS, type DetailField, type Order } from "./sales.js";
 
 export interface Work {
   readonly title: string;
@@ -18,9 +20,20 @@ export interface Work {
   readonly account: NodeId | undefined;
   /** The title that the account had, for an order or a note. */
   readonly customer?: string;
+  /** The node of an order or a note, which all attempts share. */
+  readonly node?: NodeId;
   /** Set for an edit of an account's detail. */
   readonly edit?: { readonly field: DetailField; readonly operationIndex: number };
 }
+
+const HOLD_TEXT = "The order is on hold: the account had too little credit.";
+
+/** By label, for a dismissal and for transactions whose operations are missing. */
+const OTHER_TITLES: Record<string, string> = {
+  dismissal: "Discarding a change",
+  damaged: "Damaged entry",
+  order: "Order",
+};
 
 function listOperations<Kind extends Operation["op"]>({ operations }: Transaction, kind: Kind) {
   return operations.filter(
@@ -37,14 +50,18 @@ export function describeWork(transaction: Transaction): Work {
   const account = listOperations(transaction, "ensure")[0]?.parent;
   const [first, ...lines] = listOperations(transaction, "insert").map(({ fields }) => fields);
   const customer = toText(first?.customer);
+  const node = transaction.operations
+    .map((operation, index) =>
+      operation.op === "insert" ? findCreatedNode(transaction.id, index, operation) : undefined,
+    )
+    .find((id) => id !== undefined);
   const [set] = listOperations(transaction, "set");
   if (label === "order" && first?.total instanceof Decimal) {
-    const items = lines.map((line) => `${toText(line.quantity)} × ${toText(line.title)}`);
-    const content = `${items.join(", ")} · ${formatMoney(first.total)}`;
-    return { title: `Order ${businessKey}`, content, account, customer };
+    const content = formatOrder(lines, first.total);
+    return { title: `Order ${businessKey}`, content, account, customer, node };
   }
   if (label === "note") {
-    return { title: "Visit note", content: toText(first?.text), account, customer };
+    return { title: "Visit note", content: toText(first?.text), account, customer, node };
   }
   if (label === "detail" && set) {
     const field = set.field as DetailField;
@@ -56,10 +73,31 @@ export function describeWork(transaction: Transaction): Work {
       edit,
     };
   }
-  return { title: "Discarding a change", content: businessKey, account: undefined };
+  return { title: OTHER_TITLES[label] ?? "Entry", content: businessKey, account: undefined };
 }
 
-/** Describes the hold and the backorders that the operations at `fallbackIndexes` recorded. */
+export function formatOrder(
+  lines: readonly { quantity?: unknown; title?: unknown }[],
+  total: Decimal,
+): string {
+  const items = lines.map((line) => `${toText(line.quantity)} × ${toText(line.title)}`);
+  return `${items.join(", ")} · ${formatMoney(total)}`;
+}
+
+function describeBackorder(title: string): string {
+  return `${title} is on backorder: there was too little stock.`;
+}
+
+/** Returns one sentence for each backorder of `order`, and one for its hold. */
+export function describeShortages({ lines, isOnHold }: Order): string[] {
+  const backorders = lines.filter(({ isBackorder }) => isBackorder);
+  return [
+    ...backorders.map(({ title }) => describeBackorder(title)),
+    ...(isOnHold ? [HOLD_TEXT] : []),
+  ];
+}
+
+/** Describes the hold and the backorders that `order` wrote, directly or at `fallbackIndexes`. */
 export function describeFallbacks(order: Transaction, fallbackIndexes: readonly number[]): string {
   const findTitle = (line: NodeId) => {
     const insert = order.operations.find(
@@ -67,26 +105,50 @@ export function describeFallbacks(order: Transaction, fallbackIndexes: readonly 
     );
     return insert?.op === "insert" ? toText(insert.fields.title) : "A product";
   };
-  return fallbackIndexes
-    .map((index) => order.operations[index])
-    .flatMap((operation) => (operation?.op === "add" ? operation.otherwise : []))
+  return order.operations
+    .flatMap((operation, index) => {
+      if (operation.op === "set" && operation.field === "backorder") {
+        return [operation];
+      }
+      return operation.op === "add" && fallbackIndexes.includes(index) ? operation.otherwise : [];
+    })
     .map(({ node, field }) =>
-      field === "backorder"
-        ? `${findTitle(node)} is on backorder: there was too little stock.`
-        : "The order is on hold: the account had too little credit.",
+      field === "backorder" ? describeBackorder(findTitle(node)) : HOLD_TEXT,
     )
     .join("\n");
 }
 
-export function listFailedWork(device: Device): Refusal[] {
-  return device.getRefusals().filter(({ transaction }) => !isCommittedOrder(device, transaction));
+export function findCommittedNode(reader: TreeReader, work: Work): TreeNode | undefined {
+  const node = work.node && reader.findNode(work.node);
+  return node?.validFrom ? node : undefined;
 }
 
-/** A download can contain the office's retry of an order one sync before its resolution arrives. */
-function isCommittedOrder(device: Device, transaction: Transaction): boolean {
-  const { label, businessKey } = transaction.metadata;
-  const { account } = describeWork(transaction);
-  const orders =
-    label === "order" && account ? device.read((reader) => listOrders(reader, account)) : [];
-  return orders.some(({ number, isCommitted }) => number === businessKey && isCommitted);
+/** A download can contain the office's retry one sync before its resolution arrives. */
+export function listFailedWork(device: Device): Refusal[] {
+  return device
+    .getRefusals()
+    .filter(
+      ({ transaction }) =>
+        !device.read((reader) => findCommittedNode(reader, describeWork(transaction))),
+    );
+}
+
+/**
+ * Runs `save`, which writes `field` of `account`, and dismisses the refused edits that it replaces:
+ * those before `retried`, or all of that field if `save` is no retry.
+ */
+export async function saveEdit(
+  device: Device,
+  { account, field, retried }: { account: NodeId; field: DetailField; retried?: Transaction },
+  save: () => Promise<unknown>,
+): Promise<void> {
+  const failed = device.getRefusals().map(({ transaction }) => transaction);
+  const endIndex = retried ? failed.findIndex(({ id }) => id === retried.id) : failed.length;
+  const replaced = failed.filter((transaction, index) => {
+    const work = describeWork(transaction);
+    return index < endIndex && work.account === account && work.edit?.field === field;
+  });
+  await save();
+  // The edit is saved. A dismissal that fails only leaves its card in the outbox.
+  await Promise.allSettled(replaced.map(({ id }) => device.dismiss(id)));
 }

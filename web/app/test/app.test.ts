@@ -1,4 +1,5 @@
 /** The example app in Chromium and WebKit, as `nomadtree demo --keep-running` serves it. */
+import { randomBytes } from "node:crypto";
 import {
   createLiveReference,
   Device,
@@ -6,6 +7,7 @@ import {
   type TransactionBuilder,
 } from "@nomadtree/sdk";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { issueToken, runCommand } from "../../test-support/cluster.js";
 import { startDemo, type Demo } from "../../test-support/demo.js";
 import { NodeProxy } from "../../test-support/node-proxy.js";
 import { WebKit } from "../../test-support/webkit.js";
@@ -218,8 +220,8 @@ test("users' text stays text on every page", async () => {
   await ben.setOnline(true);
   await ben.waitForTopBar("1 needs attention");
   await ben.openOutbox();
-  // The refused edit has three occurrences, and the notice of the order's hold has two.
-  await checkPage(5);
+  // The refused edit has three occurrences, and the notice of the order has three.
+  await checkPage(6);
 });
 
 test("the app is installable, and keeps saved work through a sign-out and a rejected token", async () => {
@@ -391,7 +393,6 @@ test.for([
     await ana.main.getByRole("article").getByText("Committed").waitFor();
     expect(await ana.main.innerText()).not.toContain("not applied");
   }
-  // The notice is stored before the outbox entry is removed. A reload in between would show both.
   await expect
     .poll(() => ana.page.getByRole("banner").locator(".badge").allInnerTexts())
     .toEqual(action === "retry" ? ["1 notice", "All committed"] : ["1 notice"]);
@@ -429,7 +430,7 @@ test("products whose stock nodes are deleted go on backorder, in a retry and a n
 
   await ana.openAccount("No stock");
   await ana.placeOrder({ Quince: 3 });
-  await expect.poll(() => ana.main.getByText("Committed").count()).toBe(2);
+  await expect.poll(() => ana.main.getByRole("article").getByText("Committed").count()).toBe(2);
   expect(await ana.main.getByRole("listitem").allInnerTexts()).toEqual([
     "3 × Quince Backorder",
     "1 × Quince Backorder",
@@ -509,6 +510,274 @@ test("a search ignores accents, and the order form of a large catalog fits 360 p
   await ana.waitForTopBar("All committed");
   const orders = page.getByRole("region", { name: "Orders" });
   await expect.poll(() => orders.innerText()).toMatch(/2 × Crème.*9999 × Zest 1399/s);
+});
+
+test("the second tap on New order does not cancel it", async () => {
+  const ana = await openRepAtAccount("ana", "Café Solstice");
+  const heading = ana.main.getByRole("heading", { name: "New order" });
+  await ana.tapTwice(ana.main.getByRole("link", { name: "New order" }), heading);
+  expect(await ana.page.evaluate(() => location.hash)).toMatch(/order$/);
+});
+
+test("the second tap on Place order does not save a draft note", async () => {
+  await createAccount("Second tap");
+  const ana = await openRepAtAccount("ana", "Second tap");
+  await ana.page.setViewportSize({ width: 375, height: 667 });
+  await ana.page.getByLabel("New note").fill("Unfinished");
+  await ana.enterOrder({ "Bread flour": 1 });
+  await ana.page.evaluate(() =>
+    document.addEventListener("click", () => (document.title += " click")),
+  );
+  const note = ana.page.getByLabel("New note");
+  await ana.tapTwice(ana.page.getByRole("button", { name: "Place order" }), note);
+  // Fonts decide which control is below the second tap, so none may receive it.
+  expect((await ana.page.title()).match(/click/g)).toHaveLength(1);
+  await ana.waitForTopBar("All committed");
+  expect(await note.inputValue()).toBe("Unfinished");
+  expect(await ana.main.getByRole("article").count()).toBe(1);
+});
+
+test("the second tap on Show more adds no product", async () => {
+  const paths = Array.from({ length: 35 }, (_, index) => `/sales/products/Yam ${index}` as const);
+  await commitInOffice((tx) =>
+    paths.forEach((_, index) => tx.insert(tx.resolve("/sales/products"), `Yam ${index}`)),
+  );
+  onTestFinished(() =>
+    commitInOffice((tx) => paths.forEach((path) => tx.delete(tx.resolve(path)))),
+  );
+  const ana = await openRepAtAccount("ana", "Café Solstice");
+  await ana.page.setViewportSize({ width: 1024, height: 768 });
+  await ana.enterOrder({});
+  await ana.tapTwice(ana.main.getByText("Show more"), ana.main.getByRole("article").nth(30));
+  expect(await ana.main.locator(".order-total strong").innerText()).toBe("$0.00");
+  expect(await ana.page.getByRole("button", { name: "Place order" }).isDisabled()).toBe(true);
+});
+
+/** Returns a rep whose order of 4 × `title` is refused, because the account `title` is deleted. */
+async function refuseOrder(title: string) {
+  await createAccount(title);
+  await createProduct(title, 1);
+  const account = office.read((reader) => reader.getNode(`/sales/accounts/${title}`).id);
+  const ana = await openRepAtAccount("ana", title);
+  await ana.setOnline(false);
+  const number = await ana.placeOrder({ [title]: 4 });
+  await commitInOffice((tx) => tx.delete(account));
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 needs attention");
+  await ana.openOutbox();
+  onTestFinished(() => commitInOffice((tx) => tx.delete(tx.resolve(`/sales/products/${title}`))));
+  return { ana, account, number };
+}
+
+test("the notice of a redirected order names its account, hold and backorder", async () => {
+  await createAccount("Low credit", 5);
+  const { ana, account, number } = await refuseOrder("Redirected");
+  await resolveInOffice("retry", number, {
+    redirects: { [account]: "/sales/accounts/Low credit" },
+  });
+  await expect
+    .poll(() => ana.findCard(number).innerText())
+    .toMatch(/for Low credit\s+Committed[^]*Redirected is on backorder[^]*on hold/);
+});
+
+test("a retry that skips every operation is not shown as committed", async () => {
+  const { ana, number } = await refuseOrder("Skipped");
+  await resolveInOffice("retry", number, { skip: [0, 1, 2, 3, 4, 5] });
+  await ana.findCard(number).getByText("It is in none of your accounts").waitFor();
+  expect(await ana.page.innerText("body")).not.toMatch(/Committed|All committed/);
+});
+
+test("work has one card after a reload between its notice and its removal", async () => {
+  const { ana, number } = await refuseOrder("Interrupted");
+  const [refusal] = await office.server.findRefusals({ businessKey: number });
+  const work = { title: `Order ${number}`, content: "" };
+  const notices = [{ transactionId: refusal?.transaction.id, work, state: "committed", text: "" }];
+  await ana.page.evaluate(
+    (json) => localStorage.setItem("state/ana/notices", json),
+    JSON.stringify(notices),
+  );
+  await ana.page.reload();
+  await ana.waitForTopBar("1 needs attention");
+  expect(await ana.findCard(number).count()).toBe(1);
+});
+
+test("sending the second edit of a field again removes the card of the first", async () => {
+  await createAccount("Two edits");
+  const ana = await openRepAtAccount("ana", "Two edits");
+  await ana.setOnline(false);
+  await ana.editPhone("first");
+  await ana.editPhone("second");
+  await commitInOffice((tx) => tx.set(tx.resolve("/sales/accounts/Two edits"), "phone", "0222"));
+  await ana.setOnline(true);
+  await ana.openOutbox();
+  await ana.findCard("second").getByText("It is now “0222”").waitFor();
+  await ana.findCard("second").getByRole("button", { name: "Send again" }).click();
+  await ana.waitForTopBar("All committed");
+  await ana.openAccount("Two edits");
+  await ana.main.getByText("second").waitFor();
+});
+
+test("a draft outlasts its account, and reports a changed price", async () => {
+  await createAccount("Orphaned");
+  await createProduct("Anise", 5);
+  const ana = await openRepAtAccount("ana", "Orphaned");
+  await ana.enterOrder({ Anise: 3 });
+  await commitInOffice((tx) => {
+    tx.delete(tx.resolve("/sales/accounts/Orphaned"));
+    tx.set(tx.resolve("/sales/products/Anise"), "price", 12);
+  });
+  await ana.waitForTopBar("1 needs attention");
+  await ana.openOutbox();
+  expect(await ana.main.innerText()).toMatch(/Draft order for Orphaned[^]*3 × Anise/);
+  await ana.main.getByLabel("Account").selectOption("Café Solstice");
+  await ana.pressButton("Continue");
+  expect(await ana.getQuantityField("Anise").inputValue()).toBe("3");
+  await ana.main.getByText("The price of Anise has changed from $10.00 to $12.00.").waitFor();
+  await ana.waitForTopBar("All committed");
+});
+
+test.for(["Place order", "Save note"])("two tabs save one draft once: %s", async (name) => {
+  await createAccount(`Tabs ${name}`);
+  const ana = await openRepAtAccount("ana", `Tabs ${name}`);
+  await ana.setOnline(false);
+  await (name === "Save note"
+    ? ana.page.getByLabel("New note").fill("Once")
+    : ana.enterOrder({ "Bread flour": 1 }));
+  const tab = await ana.context.newPage();
+  await tab.goto(ana.page.url());
+  // One message makes both tabs click, before either has saved.
+  for (const page of [ana.page, tab]) {
+    await page.getByRole("button", { name }).evaluate((button: HTMLElement) => {
+      new BroadcastChannel("click").onmessage = () => button.click();
+    });
+  }
+  await tab.evaluate(() => new BroadcastChannel("click").postMessage(""));
+  for (const page of [ana.page, tab]) {
+    await page.getByRole("article").getByText("Saved on tablet").first().waitFor();
+  }
+  await ana.setOnline(true);
+  await ana.waitForTopBar("All committed");
+  expect(await ana.main.getByRole("article").count()).toBe(1);
+});
+
+test("a search ignores the kind of apostrophe", async () => {
+  await createAccount("O'Brien's Pub");
+  const ana = await openRepAtAccount("ana", "O'Brien's Pub");
+  await ana.page.getByLabel("Search accounts").fill("o’brien");
+  await expect
+    .poll(() => ana.page.locator("nav strong").allInnerTexts())
+    .toEqual(["O'Brien's Pub"]);
+});
+
+test.for([true, false])("a truncated link keeps the token (online: %s)", async (isOnline) => {
+  const ana = await openRepAtAccount("ana", "Café Solstice");
+  await ana.setOnline(isOnline);
+  const messages: string[] = [];
+  ana.page.on("dialog", (dialog) => {
+    messages.push(dialog.message());
+    void dialog.dismiss();
+  });
+  await ana.page.goto(getSignInUrl("ana").slice(0, -8));
+  await expect.poll(() => messages.join()).toContain("link is incomplete");
+  const token = await ana.page.evaluate(() => localStorage.getItem("token/ana"));
+  expect(token).toBe(getSignInUrl("ana").split("#token=")[1]);
+});
+
+test("a damaged entry is reported, and can only be discarded", async () => {
+  await createAccount("Damage");
+  const ana = await openRepAtAccount("ana", "Damage");
+  await ana.setOnline(false);
+  await ana.addNote("To be damaged");
+  await ana.addNote("Intact");
+  await ana.corruptRecord("ana", "To be damaged");
+  await ana.page.reload();
+  await ana.setOnline(true);
+  await ana.main
+    .getByRole("article")
+    .filter({ hasText: "Intact" })
+    .getByText("Committed")
+    .waitFor();
+  await ana.openOutbox();
+  expect(await ana.main.innerText()).toMatch(/Damaged entry[^]*may be lost/);
+  expect(await ana.main.getByRole("button").allInnerTexts()).toEqual(["Discard"]);
+  await ana.pressButton("Discard");
+  await ana.waitForTopBar("All committed");
+});
+
+test("a note above a proxy's size limit stays readable, and cannot be sent again", async () => {
+  const ana = await openRepAtAccount("ana", "Café Solstice");
+  await ana.page.addInitScript(() => {
+    const originalFetch = window.fetch.bind(window);
+    window.fetch = async (url, init) =>
+      init?.body instanceof Uint8Array && init.body.length > 10_000
+        ? new Response("", { status: 413 })
+        : originalFetch(url, init);
+  });
+  await ana.page.reload();
+  await ana.page.getByLabel("New note").fill(`Oversized ${randomBytes(20_000).toString("hex")}`);
+  await ana.pressButton("Save note");
+  await ana.waitForTopBar("1 needs attention");
+  await ana.openOutbox();
+  expect(await ana.main.innerText()).toMatch(/Oversized[^]*too large to send/);
+  expect(await ana.main.getByRole("button").allInnerTexts()).toEqual(["Discard"]);
+});
+
+test("a revoked rep is told so, and sees the work that was not applied", async () => {
+  const token = await issueToken(demo.cluster, "revoked", "--write", "/sales");
+  const rep = await Rep.open(`${demo.cluster.urls[0]}/app/#token=${token}`);
+  await rep.openAccount("Café Solstice");
+  await rep.setOnline(false);
+  await rep.addNote("Before the revocation");
+  await runCommand("devices", "revoke", "revoked", "--cluster", demo.cluster.directory);
+  await rep.context.setOffline(false);
+  await rep.main.getByRole("alert").filter({ hasText: "revoked" }).waitFor();
+  await rep.openOutbox();
+  await rep.findCard("Before the revocation").getByText("did not accept this").waitFor();
+  await expect.poll(() => rep.page.locator("nav a").count()).toBe(0);
+});
+
+test("an order that full storage rejects stays a draft, and is placed once there is space", async () => {
+  await createAccount("Full storage");
+  const ana = await openRepAtAccount("ana", "Full storage");
+  await ana.enterOrder({ "Bread flour": 2 });
+  await ana.setOnline(false);
+  // Chromium caches the free space, so a lower quota would not reject a small write.
+  const originalPut = await ana.page.evaluateHandle(() => {
+    const descriptors = Object.getOwnPropertyDescriptors(IDBObjectStore.prototype);
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("", "QuotaExceededError");
+    };
+    return descriptors.put;
+  });
+  await ana.pressButton("Place order");
+  await ana.main.getByText("Nothing was saved").waitFor();
+  expect(await ana.getQuantityField("Bread flour").inputValue()).toBe("2");
+  await originalPut.evaluate(
+    (put) => void Object.defineProperty(IDBObjectStore.prototype, "put", put),
+  );
+  await ana.pressButton("Place order");
+  await ana.setOnline(true);
+  await ana.main.getByRole("article").getByText("Committed").waitFor();
+  expect(await ana.main.getByRole("listitem").allInnerTexts()).toEqual(["2 × Bread flour"]);
+});
+
+test("places a draft that release 0.2.0 stored", async () => {
+  await createAccount("Old draft");
+  await createProduct("Basil", 5);
+  const ana = await openRepAtAccount("ana", "Old draft");
+  const entry = office.read((reader) => ({
+    key: `state/ana/draft/${reader.getNode("/sales/accounts/Old draft").id}/order`,
+    draft: { [reader.getNode("/sales/products/Basil").id]: { title: "Basil", text: "2" } },
+  }));
+  await ana.page.evaluate(
+    ({ key, draft }) => localStorage.setItem(key, JSON.stringify(draft)),
+    entry,
+  );
+  await ana.page.reload();
+  await ana.main.getByRole("link", { name: "Continue order" }).click();
+  await ana.pressButton("Place order");
+  await ana.main.getByRole("article").getByText("Committed").waitFor();
+  expect(await ana.main.getByRole("listitem").allInnerTexts()).toEqual(["2 × Basil"]);
 });
 
 test("Sign out asks first", async () => {

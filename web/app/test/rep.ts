@@ -76,12 +76,45 @@ export class Rep {
     return this.page.getByRole("button", { name, exact: true }).click();
   }
 
-  /** Orders for the open account with a double tap, and returns the order's number. */
-  async placeOrder(quantities: Record<string, number>): Promise<string> {
+  /**
+   * Taps twice near the right end of `control`, with event times 200 ms apart. The second tap is
+   * delivered once `result` of the first is visible.
+   */
+  async tapTwice(control: Locator, result: Locator, insetPixels = 30): Promise<void> {
+    await control.evaluate((element) => element.scrollIntoView({ block: "center" }));
+    const { x, y, width, height } = await control.evaluate(
+      (element) => element.getBoundingClientRect().toJSON() as DOMRect,
+    );
+    const devTools = await this.context.newCDPSession(this.page);
+    const startSeconds = Date.now() / 1000 - 0.2;
+    const sendTap = async (timestamp: number) => {
+      for (const type of ["mousePressed", "mouseReleased"] as const) {
+        const position = { x: x + width - insetPixels, y: y + height / 2 };
+        await devTools.send("Input.dispatchMouseEvent", {
+          type,
+          ...position,
+          timestamp,
+          button: "left",
+          clickCount: 1,
+        });
+      }
+    };
+    await sendTap(startSeconds);
+    await result.waitFor();
+    await sendTap(startSeconds + 0.2);
+  }
+
+  /** Opens the order form of the open account, and types `quantities`. */
+  async enterOrder(quantities: Record<string, number>): Promise<void> {
     await this.main.getByRole("link", { name: "New order" }).click();
     for (const [product, quantity] of Object.entries(quantities)) {
       await this.getQuantityField(product).pressSequentially(String(quantity));
     }
+  }
+
+  /** Orders for the open account with a double tap, and returns the order's number. */
+  async placeOrder(quantities: Record<string, number>): Promise<string> {
+    await this.enterOrder(quantities);
     await this.saveScreenshot("order");
     await this.page.getByRole("button", { name: "Place order" }).dblclick();
     const text = await this.main
@@ -104,6 +137,30 @@ export class Rep {
     await this.page.getByLabel("New note").pressSequentially(text);
     await this.pressButton("Save note");
     await this.main.getByRole("article").getByText(text).waitFor();
+  }
+
+  /** Changes one byte of `text` in the stored records of `repName`. */
+  corruptRecord(repName: string, text: string): Promise<void> {
+    return this.page.evaluate(
+      (target) =>
+        new Promise<void>((resolve) => {
+          const opening = indexedDB.open(`nomadtree/${target.repName}`);
+          opening.onsuccess = () => {
+            const transaction = opening.result.transaction("records", "readwrite");
+            const reading = transaction.objectStore("records").openCursor();
+            reading.onsuccess = () => {
+              const bytes = (reading.result?.value ?? new Uint8Array()) as Uint8Array;
+              const offset = new TextDecoder("latin1").decode(bytes).indexOf(target.text);
+              if (offset >= 0) {
+                reading.result?.update(bytes.fill(0, offset, offset + 1));
+              }
+              reading.result?.continue();
+            };
+            transaction.oncomplete = () => resolve();
+          };
+        }),
+      { repName, text },
+    );
   }
 
   saveScreenshot(name: string): Promise<void> {

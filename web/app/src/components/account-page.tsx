@@ -1,14 +1,14 @@
+import { useDraft } from "../drafts.js";
 import { formatMoney, formatTime } from "../format.js";
-import { useDraft, useLiveQuery, useOutbox, useSave, useSession } from "../hooks.js";
-import { addNote, listNotes, listOrders, type Account, type Order } from "../sales.js";
+import { useLiveQuery, useOutbox, useSave, useSession } from "../hooks.js";
+import { addNote, listNotes, listOrders, saveEntry, type Account, type Order } from "../sales.js";
 import { describeWork } from "../work.js";
 import { ErrorMessage, Form, StateBadge } from "./controls.js";
 import { Detail } from "./detail.js";
-import type { OrderDraft } from "./order-page.js";
 
 export function AccountPage({ account }: { account: Account }) {
   const orders = useLiveQuery((reader) => listOrders(reader, account.id));
-  const [orderDraft] = useDraft<OrderDraft>(account.id, "order");
+  const [orderDraft] = useDraft(account, "order");
   const { failures, notices } = useOutbox();
   const banners = [
     ...failures.map(
@@ -88,10 +88,10 @@ function OrderEntry({ order }: { order: Order }) {
 function Notes({ account }: { account: Account }) {
   const { device, repName } = useSession();
   const notes = useLiveQuery((reader) => listNotes(reader, account.id));
-  const [text = "", setText] = useDraft<string>(account.id, "note");
+  const [text = "", setText, number] = useDraft(account, "note");
   const { save, error } = useSave();
   const saveNote = async () => {
-    await device.transact((tx) => addNote(tx, account.id, text.trim(), repName));
+    await saveEntry(device, (tx) => addNote(tx, account.id, text.trim(), repName, number));
     setText(undefined);
   };
   return (

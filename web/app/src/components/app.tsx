@@ -2,8 +2,9 @@ import { foldText, NomadtreeError, type SyncStatus } from "@nomadtree/sdk";
 import { useState } from "preact/hooks";
 import { formatError } from "../../../site-support/errors.js";
 import { useRoute } from "../../../site-support/route.js";
+import { useOrphanedDrafts } from "../drafts.js";
 import { useAutoSync, useLiveQuery, useOutbox, useSession } from "../hooks.js";
-import { listAccounts, type Account } from "../sales.js";
+import { listAccounts, normalizeSearch, type Account } from "../sales.js";
 import { signOut } from "../session.js";
 import { AccountPage } from "./account-page.js";
 import { OrderPage } from "./order-page.js";
@@ -20,12 +21,13 @@ const CONNECTION_LABELS: Record<SyncStatus["state"], string> = {
 export function App() {
   const status = useAutoSync();
   const accounts = useLiveQuery(listAccounts);
+  const drafts = useOrphanedDrafts(accounts);
   const [section, accountId, subpage] = useRoute();
   const account = section ? accounts.find(({ id }) => id === accountId) : accounts[0];
   const AccountContent = subpage === "order" ? OrderPage : AccountPage;
   return (
     <div class={section ? "app has-page" : "app"}>
-      <TopBar status={status} />
+      <TopBar status={status} draftCount={drafts.length} />
       <AccountList accounts={accounts} selected={account} />
       <main>
         {status.state === "failed" && <SyncFailure error={status.error} />}
@@ -33,7 +35,7 @@ export function App() {
           ‹ Accounts
         </a>
         {section === "outbox" ? (
-          <OutboxPage accounts={accounts} />
+          <OutboxPage accounts={accounts} drafts={drafts} />
         ) : account ? (
           <AccountContent key={account.id} account={account} />
         ) : (
@@ -48,10 +50,12 @@ export function App() {
   );
 }
 
-function TopBar({ status }: { status: SyncStatus }) {
+function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number }) {
   const session = useSession();
   const { pending, failures, notices } = useOutbox();
-  const hasDismissal = notices.some(({ state }) => state === "dismissed");
+  const attentionCount = failures.length + draftCount;
+  const isAllCommitted =
+    pending.length + attentionCount === 0 && notices.every(({ state }) => state === "committed");
   const confirmSignOut = () => {
     const question =
       "Sign out? All accounts are removed from this tablet until you sign in again with a network.";
@@ -68,9 +72,9 @@ function TopBar({ status }: { status: SyncStatus }) {
         {CONNECTION_LABELS[status.state]}
       </span>
       <a class="outbox-summary" href="#/outbox">
-        {failures.length > 0 && (
+        {attentionCount > 0 && (
           <span class="badge refused">
-            {failures.length} {failures.length === 1 ? "needs" : "need"} attention
+            {attentionCount} {attentionCount === 1 ? "needs" : "need"} attention
           </span>
         )}
         {pending.length > 0 && <span class="badge saved">{pending.length} saved on tablet</span>}
@@ -79,9 +83,7 @@ function TopBar({ status }: { status: SyncStatus }) {
             {notices.length} {notices.length === 1 ? "notice" : "notices"}
           </span>
         )}
-        {pending.length + failures.length === 0 && !hasDismissal && (
-          <span class="badge committed">All committed</span>
-        )}
+        {isAllCommitted && <span class="badge committed">All committed</span>}
       </a>
       <span class="rep-name">{session.repName}</span>
       <button onClick={confirmSignOut}>Sign out</button>
@@ -103,7 +105,7 @@ function SyncFailure({ error }: { error: unknown }) {
 
 function AccountList({ accounts, selected }: { accounts: Account[]; selected?: Account }) {
   const [search, setSearch] = useState("");
-  const words = foldText(search).split(" ");
+  const words = foldText(normalizeSearch(search)).split(" ");
   const matches = accounts.filter(({ title, city }) =>
     words.every((word) => foldText(`${title} ${city}`).includes(word)),
   );

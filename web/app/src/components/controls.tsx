@@ -1,10 +1,12 @@
 import type { ComponentChildren } from "preact";
+import type { Account } from "../sales.js";
 
 const STATE_LABELS = {
   saved: "Saved on tablet",
   committed: "Committed",
   refused: "Needs attention",
   dismissed: "Dismissed",
+  resolved: "Resolved by office",
 };
 
 export type WorkState = keyof typeof STATE_LABELS;
@@ -30,5 +32,29 @@ export function Form(props: { class?: string; onSubmit: () => void; children: Co
     <form class={props.class} onSubmit={submit}>
       {props.children}
     </form>
+  );
+}
+
+export function AccountSelect(props: {
+  accounts: Account[];
+  value: string;
+  onChange: (id: string) => void;
+}) {
+  return (
+    <label>
+      <small>Account</small>
+      <select
+        required
+        value={props.value}
+        onInput={(event) => props.onChange(event.currentTarget.value)}
+      >
+        <option value="">Choose an account</option>
+        {props.accounts.map(({ id, title }) => (
+          <option key={id} value={id}>
+            {title}
+          </option>
+        ))}
+      </select>
+    </label>
   );
 }

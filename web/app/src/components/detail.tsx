@@ -1,12 +1,13 @@
-import { useDraft, useOutbox, useSave, useSession } from "../hooks.js";
+import { useDraft } from "../drafts.js";
+import { useOutbox, useSave, useSession } from "../hooks.js";
 import { DETAIL_LABELS, editDetail, type Account, type DetailField } from "../sales.js";
-import { describeWork } from "../work.js";
+import { describeWork, saveEdit } from "../work.js";
 import { ErrorMessage, Form, StateBadge } from "./controls.js";
 
 /** One editable field of an account. */
 export function Detail({ account, field }: { account: Account; field: DetailField }) {
   const { device } = useSession();
-  const [draft, setDraft] = useDraft<{ value: string; original: string }>(account.id, field);
+  const [draft, setDraft] = useDraft(account, field);
   const { save, error } = useSave();
   const isPending = useOutbox()
     .pending.map(describeWork)
@@ -30,7 +31,9 @@ export function Detail({ account, field }: { account: Account; field: DetailFiel
     );
   }
   const saveDraft = async () => {
-    await device.transact((tx) => editDetail(tx, account.id, field, draft.value.trim()));
+    await saveEdit(device, { account: account.id, field }, () =>
+      device.transact((tx) => editDetail(tx, account.id, field, draft.value.trim())),
+    );
     setDraft(undefined);
   };
   return (

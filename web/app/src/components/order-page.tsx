@@ -1,10 +1,12 @@
 import { useState } from "preact/hooks";
+import { useDraft } from "../drafts.js";
 import { formatMoney } from "../format.js";
-import { useDraft, useLiveQuery, useSave, useSession } from "../hooks.js";
+import { useLiveQuery, useSave, useSession } from "../hooks.js";
 import {
   computeTotal,
   findProducts,
   placeOrder,
+  saveEntry,
   searchProducts,
   type Account,
   type Product,
@@ -14,13 +16,10 @@ import { ErrorMessage } from "./controls.js";
 const MAX_QUANTITY = 9999;
 const PAGE_SIZE = 30;
 
-/** The text of each quantity field that is not empty, by product ID. */
-export type OrderDraft = Record<string, { readonly title: string; readonly text: string }>;
-
 /** It has no form element, because Enter in a form's field submits the form. */
 export function OrderPage({ account }: { account: Account }) {
   const { device, repName } = useSession();
-  const [draft = {}, setDraft] = useDraft<OrderDraft>(account.id, "order");
+  const [draft = {}, setDraft, number] = useDraft(account, "order");
   const { save, error } = useSave();
   const [listing, setListing] = useState({ search: "", limit: PAGE_SIZE });
   const { products: matches, hasMore } = useLiveQuery(
@@ -45,10 +44,17 @@ export function OrderPage({ account }: { account: Account }) {
   const removedEntries = Object.entries(draft).filter(
     ([id]) => !products.some((product) => product.id === id),
   );
+  const priceChanges = products.flatMap(({ id, title, price }) => {
+    const [before, after] = [draft[id]?.price, formatMoney(price)];
+    return before && before !== after
+      ? `The price of ${title} has changed from ${before} to ${after}.`
+      : [];
+  });
   const total = computeTotal(lines);
 
-  const setText = ({ id, title }: Product, text: string) => {
-    const entries = Object.entries({ ...draft, [id]: { title, text } }).filter(
+  const setText = ({ id, title, price }: Product, text: string) => {
+    const line = { title, text, price: draft[id]?.price ?? formatMoney(price) };
+    const entries = Object.entries({ ...draft, [id]: line }).filter(
       ([, entry]) => entry.text !== "",
     );
     setDraft(entries.length > 0 ? Object.fromEntries(entries) : undefined);
@@ -72,7 +78,7 @@ export function OrderPage({ account }: { account: Account }) {
     }
   };
   const saveOrder = async () => {
-    await device.transact((tx) => placeOrder(tx, account.id, lines, repName));
+    await saveEntry(device, (tx) => placeOrder(tx, account.id, lines, repName, number));
     closeOrder();
   };
   return (
@@ -117,6 +123,9 @@ export function OrderPage({ account }: { account: Account }) {
         </section>
       )}
       <div class="card order-total">
+        {priceChanges.map((text) => (
+          <ErrorMessage key={text} text={text} />
+        ))}
         <ErrorMessage
           text={
             invalidProduct

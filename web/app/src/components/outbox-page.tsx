@@ -1,18 +1,21 @@
 import type { Transaction } from "@nomadtree/sdk";
 import type { ComponentChildren } from "preact";
+import type { Draft } from "../drafts.js";
 import { formatTime } from "../format.js";
 import { useInputDelay, useOutbox, useSession } from "../hooks.js";
 import { acknowledgeNotice, type Notice } from "../notices.js";
 import type { Account } from "../sales.js";
 import { describeWork, type Work } from "../work.js";
 import { StateBadge, type WorkState } from "./controls.js";
+import { describeDraft, DraftRepair } from "./draft-repair.js";
 import { Repair } from "./repair.js";
 
-export function OutboxPage({ accounts }: { accounts: Account[] }) {
+export function OutboxPage({ accounts, drafts }: { accounts: Account[]; drafts: Draft[] }) {
   const { pending, failures, notices } = useOutbox();
   const isDisabled = useInputDelay(
     [
       ...failures.map(({ transaction }) => transaction.id),
+      ...drafts.map(({ account, form }) => account + form),
       ...notices.map(({ transactionId }) => transactionId),
     ].join(),
   );
@@ -27,7 +30,7 @@ export function OutboxPage({ accounts }: { accounts: Account[] }) {
           </small>
         </div>
       </div>
-      {pending.length + failures.length + notices.length === 0 && (
+      {pending.length + failures.length + drafts.length + notices.length === 0 && (
         <p class="card empty">All your work is committed.</p>
       )}
       {failures.map((failure) => (
@@ -39,6 +42,16 @@ export function OutboxPage({ accounts }: { accounts: Account[] }) {
         >
           <EntryTime transaction={failure.transaction} />
           <Repair failure={failure} accounts={accounts} isDisabled={isDisabled} />
+        </WorkCard>
+      ))}
+      {drafts.map((draft) => (
+        <WorkCard
+          key={draft.account + draft.form}
+          work={describeDraft(draft)}
+          accounts={accounts}
+          state="refused"
+        >
+          <DraftRepair draft={draft} accounts={accounts} isDisabled={isDisabled} />
         </WorkCard>
       ))}
       {notices.map((notice) => (
@@ -88,7 +101,8 @@ function WorkCard(props: {
 }
 
 function EntryTime({ transaction }: { transaction: Transaction }) {
-  return <small>Entered {formatTime(transaction.metadata.deviceTimeMillis)}</small>;
+  const { deviceTimeMillis } = transaction.metadata;
+  return deviceTimeMillis === 0 ? null : <small>Entered {formatTime(deviceTimeMillis)}</small>;
 }
 
 function Acknowledgement({ notice, isDisabled }: { notice: Notice; isDisabled: boolean }) {

@@ -15,8 +15,8 @@ import { useState } from "preact/hooks";
 import { formatTime } from "../format.js";
 import { useInputDelay, useSave, useSession } from "../hooks.js";
 import { DETAIL_LABELS, isStockDeleted, type Account } from "../sales.js";
-import { describeWork, toText, type Work } from "../work.js";
-import { ErrorMessage, Form } from "./controls.js";
+import { describeWork, saveEdit, toText, type Work } from "../work.js";
+import { AccountSelect, ErrorMessage, Form } from "./controls.js";
 
 interface CardProps {
   failure: Refusal;
@@ -42,6 +42,10 @@ export function Repair({ accounts, ...card }: CardProps & { accounts: Account[] 
   if (verdict.guardFailure === "ALREADY_RESOLVED") {
     return <RepairForm {...card} reason={`This was already dealt with ${cause}.`} />;
   }
+  const permanentReason = explainPermanentFailure(card.failure);
+  if (permanentReason !== undefined) {
+    return <RepairForm {...card} reason={permanentReason} />;
+  }
   if (verdict.guardFailure === "VALUE_CHANGED" && work.edit && account) {
     return <EditRepair {...props} account={account} edit={work.edit} entered={work.content} />;
   }
@@ -49,6 +53,23 @@ export function Repair({ accounts, ...card }: CardProps & { accounts: Account[] 
     return <AccountRepair {...props} formerAccount={work.account} accounts={accounts} />;
   }
   return <RepairForm {...card} reason={explainFailure(card.failure, cause)} amendments={{}} />;
+}
+
+/** Returns undefined if a retry can succeed. */
+function explainPermanentFailure({ transaction, verdict }: Refusal): string | undefined {
+  const code = verdict.status === "invalid" ? verdict.error.code : undefined;
+  if (code === "LIMIT_EXCEEDED") {
+    return "This is too large to send, and was not applied. Enter it again in smaller parts.";
+  }
+  if (code === "PARTLY_LOST") {
+    return "This had arrived, but the office has lost a part of it. Ask the office before you enter it again.";
+  }
+  if (transaction.operations.length > 0) {
+    return undefined;
+  }
+  return transaction.metadata.label === "damaged"
+    ? "The tablet's storage was damaged, and something that you saved may be lost. Check your recent orders, notes and changes before you enter one again."
+    : "This was not applied, and this tablet cannot read its content.";
 }
 
 function explainFailure({ transaction, verdict }: Refusal, cause: string): string {
@@ -124,17 +145,7 @@ function AccountRepair(props: RepairProps & { formerAccount: NodeId; accounts: A
       reason={`The account was closed ${props.cause}, before this arrived. You can send it to another account.`}
       amendments={{ redirects: new Map(target ? [[props.formerAccount, target as NodeId]] : []) }}
     >
-      <label>
-        <small>Account</small>
-        <select required value={target} onInput={(event) => setTarget(event.currentTarget.value)}>
-          <option value="">Choose an account</option>
-          {props.accounts.map(({ id, title }) => (
-            <option key={id} value={id}>
-              {title}
-            </option>
-          ))}
-        </select>
-      </label>
+      <AccountSelect accounts={props.accounts} value={target} onChange={setTarget} />
     </RepairForm>
   );
 }
@@ -178,12 +189,22 @@ function RepairForm(
   const hasJustChanged = useInputDelay(consent.join());
   const isDisabled = props.isDisabled || hasJustChanged;
   const discard = () => {
-    if (!amendments || confirm("Discard this for good? It will not reach the office.")) {
+    const hasContent =
+      failure.verdict.guardFailure !== "ALREADY_RESOLVED" &&
+      failure.transaction.operations.length > 0;
+    if (!hasContent || confirm("Discard this for good? It will not reach the office.")) {
       save(() => device.dismiss(id));
     }
   };
+  const saveRetry = () => {
+    const { account, edit } = describeWork(failure.transaction);
+    const retryWork = () => device.retry(id, { ...changes, consent });
+    return account && edit
+      ? saveEdit(device, { account, field: edit.field, retried: failure.transaction }, retryWork)
+      : retryWork();
+  };
   return (
-    <Form class="repair" onSubmit={() => save(() => device.retry(id, { ...changes, consent }))}>
+    <Form class="repair" onSubmit={() => save(saveRetry)}>
       <p class="reason">{[props.reason, ...overwrites.map(describeOverwrite)].join("\n")}</p>
       {props.children}
       {amendments && (

@@ -5,15 +5,15 @@ import { ErrorMessage, Form } from "./controls.js";
 export function SignInPage({ initialError }: { initialError?: string }) {
   const [link, setLink] = useState("");
   const [error, setError] = useState(initialError);
-  const submit = () => {
-    if (signIn(link)) {
+  const submit = async () => {
+    if (await signIn(link)) {
       location.reload();
     } else {
       setError("That is not a sign-in link or token.");
     }
   };
   return (
-    <Form class="card sign-in" onSubmit={submit}>
+    <Form class="card sign-in" onSubmit={() => void submit()}>
       <img src="icon.svg" alt="" />
       <h1>Nordane Sales</h1>
       <label>

@@ -1,0 +1,24 @@
+# A typographic apostrophe found nothing
+
+P9. Found by a model's testing of the web pages in Chromium.
+
+## Symptom
+
+`o’brien` did not find O'Brien's Pub.
+
+## Cause
+
+Folding keeps the kinds of apostrophe apart.
+
+## Fix
+
+In the app's two searches, apostrophes and quotation marks separate words. The SDKs' folding is unchanged, because
+stored indexes depend on it.
+
+## Cost
+
+None is expected. It was not measured.
+
+## Test
+
+"a search ignores the kind of apostrophe" in `app.test.ts`.

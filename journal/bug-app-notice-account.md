@@ -1,0 +1,27 @@
+# A notice named the closed account
+
+P4. Found by a model's testing of the web pages in Chromium.
+
+## Symptom
+
+After the office redirected an order, the notice said "Committed" for the old account, without the hold and the
+backorder.
+
+## Cause
+
+The notice described the failed attempt. A resolution does not carry the retry's operations.
+
+## Fix
+
+All attempts share the ID of the order or note, so the notice reads its account from the replica, and for the office's
+retry also its lines, hold and backorders. If the replica lacks the node, the notice does not claim a commit. A phone or
+contact edit has no node of its own, so its notice still names the first account, and says "possibly amended".
+
+## Cost
+
+None is expected. It was not measured.
+
+## Test
+
+"the notice of a redirected order names its account, hold and backorder", "a retry that skips every operation is not
+shown as committed" in `app.test.ts`.

@@ -1,0 +1,23 @@
+# A price changed silently in a draft
+
+P7. Found by a model's testing of the web pages in Chromium.
+
+## Symptom
+
+The total changed while the rep entered an order.
+
+## Cause
+
+The draft had no price to compare with.
+
+## Fix
+
+Each line keeps the price of its first input, and the form reports a difference beside the total.
+
+## Cost
+
+None is expected. It was not measured.
+
+## Test
+
+"a draft outlasts its account, and reports a changed price" in `app.test.ts`.

@@ -1,0 +1,24 @@
+# A replaced edit offered to overwrite its successor
+
+P5. Found by a model's testing of the web pages in Chromium.
+
+## Symptom
+
+After the rep sent the second of two refused edits again, the first card showed that value as another rep's.
+
+## Cause
+
+Nothing related two refusals of one field.
+
+## Fix
+
+Saving or resending an edit dismisses the rep's earlier refused edits of that field. These are separate transactions, so
+a crash between them leaves the card.
+
+## Cost
+
+None is expected. It was not measured.
+
+## Test
+
+"sending the second edit of a field again removes the card of the first" in `app.test.ts`.
