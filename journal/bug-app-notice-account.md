@@ -14,8 +14,8 @@ The notice described the failed attempt. A resolution does not carry the retry's
 ## Fix
 
 All attempts share the ID of the order or note, so the notice reads its account from the replica, and for the office's
-retry also its lines, hold and backorders. If the replica lacks the node, the notice does not claim a commit. A phone or
-contact edit has no node of its own, so its notice still names the first account, and says "possibly amended".
+retry also its lines, hold and backorders. If the replica lacks the node, the notice does not claim a commit. Nor does that of a phone
+or contact edit whose account lacks the value.
 
 ## Cost
 

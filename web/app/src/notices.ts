@@ -98,13 +98,17 @@ function completeNotice(reader: TreeReader, watermark: Timestamp, notice: Notice
   const node = findCommittedNode(reader, work);
   const container = node?.parent && reader.findNode(node.parent);
   if (!node || !container) {
-    if (!retryTimestamp || !work.node) {
+    const isEditVisible =
+      work.edit &&
+      work.account &&
+      reader.findNode(work.account)?.getText(work.edit.field) === work.content;
+    if (!retryTimestamp || isEditVisible) {
       return notice;
     }
     const explanation =
       watermark < retryTimestamp
         ? "The result arrives with the next sync."
-        : "It is in none of your accounts. Ask the office whether it was applied.";
+        : `${work.edit ? "This account does not have that value" : "It is in none of your accounts"}. Ask the office what was applied.`;
     return { ...notice, state: "resolved", text: `${text}\n${explanation}` };
   }
   const account = container.parent;

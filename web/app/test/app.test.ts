@@ -587,6 +587,33 @@ test("a retry that skips every operation is not shown as committed", async () =>
   expect(await ana.page.innerText("body")).not.toMatch(/Committed|All committed/);
 });
 
+test("a redirected edit is not shown as committed for its closed account", async () => {
+  await createAccount("Edit source");
+  await commitInOffice((tx) => tx.insert(tx.resolve("/sales/accounts"), "Edit target"));
+  const getId = (name: string) =>
+    office.read((reader) => reader.getNode(`/sales/accounts/${name}`).id);
+  const source = getId("Edit source");
+  const ana = await openRepAtAccount("ana", "Edit source");
+  await ana.setOnline(false);
+  await ana.editPhone("555-0111");
+  await commitInOffice((tx) => tx.delete(source));
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 needs attention");
+  const refusals = (await office.server.findRefusals({ author: "ana" })).filter(({ transaction }) =>
+    transaction.operations.some((operation) => operation.op === "set" && operation.node === source),
+  );
+  for (const { transaction } of refusals) {
+    const setPhone = (tx: TransactionBuilder) =>
+      tx.set(tx.resolve("/sales/accounts/Edit target"), "phone", "555-0111");
+    await office.retry(transaction.id, { replacements: new Map([[0, setPhone]]) }, refusals);
+  }
+  await office.sync({ timeoutMillis: Infinity });
+  await ana.openOutbox();
+  await expect
+    .poll(() => ana.main.innerText())
+    .toMatch(/Resolved by office[^]*does not have that value/);
+});
+
 test("work has one card after a reload between its notice and its removal", async () => {
   const { ana, number } = await refuseOrder("Interrupted");
   const [refusal] = await office.server.findRefusals({ businessKey: number });
@@ -653,8 +680,9 @@ test.for(["Place order", "Save note"])("two tabs save one draft once: %s", async
   }
   await tab.evaluate(() => new BroadcastChannel("click").postMessage(""));
   for (const page of [ana.page, tab]) {
-    await page.getByRole("article").getByText("Saved on tablet").first().waitFor();
+    await page.getByRole("banner").getByText("saved on tablet").waitFor();
   }
+  await ana.openAccount(`Tabs ${name}`);
   await ana.setOnline(true);
   await ana.waitForTopBar("All committed");
   expect(await ana.main.getByRole("article").count()).toBe(1);
