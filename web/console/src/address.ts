@@ -1,6 +1,9 @@
 /** The part of the URL after `#`: `/PAGE/PATH?QUERY`. It holds what a reload or a link must keep. */
+import { useLayoutEffect, useState } from "preact/hooks";
 import { useRoute } from "../../site-support/route.js";
 import { formatTarget } from "./api.js";
+
+const RELOAD_EVENT = "address-reload";
 
 export type AddressQuery = Record<string, string | undefined>;
 
@@ -41,8 +44,27 @@ export function openAddress(address: string): void {
   location.hash = address;
 }
 
+/** Like `openAddress`, but the page loads all its data again, also if the address is unchanged. */
+export function reloadAddress(address: string): void {
+  openAddress(address);
+  // The browser's own event comes later, which would first reload the previous address.
+  dispatchEvent(new Event("hashchange"));
+  dispatchEvent(new Event(RELOAD_EVENT));
+}
+
+/** Returns the number of calls of `reloadAddress`. */
+export function useReloadCount(): number {
+  const [reloadCount, setReloadCount] = useState(0);
+  useLayoutEffect(() => {
+    const countReload = () => setReloadCount((count) => count + 1);
+    addEventListener(RELOAD_EVENT, countReload);
+    return () => removeEventListener(RELOAD_EVENT, countReload);
+  }, []);
+  return reloadCount;
+}
+
 /** A percent sign that was typed into the address bar and begins no escape stands for itself. */
-function decodeName(name: string): string {
+export function decodeName(name: string): string {
   try {
     return decodeURIComponent(name);
   } catch {

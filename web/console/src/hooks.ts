@@ -1,6 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import type { AddressQuery } from "./address.js";
-import { ApiError, formatTarget, requestJson } from "./api.js";
+import { ApiError, requestJson } from "./api.js";
 import { formatError } from "../../site-support/errors.js";
 
 interface Reply<T> {
@@ -69,39 +68,4 @@ export function useAction(onFinish: () => void) {
       });
   };
   return { runAction, isRunning, notice };
-}
-
-/**
- * Loads one page of the listing at `path`. It keeps the search text, and the `after` parameters of
- * the pages visited so far. A later page that has become empty gives way to the previous one.
- */
-export function useListing<T extends { nextAfter: string | null }>(
-  path: string,
-  limit: number,
-  countItems: (page: T) => number,
-  firstSearch: AddressQuery = {},
-) {
-  const [search, setSearch] = useState(firstSearch);
-  const [cursors, setCursors] = useState<string[]>([]);
-  const reply = useReply<T>(formatTarget(path, { ...search, after: cursors.at(-1), limit }));
-  const { data, isLoading } = reply;
-  const isPastEnd = !isLoading && data?.nextAfter === null && countItems(data) === 0;
-  useEffect(() => {
-    if (isPastEnd && cursors.length > 0) {
-      setCursors(cursors.slice(0, -1));
-    }
-  }, [isPastEnd, cursors]);
-  const startSearch = (values: AddressQuery) => {
-    setSearch(values);
-    setCursors([]);
-    reply.reload();
-  };
-  const paging: Paging = { cursors, setCursors, nextAfter: data?.nextAfter };
-  return { ...reply, isEmpty: isPastEnd && cursors.length === 0, search, startSearch, paging };
-}
-
-export interface Paging {
-  readonly cursors: string[];
-  readonly setCursors: (cursors: string[]) => void;
-  readonly nextAfter: string | null | undefined;
 }

@@ -106,6 +106,8 @@ export interface Refusal {
 
 export interface TransactionEvent extends Refusal {
   uploader: string;
+  firstAttempt: string;
+  resolves: { dismissed: boolean }[];
   effects: Operation[];
   resolution: {
     dismissed: boolean;

@@ -1,4 +1,5 @@
 /** The console in Chromium. SCREENSHOT_DIRECTORY, if set, receives a picture of each page. */
+import { randomBytes } from "node:crypto";
 import { rm } from "node:fs/promises";
 import { Device, MemoryStorage, ROOT_ID } from "@nomadtree/sdk";
 import type { BrowserContext, Locator, Page } from "playwright-core";
@@ -13,6 +14,7 @@ import {
 } from "../../test-support/cluster.js";
 import { NodeProxy } from "../../test-support/node-proxy.js";
 import { formatLocalTime, formatTime } from "../src/format.js";
+import type { ResolutionReply, TransactionPage } from "../src/replies.js";
 
 const MARKUP = `<img src=x onerror="document.title='injected'">`;
 const REP_NAME = "console-<b>rep";
@@ -26,10 +28,10 @@ let page: Page;
 let repToken: string;
 
 /** Commits `operations`, which is JSON text so that numbers stay exact. */
-async function commitInOffice(operations: string): Promise<void> {
-  const response = await fetch(`${cluster.urls[0]}/v1/transact`, {
+async function commitInOffice(operations: string, { urls, token } = cluster): Promise<void> {
+  const response = await fetch(`${urls[0]}/v1/transact`, {
     method: "POST",
-    headers: { Authorization: `Bearer ${cluster.token}` },
+    headers: { Authorization: `Bearer ${token}` },
     body: `{"idempotencyKey":"${crypto.randomUUID()}","operations":[${operations}]}`,
   });
   expect(await response.json()).toMatchObject({ status: "committed" });
@@ -53,6 +55,11 @@ async function submitSearch(label: string, text: string): Promise<void> {
   await page.getByRole("textbox", { name: label }).first().selectText();
   await page.keyboard.type(text);
   await page.keyboard.press("Enter");
+}
+
+async function submitTime(unixMillis: number): Promise<void> {
+  await page.getByLabel("Date and time").fill(formatLocalTime(unixMillis).replace(/:00$/, ""));
+  await page.getByRole("button", { name: "Go" }).click();
 }
 
 function saveScreenshot(name: string): Promise<void> {
@@ -238,7 +245,7 @@ test("keeps the node, the time and the filter in the address, through Back and a
     commitInOffice(`{"op":"set","node":"/address/50% ü?","field":"city","value":"${city}"}`);
   await commitInOffice(`{"op":"insert","parent":"/","name":"address"},
     {"op":"insert","parent":"/address","name":"50% ü?","fields":{"city":"Bend"}}`);
-  const typedTime = formatLocalTime(Date.now());
+  const typedMillis = Date.now();
   await page.waitForTimeout(1100);
   await setCity("Salem");
   await commitInOffice(`{"op":"set","node":"/address/50% ü?","field":"phone","value":"555"}`);
@@ -247,8 +254,7 @@ test("keeps the node, the time and the filter in the address, through Back and a
   await page.reload();
   await page.getByLabel("Nodes").getByRole("button", { name: "50% ü?", exact: true }).click();
   await expectText(fields, "Salem");
-  await page.getByLabel("Date and time").fill(typedTime.replace(/:00$/, ""));
-  await page.getByRole("button", { name: "Go" }).click();
+  await submitTime(typedMillis);
   await expectText(fields, "Bend");
   await submitSearch("Field", "phone");
   await page.reload();
@@ -329,7 +335,7 @@ test("lets the support role find an order of any verdict, and change nothing", a
   await expectText(cards, "statusshipped");
   await expectText(cards, "line-1quantity 12");
   await submitSearch("Business key", "PO-unsent");
-  await page.getByText("No such transaction has arrived.").waitFor();
+  await page.getByText("the business key “PO-unsent”. Check the spelling").waitFor();
 
   await page.goto(page.url().replace(/#.*/, `#/transactions?id=${refused.id}`));
   await cards.getByRole("link", { name: "inbox" }).click();
@@ -369,6 +375,7 @@ test("revokes a device that has never downloaded", async () => {
   await page.getByText("No device was found.").waitFor();
   await saveScreenshot("unlisted");
   await page.getByRole("button", { name: "Revoke console-unlisted" }).click();
+  await expectText(page.getByRole("status"), "No device with exactly this name");
   await expectText(row, "revoked");
   await expect(device.sync()).rejects.toMatchObject({ code: "DEVICE_REVOKED" });
 });
@@ -410,6 +417,168 @@ test("returns to page 1 when the last card of page 2 is dismissed", async () => 
   expect(await page.getByText("No unresolved transaction").count()).toBe(0);
 });
 
+/** Loads `address` in a new document, as the administrator. */
+async function loadAddress(
+  address: string,
+  url = cluster.urls[0],
+  token = cluster.token,
+): Promise<void> {
+  await page.goto(`${url}/health`);
+  await page.evaluate((value) => sessionStorage.setItem("console-token", value), token);
+  await page.goto(`${url}/#/${address}`);
+}
+
+function setPhone(name: string, phone: string): Promise<void> {
+  return commitInOffice(`{"op":"ensure","parent":"/console","name":"${name}"},
+    {"op":"set","node":"/console/${name}","field":"phone","value":"${phone}"}`);
+}
+
+/** Returns the ID of a refused edit. `name` is its author, its business key and its node's name. */
+async function refuseEdit(name: string): Promise<string> {
+  await setPhone(name, "initial");
+  const rep = await openDevice(name);
+  await rep.sync({ timeoutMillis: Infinity });
+  const { id } = await rep.transact((tx) => {
+    tx.setMetadata("order", name);
+    tx.set(tx.resolve(`/console/${name}`), "phone", "rep");
+  });
+  await setPhone(name, "office");
+  await rep.sync({ timeoutMillis: Infinity });
+  return id;
+}
+
+async function resolveInOffice(action: "retry" | "dismiss", request: object) {
+  const response = await fetch(`${cluster.urls[0]}/v1/inbox/${action}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${cluster.token}` },
+    body: JSON.stringify(request),
+  });
+  expect(response.status).toBe(200);
+  return (await response.json()) as ResolutionReply;
+}
+
+test("a repeated search loads the current state again", async () => {
+  await refuseEdit("repeated");
+  await loadAddress("transactions?businessKey=repeated");
+  await expectText(page.getByLabel("Current state"), "office");
+  await setPhone("repeated", "changed-since");
+  await page.getByRole("button", { name: "Search" }).click();
+  await expectText(page.getByLabel("Current state"), "changed-since");
+});
+
+test("shows a typed time after the page's loading, and reloads a path that is opened again", async () => {
+  const fields = page.getByLabel("Fields");
+  await setPhone("typed", "first");
+  await loadAddress("tree/console/typed");
+  await expectText(fields, "first");
+  await setPhone("typed", "second");
+  await page.waitForTimeout(1100);
+  const betweenMillis = Date.now();
+  await page.waitForTimeout(2100);
+  await setPhone("typed", "third");
+  await submitTime(betweenMillis);
+  await expectText(fields, "second");
+  await submitTime(Date.now() + 3_600_000);
+  await expectText(fields, "third");
+  await setPhone("typed", "fourth");
+  await page.getByRole("button", { name: "Open" }).click();
+  await expectText(fields, "fourth");
+});
+
+test.for(["dismiss", "retry"] as const)("a %s that applies nothing says so", async (action) => {
+  const transaction = await refuseEdit(`empty-${action}`);
+  await resolveInOffice(action, { transaction, ...(action === "retry" && { skip: [0] }) });
+  await loadAddress(`transactions?businessKey=empty-${action}`);
+  await expect
+    .poll(() => page.locator("article header .badge").allTextContents())
+    .toEqual(["not applied", "refused"]);
+  await expectText(
+    page.getByRole("article"),
+    action === "retry" ? "Retried without any effect" : "Dismissed by",
+  );
+});
+
+test("links from a refused retry of the office to the waiting entry", async () => {
+  const transaction = await refuseEdit("linked");
+  await setPhone("linked", "listed");
+  const { base } = await resolveInOffice("retry", { transaction });
+  await setPhone("linked", "unlisted");
+  const { verdicts } = await resolveInOffice("retry", { transaction, base, consent: [0] });
+  expect(verdicts).toMatchObject([{ status: "refused" }]);
+  await loadAddress("transactions?businessKey=linked");
+  await page.getByRole("article").first().getByRole("link", { name: "inbox" }).click();
+  await expectText(page.locator(".refusal"), "order linked");
+});
+
+test("covers the tree while another snapshot loads", async () => {
+  const proxy = await NodeProxy.start(cluster.urls[0]);
+  await loadAddress("tree/console/acme", proxy.url);
+  await expectText(page.getByLabel("Fields"), "Salem");
+  proxy.setState("frozen");
+  await submitTime(Date.now() - 86_400_000);
+  await page.getByText("Loading…").first().waitFor();
+  proxy.setState("online");
+  await expectText(page.getByLabel("Nodes"), "does not exist at this time");
+  await expect.poll(() => page.getByText("Loading…").count()).toBe(0);
+});
+
+test("names the survivor of a merge, and the earlier path of a moved node", async () => {
+  await commitInOffice(`{"op":"insert","parent":"/console","name":"duplicate"},
+    {"op":"insert","parent":"/console","name":"mobile","fields":{"phone":"before-move"}}`);
+  const [version] = await runListing("history", "/console/mobile");
+  await commitInOffice(`{"op":"set","node":"/console/mobile","field":"phone","value":"later"}`);
+  await commitInOffice(`{"op":"merge","node":"/console/duplicate","into":"/console/mobile"}`);
+  await commitInOffice(`{"op":"insert","parent":"/console","name":"east"},
+    {"op":"move","node":"/console/mobile","parent":"/console/east"}`);
+  const fields = page.getByLabel("Fields");
+  await loadAddress("tree/console/duplicate");
+  await expectText(fields, "merged into /console/mobile by admin");
+  await loadAddress(`tree/console/east/mobile?at=${String(version?.timestamp)}`);
+  await fields.getByRole("link", { name: "/console/mobile" }).click();
+  await expectText(fields, "before-move");
+});
+
+test.for(["inbox", "transactions"])("Back restores the search and the page: %s", async (name) => {
+  const device = await openDevice(`back-${name}`);
+  await device.sync({ timeoutMillis: Infinity });
+  for (let index = 0; index < (name === "inbox" ? 21 : 11); index++) {
+    await device.transact((tx) => tx.insert(ROOT_ID, `not-authorized-${index}`));
+  }
+  await device.sync({ timeoutMillis: Infinity });
+  await loadAddress(name);
+  await submitSearch("Exact device name", `back-${name}`);
+  await page.getByRole("button", { name: "Next" }).click();
+  await expect.poll(() => page.getByRole("article").count()).toBe(1);
+  await openPage("Cluster");
+  await page.getByText("Shards", { exact: true }).waitFor();
+  await page.goBack();
+  await expectText(page.getByLabel("Pages"), "Page 2");
+  await expect.poll(() => page.getByRole("article").count()).toBe(1);
+});
+
+test("offers no retry of a placeholder", async () => {
+  const device = await Device.open(new MemoryStorage(), {
+    urls: cluster.urls,
+    token: await issueToken(cluster, "oversized", "--write", "/console"),
+    fetch: async (url, init) =>
+      (init?.body as Uint8Array).length > 100_000
+        ? new Response("", { status: 413 })
+        : fetch(url, init),
+  });
+  onTestFinished(() => device.close());
+  await device.subscribe(["/console"]);
+  await device.sync({ timeoutMillis: Infinity });
+  const text = randomBytes(200_000).toString("base64");
+  await device.transact((tx) => tx.insert(tx.resolve("/console"), "", { text }));
+  await device.sync({ timeoutMillis: Infinity });
+  await loadAddress("inbox?author=oversized");
+  const card = page.getByRole("article");
+  await expectText(card, "size limit of a proxy");
+  expect(await card.getByRole("button").allTextContents()).toEqual(["Dismiss"]);
+  await card.getByRole("button").click();
+  await expectText(page.getByRole("status"), "The transaction is dismissed.");
+});
+
 test("reports a frozen node while its request is still open, and recovers", async () => {
   const proxy = await NodeProxy.start(cluster.urls[0]);
   const tab = await browser.newPage();
@@ -422,6 +591,7 @@ test("reports a frozen node while its request is still open, and recovers", asyn
   proxy.setState("frozen");
   await tab.getByText("Disconnected").waitFor({ timeout: 0 });
   expect(failedUrls).toEqual([]);
+  expect(await tab.getByText("up", { exact: true }).count()).toBe(0);
   await saveScreenshots(tab, "console-frozen");
   proxy.setState("online");
   await tab.getByText("Healthy").waitFor({ timeout: 0 });
@@ -441,7 +611,60 @@ test("shows a store as active if its pin precedes the first commit", async () =>
   await expectText(row, "no pin, can write");
 });
 
-test("no revocation locks an administrator out", async () => {
+async function startSingleNode(...options: string[]) {
+  const started = await startCluster("--nodes", "1", "--shards", "1", ...options);
+  onTestFinished(() => deleteCluster(started));
+  return started;
+}
+
+test("reports a pruned snapshot, and shows no values under its time", async () => {
+  const pruning = await startSingleNode("--retention", "3s");
+  const setCity = (city: string) =>
+    commitInOffice(`{"op":"set","node":"/acme","field":"city","value":"${city}"}`, pruning);
+  await commitInOffice(`{"op":"insert","parent":"/","name":"acme"}`, pruning);
+  const listTransactions = async () => {
+    const headers = { Authorization: `Bearer ${pruning.token}` };
+    const response = await fetch(`${pruning.urls[0]}/v1/transactions?limit=2`, { headers });
+    return ((await response.json()) as TransactionPage).transactions;
+  };
+  const [creation] = await listTransactions();
+  // A snapshot read would hold the history, so this watches the second transaction's operations.
+  const readEffects = async () => {
+    await setCity("Salem");
+    return (await listTransactions())[1]?.effects;
+  };
+  await expect.poll(readEffects, { interval: 500 }).toEqual([]);
+  await loadAddress(`tree/acme?at=${creation?.timestamp}`, pruning.urls[0], pruning.token);
+  await expectText(page.getByRole("alert"), "horizon");
+  expect(await page.getByRole("main").textContent()).not.toContain("Salem");
+});
+
+test("follows a split, and shows the history after a restore", async () => {
+  const source = await startSingleNode();
+  await commitInOffice(
+    `{"op":"insert","parent":"/","name":"acme","fields":{"city":"Bend"}}`,
+    source,
+  );
+  await commitInOffice(`{"op":"set","node":"/acme","field":"city","value":"Salem"}`, source);
+  await loadAddress("cluster", source.urls[0], source.token);
+  await page.getByText("Healthy").waitFor();
+  await runCommand("cluster", "split", "--shard", "1", "--cluster", source.directory);
+  await expect.poll(() => page.getByRole("cell", { name: "Node 1" }).count()).toBe(3);
+
+  const backupDirectory = `${source.directory}/backup`;
+  await runCommand("backup", backupDirectory, "--cluster", source.directory);
+  const restored = await startSingleNode("--for-restore", "--keys-from", source.directory);
+  await loadAddress("cluster", restored.urls[0], restored.token);
+  await expectText(page.getByRole("main"), "awaits a restore");
+  await runCommand("restore", backupDirectory, "--cluster", restored.directory);
+  await page.getByText("Healthy").waitFor();
+  await page.goto(`${restored.urls[0]}/#/tree/acme`);
+  await expectText(page.getByLabel("History"), "city: Bend → Salem");
+  await page.getByTitle("Show the tree at this commit").last().click();
+  await expectText(page.getByLabel("Fields"), "Bend");
+});
+
+test("only another administrator revokes or reinstates an administrator", async () => {
   const subject = "console-operator";
   const token = await issueToken(cluster, subject, "--admin");
   const device = await Device.open(new MemoryStorage(), { urls: cluster.urls, token });
@@ -455,6 +678,8 @@ test("no revocation locks an administrator out", async () => {
   expect(await runListing("devices", "list", subject)).toMatchObject([{ revoked: false }]);
 
   await runCommand("devices", "revoke", subject, "--cluster", cluster.directory);
+  await expectText(page.getByRole("alert"), "is revoked");
+  await loadAddress("cluster");
   await findDeviceRow(subject);
   await row.getByRole("button", { name: "Reinstate" }).click();
   await expectText(row, "active");

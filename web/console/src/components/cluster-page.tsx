@@ -9,8 +9,8 @@ const MAX_LISTED_PROBLEMS = 8;
 /** Replies from different nodes are not simultaneous, so a smaller lag means nothing. */
 const MIN_VISIBLE_LAG = 100n;
 
-export function ClusterPage({ overview }: { overview: Overview }) {
-  const problems = listProblems(overview);
+export function ClusterPage({ overview, isStale }: { overview: Overview; isStale: boolean }) {
+  const problems = isStale ? [] : listProblems(overview);
   const unlistedCount = problems.length - MAX_LISTED_PROBLEMS;
   return (
     <>
@@ -21,10 +21,14 @@ export function ClusterPage({ overview }: { overview: Overview }) {
         </p>
       )}
       <TrafficPlots samples={overview.samples} />
-      <div class="topology">
-        <NodeTable overview={overview} />
-        <ShardTable shards={overview.shards} />
-      </div>
+      {isStale ? (
+        <p class="card empty">The state of the nodes and shards is unknown.</p>
+      ) : (
+        <div class="topology">
+          <NodeTable overview={overview} />
+          <ShardTable shards={overview.shards} />
+        </div>
+      )}
     </>
   );
 }

@@ -2,7 +2,8 @@ import type { ComponentChildren } from "preact";
 import { formatAddress, formatTreeAddress, type AddressQuery } from "../address.js";
 import { ExactNumber } from "../api.js";
 import { formatTime, toUnixMillis } from "../format.js";
-import type { Notice, Paging } from "../hooks.js";
+import type { Notice } from "../hooks.js";
+import type { Paging } from "../listing.js";
 import type { Value } from "../replies.js";
 
 export type Tone = "good" | "warning" | "bad" | "neutral";
@@ -22,6 +23,16 @@ export function ErrorBanner({ text }: { text?: string }) {
 /** Stands in for a reply that has not arrived, or that failed. */
 export function ReplyState({ data, error }: { data?: object; error?: string }) {
   return data || error !== undefined ? <ErrorBanner text={error} /> : <p class="empty">Loading…</p>;
+}
+
+/** Covers the tree browser, which shows another snapshot, if a reply is slow. */
+export function LoadingOverlay(props: { isLoading: boolean; data?: { timestamp: string } }) {
+  // Each reply restarts the delay, so that dragging the slider does not cover the tree.
+  return props.isLoading ? (
+    <p key={props.data?.timestamp} class="loading-overlay empty">
+      Loading…
+    </p>
+  ) : null;
 }
 
 export function NoticeBanner({ notice }: { notice?: Notice }) {

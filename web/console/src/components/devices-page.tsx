@@ -1,6 +1,8 @@
+import type { AddressQuery } from "../address.js";
 import { isAdministrator, requestText } from "../api.js";
 import { formatAge, formatTime } from "../format.js";
-import { useAction, useListing } from "../hooks.js";
+import { useAction } from "../hooks.js";
+import { useListing } from "../listing.js";
 import type { Device, DevicePage } from "../replies.js";
 import { Badge, NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
 
@@ -21,19 +23,23 @@ const ACTIONS = {
 
 type ActionName = keyof typeof ACTIONS;
 
-export function DevicesPage() {
-  const { data, error, isEmpty, reload, search, startSearch, paging } = useListing<DevicePage>(
+export function DevicesPage({ query }: { query: AddressQuery }) {
+  const { subject: searchedSubject } = query;
+  const { data, error, isEmpty, reload, startSearch, paging } = useListing<DevicePage>(
     "/v1/devices",
     PAGE_SIZE,
     ({ devices }) => devices.length,
+    { subject: searchedSubject },
   );
-  const { subject: searchedSubject } = search;
   const { runAction, isRunning, notice } = useAction(reload);
   const updateDevice = (subject: string, name: ActionName) => {
-    if (confirm(`${name} ${subject}? ${ACTIONS[name].effect}`)) {
+    const warning = isEmpty
+      ? " No device with exactly this name has ever downloaded; check its spelling and letter case."
+      : "";
+    if (confirm(`${name} ${subject}? ${ACTIONS[name].effect}${warning}`)) {
       runAction(async () => {
         await requestText("/v1/devices/update", { subject, action: name.toUpperCase() });
-        return { text: `${ACTIONS[name].confirmation} ${subject}.`, isError: false };
+        return { text: `${ACTIONS[name].confirmation} ${subject}.${warning}`, isError: isEmpty };
       });
     }
   };
@@ -43,6 +49,7 @@ export function DevicesPage() {
         <h1>Devices</h1>
         <SearchForm
           labels={{ subject: "Exact device name" }}
+          values={query}
           buttonText="Search"
           onSearch={startSearch}
         />
@@ -69,8 +76,8 @@ export function DevicesPage() {
         </table>
         {isEmpty && (
           <p class="empty">
-            No device was found. One that has never downloaded is not listed, but its token can
-            still write.{" "}
+            No device was found. The search is exact, also in letter case. A device that has never
+            downloaded is not listed, but its token can still write.{" "}
             {searchedSubject && isAdministrator() && (
               <button onClick={() => updateDevice(searchedSubject, "Revoke")}>
                 Revoke {searchedSubject}

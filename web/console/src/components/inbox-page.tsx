@@ -1,7 +1,8 @@
 import type { AddressQuery } from "../address.js";
 import { isAdministrator, requestJson } from "../api.js";
 import { explainFailure } from "../explanations.js";
-import { useAction, useListing, type Notice } from "../hooks.js";
+import { useAction, type Notice } from "../hooks.js";
+import { useListing } from "../listing.js";
 import type { BaseLostReply, InboxPage as InboxReply, ResolutionReply } from "../replies.js";
 import { NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
 import { RefusalCard, type Resolver } from "./refusal-card.js";

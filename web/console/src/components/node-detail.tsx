@@ -9,7 +9,9 @@ import {
   ErrorBanner,
   FieldTable,
   FieldValue,
+  LoadingOverlay,
   NodeLink,
+  ReplyState,
   SearchForm,
   Timestamp,
   TransactionLink,
@@ -31,7 +33,7 @@ export function NodeDetail(props: {
   onChange: (changes: AddressQuery) => void;
 }) {
   const { at, latestTimestamp, query } = props;
-  const { data, error } = useNodePage({ node: props.node, at, depth: 0 });
+  const { data, error, isLoading } = useNodePage({ node: props.node, at, depth: 0 });
   const snapshot = data?.timestamp ?? "";
   // A link can name a commit that followed the loading of the page.
   const to = snapshot > latestTimestamp ? snapshot : latestTimestamp;
@@ -42,12 +44,12 @@ export function NodeDetail(props: {
     return null;
   }
   const id = history.data?.node;
-  const lastVersion = history.data?.versions[0];
   const node = data?.nodes[0];
   const parentId = node?.parent === node?.id ? undefined : (node?.parent ?? undefined);
   const { field, author } = query;
   return (
     <div class="detail">
+      {data && <LoadingOverlay isLoading={isLoading} data={data} />}
       <section class="card" aria-label="Fields">
         <header>
           <h2>{node?.name ?? history.data?.path ?? "Node"}</h2>
@@ -62,11 +64,7 @@ export function NodeDetail(props: {
         {node && Object.keys(node.fields).length === 0 && <p class="empty">It has no fields.</p>}
         {node && <FieldTable fields={node.fields} />}
         {data && history.data && !node && (
-          <Absence
-            history={history.data}
-            isDeleted={lastVersion?.change === "deleted" && lastVersion.timestamp <= snapshot}
-            isPath={props.node.startsWith("/")}
-          />
+          <Absence history={history.data} snapshot={snapshot} isPath={props.node.startsWith("/")} />
         )}
       </section>
       <section class="card" aria-label="History">
@@ -93,10 +91,33 @@ export function NodeDetail(props: {
 }
 
 /** Says why the snapshot lacks a node that has a history. */
-function Absence(props: { history: HistoryPage; isDeleted: boolean; isPath: boolean }) {
-  const { node, path, versions } = props.history;
-  if (props.isDeleted && versions[0]) {
-    return <DeletedNode id={node} deletion={versions[0]} />;
+function Absence(props: { history: HistoryPage; snapshot: string; isPath: boolean }) {
+  const { snapshot } = props;
+  const {
+    node,
+    path,
+    versions: [lastVersion],
+  } = props.history;
+  const earlier = useReply<HistoryPage>(
+    formatTarget("/v1/history", { node, to: snapshot, limit: 1 }),
+  );
+  const byId = useNodePage({ node, at: snapshot, depth: 0 });
+  if (lastVersion?.change === "deleted" && lastVersion.timestamp <= snapshot) {
+    return <DeletedNode id={node} deletion={lastVersion} />;
+  }
+  if (earlier.isLoading || byId.isLoading) {
+    return <ReplyState />;
+  }
+  if (earlier.data && byId.data?.nodes[0]) {
+    return (
+      <p class="empty">
+        At this time it was at{" "}
+        <NodeLink id={node} timestamp={snapshot}>
+          {earlier.data.path}
+        </NodeLink>
+        .
+      </p>
+    );
   }
   return (
     <p class="empty">

@@ -58,6 +58,9 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
           A retry overwrites <FieldValue value={verdict.foundValue} />
         </p>
       )}
+      {operations.length === 0 && (
+        <p>The server does not have its operations, so it can only be dismissed.</p>
+      )}
       {operations.length > 1 && <OperationList refusal={refusal} skip={skip} onSkip={changeSkip} />}
       {conflicts.length > 0 && (
         <RetryConflicts
@@ -89,19 +92,21 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
           >
             Dismiss
           </button>
-          <button
-            class="primary"
-            disabled={conflicts.some(
-              (each) => each.allowsConsent && !consent.includes(each.operationIndex),
-            )}
-            onClick={() =>
-              confirm(
-                "Apply this transaction, and those that depend on it, to the current tree?",
-              ) && retry()
-            }
-          >
-            Retry{skip.length > 0 && ` without ${skip.length} of its operations`}
-          </button>
+          {operations.length > 0 && (
+            <button
+              class="primary"
+              disabled={conflicts.some(
+                (each) => each.allowsConsent && !consent.includes(each.operationIndex),
+              )}
+              onClick={() =>
+                confirm(
+                  "Apply this transaction, and those that depend on it, to the current tree?",
+                ) && retry()
+              }
+            >
+              Retry{skip.length > 0 && ` without ${skip.length} of its operations`}
+            </button>
+          )}
         </footer>
       )}
     </article>

@@ -1,4 +1,4 @@
-import { useAddress, type Address } from "../address.js";
+import { useAddress, useReloadCount, type Address } from "../address.js";
 import { ApiError, signOut } from "../api.js";
 import { formatError } from "../../../site-support/errors.js";
 import { findHorizon, listProblems, useOverview, type Overview } from "../overview.js";
@@ -21,6 +21,7 @@ const PAGE_TITLES = {
 /** The navigation around the page that the address names. */
 export function Shell() {
   const address = useAddress();
+  const reloadCount = useReloadCount();
   const { overview, error } = useOverview();
   if (error instanceof ApiError && [401, 403].includes(error.status)) {
     return <SignInPage error={`The token was rejected: ${error.message}`} />;
@@ -46,17 +47,25 @@ export function Shell() {
       </header>
       <main>
         <ErrorBanner text={error === undefined ? undefined : formatError(error)} />
-        {overview && <Page address={address} overview={overview} />}
+        {overview && (
+          <Page
+            key={reloadCount}
+            address={address}
+            overview={overview}
+            isStale={error !== undefined}
+          />
+        )}
       </main>
     </>
   );
 }
 
-function Page(props: { address: Address; overview: Overview }) {
+function Page(props: { address: Address; overview: Overview; isStale: boolean }) {
   const { pageName, path, query } = props.address;
+  const searchKey = JSON.stringify({ ...query, after: undefined });
   switch (pageName) {
     case "transactions":
-      return <TransactionsPage key={JSON.stringify(query)} query={query} />;
+      return <TransactionsPage key={searchKey} query={query} />;
     case "tree":
       return (
         <TreePage
@@ -67,11 +76,11 @@ function Page(props: { address: Address; overview: Overview }) {
         />
       );
     case "devices":
-      return <DevicesPage />;
+      return <DevicesPage key={searchKey} query={query} />;
     case "inbox":
-      return <InboxPage key={JSON.stringify(query)} query={query} />;
+      return <InboxPage key={searchKey} query={query} />;
     default:
-      return <ClusterPage overview={props.overview} />;
+      return <ClusterPage overview={props.overview} isStale={props.isStale} />;
   }
 }
 

@@ -44,7 +44,7 @@ export function TimeSlider(props: {
             event.preventDefault();
             const text = new FormData(event.currentTarget).get("time") as string;
             // The input has whole seconds, and the snapshot includes all commits of that second.
-            props.onChange(toInstant(Date.parse(text) + 999));
+            props.onChange(new Date(Date.parse(text) + 999).toISOString());
           }}
         >
           <label>

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { formatAddress } from "../address.js";
 import { explainFailure } from "../explanations.js";
+import { useTransaction } from "../listing.js";
 import type { Operation, TransactionEvent } from "../replies.js";
 import { Badge, Timestamp, TransactionLink } from "./controls.js";
 import { CurrentState } from "./current-state.js";
@@ -16,12 +17,15 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
   const { author, uploader, metadata, verdict } = event;
   const isCommitted = verdict.status === "committed";
   const operations = isCommitted ? event.effects : event.operations;
+  const emptyResolution = findEmptyResolution(event);
   const nodeIds = listMainNodes(operations);
   const [visibleCount, setVisibleCount] = useState(OPERATIONS_PER_PAGE);
   return (
     <article class="card transaction">
       <header>
-        <Badge tone={TONES[verdict.status]}>{verdict.status}</Badge>
+        <Badge tone={emptyResolution ? "warning" : TONES[verdict.status]}>
+          {emptyResolution ? "not applied" : verdict.status}
+        </Badge>
         <h2>
           {metadata.label ?? "Transaction"} {metadata.businessKey}
         </h2>
@@ -35,7 +39,12 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
       {!isCommitted && (
         <>
           <p>
-            {explainFailure(verdict)} <Outcome event={event} />
+            {explainFailure(verdict)}{" "}
+            {event.resolution ? (
+              <Outcome resolution={event.resolution} />
+            ) : (
+              <InboxLink event={event} />
+            )}
           </p>
           {verdict.conflict && <FailureSides refusal={event} />}
         </>
@@ -44,7 +53,12 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
         <CurrentState key={id} id={id} />
       ))}
       {operations.length === 0 ? (
-        <p class="muted">It changed no node, or its operations are past the retention period.</p>
+        <p class="muted">
+          {emptyResolution ??
+            (isCommitted
+              ? "It changed no node, or its operations are past the retention period."
+              : "The server does not have its operations.")}
+        </p>
       ) : (
         <details>
           <summary>
@@ -65,20 +79,42 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
   );
 }
 
-function Outcome({ event: { resolution, author, metadata } }: { event: TransactionEvent }) {
-  if (!resolution) {
-    const search = { author, businessKey: metadata.businessKey ?? undefined };
-    return (
-      <b>
-        It waits in the <a href={formatAddress("inbox", search)}>inbox</a>.
-      </b>
-    );
+/** Describes a commit that only ends failed work, and returns undefined for any other event. */
+function findEmptyResolution({
+  verdict,
+  effects,
+  resolves,
+  metadata,
+}: TransactionEvent): string | undefined {
+  if (verdict.status !== "committed" || effects.length > 0) {
+    return undefined;
   }
+  // After the retention period, only the label tells a dismissal from an order.
+  if (metadata.label === "dismissal" || resolves.some(({ dismissed }) => dismissed)) {
+    return "It dismissed a failed transaction, which was not applied.";
+  }
+  return resolves.length > 0 ? "It retried a failed transaction, and changed no node." : undefined;
+}
+
+/** The inbox lists work under the author of its first attempt. */
+function InboxLink({ event }: { event: TransactionEvent }) {
+  const author = useTransaction(event.firstAttempt).event?.author;
+  const search = { author, businessKey: event.metadata.businessKey ?? undefined };
+  return (
+    <b>
+      It waits in the <a href={formatAddress("inbox", search)}>inbox</a>.
+    </b>
+  );
+}
+
+function Outcome({ resolution }: { resolution: NonNullable<TransactionEvent["resolution"]> }) {
   const { transaction, author: resolver, commitTimestamp } = resolution.resolvedBy;
+  const { event } = useTransaction(transaction);
+  const result = event && (findEmptyResolution(event) ? " without any effect" : " and committed");
   return (
     <b>
       <TransactionLink id={transaction}>
-        {resolution.dismissed ? "Dismissed" : "Retried and committed"}
+        {resolution.dismissed ? "Dismissed" : `Retried${result ?? ""}`}
       </TransactionLink>{" "}
       by {resolver}, <Timestamp value={commitTimestamp} />.
     </b>

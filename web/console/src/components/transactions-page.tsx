@@ -1,7 +1,8 @@
-import { formatAddress, openAddress, type AddressQuery } from "../address.js";
+import type { AddressQuery } from "../address.js";
 import { formatTarget } from "../api.js";
 import { formatAge, formatTime } from "../format.js";
-import { useListing, useReply } from "../hooks.js";
+import { useReply } from "../hooks.js";
+import { useListing } from "../listing.js";
 import type { DevicePage, TransactionPage } from "../replies.js";
 import { Pager, ReplyState, SearchForm } from "./controls.js";
 import { TransactionCard } from "./transaction-card.js";
@@ -18,6 +19,13 @@ export function TransactionsPage({ query }: { query: AddressQuery }) {
     ({ transactions }) => transactions.length,
     search,
   );
+  const criteria = Object.entries({
+    "device name": author,
+    "business key": businessKey,
+    ID: query.id,
+  })
+    .flatMap(([label, text]) => (text === undefined ? [] : `the ${label} “${text}”`))
+    .join(" and ");
   return (
     <>
       <div class="page-heading">
@@ -30,21 +38,16 @@ export function TransactionsPage({ query }: { query: AddressQuery }) {
           }}
           values={query}
           buttonText="Search"
-          onSearch={(values) => {
-            const address = formatAddress("transactions", values);
-            if (address === location.hash) {
-              startSearch(search);
-            }
-            openAddress(address);
-          }}
+          onSearch={startSearch}
         />
       </div>
       <ReplyState data={data} error={error} />
       {author !== undefined && <LastSync subject={author} />}
       {isEmpty && (
         <p class="card empty">
-          No such transaction has arrived. It can still be in the outbox of a device that has not
-          synced since.
+          {criteria === ""
+            ? "No transaction has arrived."
+            : `No transaction has exactly ${criteria}. Check the spelling and letter case. If they are right, it can still be in the outbox of a device that has not synced since.`}
         </p>
       )}
       {data?.transactions.map((event) => (

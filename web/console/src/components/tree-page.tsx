@@ -1,10 +1,10 @@
-import { useState } from "preact/hooks";
-import { formatTreeAddress, openAddress, type AddressQuery } from "../address.js";
+import { useLayoutEffect, useState } from "preact/hooks";
+import { formatTreeAddress, openAddress, reloadAddress, type AddressQuery } from "../address.js";
 import type { Query } from "../api.js";
 import { parseTimeMillis, toUnixMillis } from "../format.js";
 import { useNodePage } from "../node-pages.js";
 import type { TreeNode } from "../replies.js";
-import { ErrorBanner, ReplyState, SearchForm } from "./controls.js";
+import { ErrorBanner, LoadingOverlay, ReplyState, SearchForm } from "./controls.js";
 import { NodeDetail } from "./node-detail.js";
 import { TimeSlider } from "./time-slider.js";
 
@@ -27,12 +27,21 @@ interface View {
 export function TreePage(props: { top: string; query: AddressQuery; horizon: bigint }) {
   const { top, query } = props;
   const latest = useNodePage({ node: "/", depth: 1, limit: PAGE_SIZE });
+  // Only a new reply tells whether a time after the loaded snapshot is still in the future.
+  const isAfterLatest =
+    latest.data !== undefined &&
+    parseTimeMillis(query.at ?? "") > toUnixMillis(latest.data.timestamp);
+  useLayoutEffect(() => {
+    if (isAfterLatest) {
+      latest.reload();
+    }
+  }, [query.at]);
   if (!latest.data) {
     return <ReplyState error={latest.error} />;
   }
   const { timestamp, nodes } = latest.data;
   const isTimeValid = query.at === undefined || !Number.isNaN(parseTimeMillis(query.at));
-  const at = (isTimeValid ? query.at : undefined) ?? timestamp;
+  const at = (isTimeValid && !isAfterLatest ? query.at : undefined) ?? timestamp;
   const updateQuery = (changes: AddressQuery) =>
     openAddress(formatTreeAddress(top, { ...query, ...changes }));
   const creationMillis = nodes.map(({ validFrom }) => toUnixMillis(validFrom ?? timestamp));
@@ -44,7 +53,7 @@ export function TreePage(props: { top: string; query: AddressQuery; horizon: big
           labels={{ node: "Path or node ID" }}
           values={{ node: top === "/" ? "" : top }}
           buttonText="Open"
-          onSearch={({ node = "" }) => openAddress(formatTreeAddress(node, { at: query.at }))}
+          onSearch={({ node = "" }) => reloadAddress(formatTreeAddress(node, { at: query.at }))}
         />
       </div>
       {!isTimeValid && (
@@ -72,6 +81,7 @@ export function TreePage(props: { top: string; query: AddressQuery; horizon: big
             query={query}
             onChange={updateQuery}
             latestTimestamp={timestamp}
+            isLatestLoading={latest.isLoading}
           />
         )}
       </TimeSlider>
@@ -84,15 +94,17 @@ function Subtree(props: {
   at: string;
   query: AddressQuery;
   latestTimestamp: string;
+  isLatestLoading: boolean;
   onChange: (changes: AddressQuery) => void;
 }) {
   const { top, at, query } = props;
-  const { data, error } = useNodePage({ node: top, at, depth: 0 });
+  const { data, error, isLoading } = useNodePage({ node: top, at, depth: 0 });
   const node = data?.nodes[0];
   const selected = query.selected ?? node?.id;
   const select = (id: string) => props.onChange({ selected: id });
   return (
     <div class="browser">
+      <LoadingOverlay isLoading={isLoading || props.isLatestLoading} data={data} />
       <section class="card tree" aria-label="Nodes">
         <ErrorBanner text={error} />
         {data && !node && <p class="empty">{top} does not exist at this time.</p>}
@@ -150,12 +162,13 @@ function Row(props: { node: TreeNode; view: View; label?: string; isTop?: boolea
 
 /** One page of children, and on request the next. */
 function ChildRows({ parentId, query, view }: { parentId: string; query: Query; view: View }) {
-  const { data, error } = useNodePage({ ...query, limit: PAGE_SIZE });
+  const { data, error, isLoading } = useNodePage({ ...query, limit: PAGE_SIZE });
   const [showsNextPage, setShowsNextPage] = useState(false);
   const pageToken = data?.nextPageToken ?? undefined;
   return (
     <>
       <ErrorBanner text={error} />
+      {data && <LoadingOverlay isLoading={isLoading} data={data} />}
       {data?.nodes
         .filter(({ id }) => id !== parentId)
         .map((node) => (
