@@ -2,6 +2,7 @@ package io.nomadtree.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.state.ChangeCause;
 import io.nomadtree.client.view.TreeReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,17 @@ class ListenerTest extends DeviceTestBase {
     addToTotal(1);
 
     assertThat(totals).containsExactly(0, 1);
+  }
+
+  @Test
+  void reportsNoChangeForUnchangedSubscriptions() {
+    List<ChangeCause> causes = new ArrayList<>();
+    device.addChangeListener(causes::add);
+
+    device.subscribe("/north");
+    device.subscribe("/north");
+
+    assertThat(causes).containsExactly(ChangeCause.SUBSCRIPTIONS_CHANGED);
   }
 
   private static int readTotal(TreeReader reader) {

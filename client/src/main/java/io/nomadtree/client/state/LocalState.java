@@ -186,11 +186,17 @@ public final class LocalState implements AutoCloseable {
   public void setSubscriptions(List<Subscription> subscriptions) {
     Scope.of(subscriptions);
     SubjectStore selected = selectTokenSubject();
-    runExclusive(
-        () ->
-            selected.updateState(
-                state -> state.clearSubscriptions().addAllSubscriptions(subscriptions)));
-    changeListeners.publish(ChangeCause.SUBSCRIPTIONS_CHANGED);
+    boolean hasChanged =
+        runExclusive(
+            () -> {
+              List<Subscription> former = selected.store().readState().getSubscriptionsList();
+              selected.updateState(
+                  state -> state.clearSubscriptions().addAllSubscriptions(subscriptions));
+              return !former.equals(subscriptions);
+            });
+    if (hasChanged) {
+      changeListeners.publish(ChangeCause.SUBSCRIPTIONS_CHANGED);
+    }
   }
 
   public void resetCache() {
