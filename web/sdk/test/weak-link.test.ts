@@ -56,6 +56,29 @@ test("downloads a value that is larger than what one connection carries", async 
   expect(listNodes(rep, acme)).toEqual(listNodes(office, acme));
 });
 
+test("assembles a chunk that a repeated download sends on a later page", async () => {
+  const { office, openRep, acme } = await createTree();
+  await commitTransaction(office, (tx) => insertRandomNodes(tx, acme, 3, 200_000));
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  await rep.resetCache();
+  link.fault = async (send, request) => {
+    const prefixCount = Object.keys(request.receivedParts?.byteCounts ?? {}).length;
+    if (prefixCount === 0 || request.resumeToken.length === 0) {
+      return cutReply(50_000)(send, request);
+    }
+    link.fault = (sendNext) => sendNext();
+    await rep.resetCache();
+    link.requests.length = 0;
+    return failRequest(send, request);
+  };
+
+  await syncDevice(rep);
+
+  expect(link.requests.length).toBe(1);
+  expect(listNodes(rep, acme)).toEqual(listNodes(office, acme));
+});
+
 // An upload resumes only between transactions, and each needs its predecessor's verdict.
 test.fails("uploads an order behind a transaction that no connection carries", async () => {
   const { openRep, acme } = await createTree();

@@ -9,8 +9,12 @@ import {
 /** Keeps the parts of the current page's large chunks across the requests of one sync. */
 export class ChunkAssembler {
   readonly #partsByDigest = new Map<bigint, Uint8Array[]>();
+  /** The parts that the current request lists. Its reply omits them on every page. */
+  #listedParts = new Map<bigint, Uint8Array[]>();
 
-  get receivedParts(): ReceivedParts {
+  /** Returns the `receivedParts` of the next request. */
+  beginRequest(): ReceivedParts {
+    this.#listedParts = new Map(this.#partsByDigest);
     const received = create(ReceivedPartsSchema);
     for (const [digest, parts] of this.#partsByDigest) {
       received.byteCounts[String(digest)] = parts.reduce((sum, part) => sum + part.length, 0);
@@ -28,7 +32,7 @@ export class ChunkAssembler {
       return frame;
     }
     const { digest, content, isLast } = kind.value;
-    const parts = this.#partsByDigest.get(digest) ?? [];
+    const parts = this.#partsByDigest.get(digest) ?? this.#listedParts.get(digest) ?? [];
     parts.push(content);
     this.#partsByDigest.set(digest, parts);
     return isLast ? { ...frame, kind: { case: "chunk", value: concatBytes(...parts) } } : undefined;

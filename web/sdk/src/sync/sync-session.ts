@@ -96,7 +96,7 @@ export class SyncSession {
     }
     request.pageBytes = this.#link.pageBytes;
     if (this.#link.hasSmallestPages) {
-      request.receivedParts = this.#assembler.receivedParts;
+      request.receivedParts = this.#assembler.beginRequest();
     }
     const remainingMillis = Math.max(1, Math.floor(call.getRemainingMillis()));
     request.timeoutMillis = remainingMillis <= MAX_TIMER_MILLIS ? remainingMillis : 0;

@@ -45,6 +45,32 @@ class WeakLinkTest extends DeviceTestBase {
   }
 
   @Test
+  void assemblesAChunkThatARepeatedDownloadSendsOnALaterPage() {
+    downloadTree();
+    ByteString chunk =
+        TestFrames.compressNodes(TestFrames.createNode(ACME, WEST, "acme", Map.of("total", 7)));
+    for (int count = 0; count < 30; count++) {
+      server.addReply(
+          (request, frameConsumer) -> {
+            ChunkPart.Builder part = ChunkPart.newBuilder().setDigest(1);
+            if (request.getReceivedParts().containsByteCounts(1)) {
+              frameConsumer.accept(createResumeToken("page-2"));
+              part.setContent(chunk.substring(20)).setIsLast(true);
+              frameConsumer.accept(SyncFrame.newBuilder().setChunkPart(part).build());
+              frameConsumer.accept(createEnd(BASE + 1));
+            } else if (request.hasReceivedParts()) {
+              part.setContent(chunk.substring(0, 20));
+              frameConsumer.accept(SyncFrame.newBuilder().setChunkPart(part).build());
+            }
+          });
+    }
+
+    assertThat(sync().isComplete()).isTrue();
+
+    assertThat(getNumber(ACME, "total")).isEqualTo(7);
+  }
+
+  @Test
   void uploadsAndDownloadsAlthoughTheLinkCannotCarryTheResumeToken() {
     downloadTree();
     assertThat(syncWith(createChunk(), createResumeToken("x".repeat(50_000))).isComplete())

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class ChunkAssembler {
   private final Map<Long, ByteString> prefixesByDigest = new HashMap<>();
 
-  ReceivedParts getReceivedParts() {
+  /** The prefixes that the current request lists. Its reply omits them on every page. */
+  private Map<Long, ByteString> listedPrefixes = Map.of();
+
+  /** Returns the {@code received_parts} of the next request. */
+  ReceivedParts beginRequest() {
+    listedPrefixes = new HashMap<>(prefixesByDigest);
     ReceivedParts.Builder parts = ReceivedParts.newBuilder();
     prefixesByDigest.forEach((digest, prefix) -> parts.putByteCounts(digest, prefix.size()));
     return parts.build();
@@ -27,8 +32,9 @@ final class ChunkAssembler {
       return frame;
     }
     ChunkPart part = frame.getChunkPart();
+    ByteString listed = listedPrefixes.getOrDefault(part.getDigest(), ByteString.EMPTY);
     ByteString prefix =
-        prefixesByDigest.getOrDefault(part.getDigest(), ByteString.EMPTY).concat(part.getContent());
+        prefixesByDigest.getOrDefault(part.getDigest(), listed).concat(part.getContent());
     prefixesByDigest.put(part.getDigest(), prefix);
     return part.getIsLast() ? SyncFrame.newBuilder().setChunk(prefix).build() : null;
   }

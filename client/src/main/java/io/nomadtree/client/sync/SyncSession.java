@@ -123,7 +123,7 @@ public final class SyncSession {
       builder.setTransactions(0, Placeholders.createTooLarge(builder.getTransactions(0)));
     }
     if (link.hasSmallestPages()) {
-      builder.setReceivedParts(assembler.getReceivedParts());
+      builder.setReceivedParts(assembler.beginRequest());
     }
     SyncRequest request = builder.build();
     stream = new SyncStream(request, entries, state, verdicts::addAll);
