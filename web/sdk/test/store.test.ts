@@ -269,6 +269,21 @@ test("opens a store of format 2, with the work of each subject", async () => {
   }
 });
 
+// Format 2 has no checksum for a transaction.
+test.fails("notices a changed byte in a transaction of format 2", async () => {
+  const records = decodeRecords(((await readFixture(2)) as { records: EncodedRecords }).records);
+  for (const record of records.values()) {
+    if (record.includes("ana-order")) {
+      record.write("A", record.indexOf("ana-order"));
+    }
+  }
+
+  const token = `.${btoa(JSON.stringify({ sub: "ana" }))}.`;
+  const device = await openDevice({ token }, new MemoryStorage(records));
+
+  expect(device.getPendingTransactions()).toMatchObject([{ metadata: { label: "damaged" } }]);
+});
+
 test("opens and extends the files that release 0.2.0 wrote", async () => {
   const directory = await createDirectory();
   const files = await readFile(new URL("store-release-0.2.0.json", import.meta.url), "utf8");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.client.Retry;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.VerdictStatus;
@@ -93,6 +94,65 @@ class DamagedStoreTest extends TabletTestBase {
 
     assertThat(tablet.getChildNames(ORDERS)).containsExactly("kept");
     assertThat(tablet.device().getRefusals()).hasSize(2);
+  }
+
+  @Test
+  void failsWorkThatNeedsADamagedOrderAsItsDependent() throws IOException {
+    List<TransactionId> ids = saveOrders(3);
+    NodeId orders = tablet.device().read(reader -> reader.getNode(getOrdersPath()).id());
+    NodeId lost =
+        tablet.device().read(reader -> reader.getNode(getOrdersPath() + "/" + formatName(0)).id());
+    tablet.device().transact(tx -> tx.insert(lost, "line", Map.of()));
+    for (NodeId target : List.of(lost, orders)) {
+      String fields = "{'source':{'ref':'" + target + "','pinned':true}}";
+      tablet.transact(formatInsert(ORDERS, "pin-" + target, fields));
+    }
+    closeTablet();
+    flipBit(store.resolve("device.sqlite"), formatName(0));
+    flipBit(store.resolve("device.sqlite"), formatName(2));
+
+    openTablet(store);
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).containsExactly(formatName(1), "pin-" + orders);
+    assertThat(tablet.device().getRefusals())
+        .filteredOn(record -> record.getVerdict().hasDependsOn())
+        .extracting(record -> record.getVerdict().getDependsOn())
+        .containsExactly(ids.get(0), ids.get(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PAGE_BYTES, PAGE_BYTES + 100})
+  void uploadsTheOrdersThatATruncatedFileStillHas(int lostByteCount) throws IOException {
+    saveOrders(30);
+    closeTablet();
+    byte[] content = Files.readAllBytes(store.resolve("device.sqlite"));
+    Files.write(
+        store.resolve("device.sqlite"), Arrays.copyOf(content, content.length - lostByteCount));
+
+    openTablet(store);
+    tablet.sync();
+
+    int lostCount = tablet.device().getRefusals().size();
+    assertThat(lostCount).isBetween(1, 6);
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(30 - lostCount);
+  }
+
+  @Test
+  void uploadsTheOrdersBelowAZeroedRootPage() throws IOException {
+    saveOrders(30);
+    tablet.transact(formatRandomInserts(ORDERS, 1, 5 * PAGE_BYTES));
+    closeTablet();
+    byte[] content = Files.readAllBytes(store.resolve("device.sqlite"));
+    // The outbox is the third table.
+    Arrays.fill(content, 3 * PAGE_BYTES, 4 * PAGE_BYTES, (byte) 0);
+    Files.write(store.resolve("device.sqlite"), content);
+
+    openTablet(store);
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(31);
+    assertThat(tablet.device().getRefusals()).isEmpty();
   }
 
   @Test
@@ -214,8 +274,12 @@ class DamagedStoreTest extends TabletTestBase {
     assertThat(tablet.getChildNames(ORDERS)).hasSize(2);
   }
 
+  private String getOrdersPath() {
+    return ORDERS.replace("~", "/" + testName);
+  }
+
   private List<TransactionId> saveOrders(int count) {
-    String path = ORDERS.replace("~", "/" + testName);
+    String path = getOrdersPath();
     Map<String, String> fields = Map.of("note", "x".repeat(1000));
     List<TransactionId> ids = new ArrayList<>();
     for (int index = 0; index < count; index++) {
@@ -240,7 +304,7 @@ class DamagedStoreTest extends TabletTestBase {
     return copy;
   }
 
-  private static void flipBit(Path file, String text) throws IOException {
+  static void flipBit(Path file, String text) throws IOException {
     String content = Files.readString(file, ISO_8859_1);
     assertThat(content.contains(text)).isTrue();
     String changed = (char) (text.charAt(0) ^ 1) + text.substring(1);

@@ -1,6 +1,7 @@
 package io.nomadtree.cli.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device on a full disk, and with damaged files. A full disk needs root, to mount a tmpfs. */
 class StoreRecoveryTest extends TabletTestBase {
@@ -118,6 +120,19 @@ class StoreRecoveryTest extends TabletTestBase {
                 .execute("{'command':'sync','uploadOnly':true,'timeoutMillis':200000}")
                 .get("verdicts"))
         .hasSize(savedCount);
+  }
+
+  /** Format 1 has no reserve, and its upgrade adds tables. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void opensStoreOfFormat1OnFullDisk() throws Exception {
+    mountDisk();
+    FormatFixtures.extract("device-store-1", store);
+    fillDisk();
+
+    assertThatCode(() -> openTablet(store)).doesNotThrowAnyException();
+
+    assertThat(tablet.device().getPendingTransactions()).hasSize(2);
   }
 
   @ParameterizedTest

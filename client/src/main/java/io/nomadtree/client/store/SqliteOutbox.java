@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +40,36 @@ final class SqliteOutbox {
   }
 
   /** Returns whether a page of entries was damaged. */
-  boolean rebuildDamagedTables(long lastSequence) {
+  boolean rebuildDamagedTables(SqlitePages pages, long coveredSequence, long lastSequence) {
     VERDICTS.rebuildIfDamaged(database, lastSequence);
-    return ENTRIES.rebuildIfDamaged(database, lastSequence);
+    return ENTRIES.rebuildIfDamaged(
+        database, lastSequence, () -> recoverRows(pages, coveredSequence, lastSequence));
+  }
+
+  /** Finds the intact entries by their checksums, also below a damaged page of the table. */
+  private List<@Nullable Object[]> recoverRows(
+      SqlitePages pages, long coveredSequence, long lastSequence) {
+    // A covered entry without a verdict has been deleted.
+    Set<Long> decidedSequences =
+        new HashSet<>(database.query("SELECT sequence FROM verdicts", row -> row.getLong(1)));
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    pages.forEachRow(
+        /* columnCount= */ 4,
+        (sequence, payload) -> {
+          if (Checksums.hasChecksum(payload)
+              && sequence <= lastSequence
+              && (sequence >= coveredSequence || decidedSequences.contains(sequence))) {
+            long nonce =
+                Transaction.parseFrom(Checksums.decodeValue(sequence, payload)).getId().getNonce();
+            rows.add(new @Nullable Object[] {sequence, nonce, null, payload});
+          }
+        });
+    return rows;
+  }
+
+  void addMissingChecksums() {
+    ChecksumMigration.tryMigrateColumn(database, ENTRIES.name(), "sequence", "payload");
+    ChecksumMigration.tryMigrateColumn(database, ENTRIES.name(), "sequence", "verdict");
   }
 
   /** Returns the position of the last row, even if its content is damaged. */

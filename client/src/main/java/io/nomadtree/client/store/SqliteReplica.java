@@ -35,6 +35,10 @@ final class SqliteReplica implements ReplicaWriter {
     return matches != null && !matches.contains(false);
   }
 
+  void addMissingChecksums() {
+    ChecksumMigration.tryMigrateColumn(database, "nodes", "id", "node");
+  }
+
   @Override
   public @Nullable Node findNode(NodeId id) {
     return database.queryFirst(

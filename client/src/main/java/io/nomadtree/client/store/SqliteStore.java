@@ -26,6 +26,7 @@ public final class SqliteStore implements DeviceStore {
   private final Path directory;
   private final SpaceReserve reserve;
   private final SqliteDatabase main;
+  private final SqlitePages mainPages;
   private final MainSchema schema;
   private final SqliteOutbox outbox;
   private final ReplicaFiles replicas;
@@ -37,7 +38,8 @@ public final class SqliteStore implements DeviceStore {
   private SqliteStore(Path directory, SpaceReserve reserve) {
     this.directory = directory;
     this.reserve = reserve;
-    main = new SqliteDatabase(directory.resolve(FILE_NAME));
+    main = openMainDatabase(directory.resolve(FILE_NAME));
+    mainPages = new SqlitePages(directory.resolve(FILE_NAME));
     schema = new MainSchema(directory, main);
     outbox = new SqliteOutbox(main);
     replicas = new ReplicaFiles(directory, main);
@@ -66,6 +68,20 @@ public final class SqliteStore implements DeviceStore {
     return opened[0];
   }
 
+  private static SqliteDatabase openMainDatabase(Path file) {
+    try {
+      return new SqliteDatabase(file);
+    } catch (StoreException e) {
+      // SQLite reads nothing from a truncated file.
+      try (SqlitePages pages = new SqlitePages(file)) {
+        if (e.getKind() != StoreException.Kind.DAMAGED || !pages.tryRestoreSize()) {
+          throw e;
+        }
+      }
+      return new SqliteDatabase(file);
+    }
+  }
+
   private void loadContent() {
     // SQLite silently drops all commits from a damaged frame of its log on, so none stays there.
     main.setPragma("wal_autocheckpoint = 1");
@@ -78,7 +94,9 @@ public final class SqliteStore implements DeviceStore {
     if (mainRow == null || current.outboxEnd().getSequence() == 0) {
       current = current.advanceOutboxEnd(outbox.readEnd());
     }
-    boolean hasLostPage = outbox.rebuildDamagedTables(current.outboxEnd().getSequence());
+    boolean hasLostPage =
+        outbox.rebuildDamagedTables(
+            mainPages, readState().getCoveredSequence(), current.outboxEnd().getSequence());
     if (mainRow == null) {
       current = current.withState(recoverState(identity));
     }
@@ -92,6 +110,7 @@ public final class SqliteStore implements DeviceStore {
     } else if (mainRow == null || identity == null) {
       commitMain(current.createNext(readState()), () -> {});
     }
+    outbox.addMissingChecksums();
     schema.createMarker();
     if (isDatabaseLost) {
       throw new StoreException(
@@ -181,8 +200,13 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public void verifyReplica() {
     SqliteDatabase database = replicas.findDatabase();
-    if (!isVerified && database != null && !new SqliteReplica(database).isIntact()) {
-      requestWholeDownload();
+    if (!isVerified && database != null) {
+      SqliteReplica replica = new SqliteReplica(database);
+      if (replica.isIntact()) {
+        replica.addMissingChecksums();
+      } else {
+        requestWholeDownload();
+      }
     }
     isVerified = true;
   }
@@ -291,7 +315,8 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public void close() {
-    try (main;
+    try (mainPages;
+        main;
         replicas) {
       download.close();
     }

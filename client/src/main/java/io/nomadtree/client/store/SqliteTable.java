@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A table with integer keys, which can be rebuilt from the rows that damage has left readable. */
@@ -22,6 +23,12 @@ record SqliteTable(String name, String columnDefinitions) {
    * returns true.
    */
   boolean rebuildIfDamaged(SqliteDatabase database, long lastKey) {
+    return rebuildIfDamaged(database, lastKey, List::of);
+  }
+
+  /** Also keeps the rows from {@code rowRecovery}, unless readable ones have their keys. */
+  boolean rebuildIfDamaged(
+      SqliteDatabase database, long lastKey, Supplier<List<@Nullable Object[]>> rowRecovery) {
     if (database.isIntact(name)) {
       return false;
     }
@@ -35,6 +42,7 @@ record SqliteTable(String name, String columnDefinitions) {
         rows.add(row);
       }
     }
+    rows.addAll(rowRecovery.get());
     database.replaceTables(
         List.of(name),
         () -> {

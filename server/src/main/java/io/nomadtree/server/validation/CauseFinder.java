@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -52,8 +53,13 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             ? searchFacts(failed, involvedNodes, expansions)
             : searchOwnWork(
                 failed.guard, List.of(failed.ownOperation), _ -> true, () -> true, expansions);
-    return cause != null
-        ? cause
+    if (cause != null) {
+      return cause;
+    }
+    Verdict placeholder =
+        chain.findPlaceholderVerdict(failed.facts.stream().map(Fact::node).toList());
+    return placeholder != null
+        ? Failure.createDependent(failed.guard, placeholder)
         : Failure.createInvalid(
             failed.guard,
             ErrorCode.GUARD_FALSE_AT_BASE,

@@ -3,6 +3,7 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
@@ -325,6 +326,28 @@ public final class Chain {
   boolean hasFailedPendingPredecessor() {
     loadPending();
     return !failedLinks.isEmpty() && isPending(failedLinks.getLast());
+  }
+
+  /**
+   * Returns the verdict of a pending predecessor whose operations were never sent, or null. It
+   * prefers one whose nonce is in the ID of one of {@code missingNodes}, and then the newest.
+   */
+  @Nullable Verdict findPlaceholderVerdict(List<NodeId> missingNodes) {
+    loadPending();
+    Verdict newest = null;
+    for (Link link : failedLinks.reversed()) {
+      if (!isPending(link)) {
+        break;
+      }
+      if (Placeholders.isPlaceholder(link.envelope)) {
+        long nonce = link.envelope.getId().getNonce();
+        if (missingNodes.stream().anyMatch(node -> node.group() == nonce)) {
+          return link.failure;
+        }
+        newest = newest != null ? newest : link.failure;
+      }
+    }
+    return newest;
   }
 
   /** Records that the current operation uses {@code to} where it names {@code from}. */

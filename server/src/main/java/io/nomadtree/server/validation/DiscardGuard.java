@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Placeholders;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Verdict;
@@ -221,27 +220,10 @@ record DiscardGuard(
       throw new FailedGuard(GUARD, problem, cause);
     }
     // The omitted operations can have hidden any fact from the view.
-    Verdict placeholder = findPlaceholderVerdict();
+    Verdict placeholder = chain.findPlaceholderVerdict(List.of());
     if (placeholder != null) {
       throw Failure.createDependent(GUARD, placeholder);
     }
-  }
-
-  /** Returns the verdict of a pending predecessor whose operations were never sent, or null. */
-  private @Nullable Verdict findPlaceholderVerdict() {
-    if (!chain.hasFailedPendingPredecessor()) {
-      return null;
-    }
-    Chain.Link current = chain.getCurrent();
-    long pendingCount = Integer.toUnsignedLong(current.envelope.getPendingPredecessorCount());
-    long firstPosition = Math.max(chain.getFirstPosition(), current.position - pendingCount);
-    for (int position = current.position - 1; position >= firstPosition; position--) {
-      Chain.Link link = chain.getLink(position);
-      if (Placeholders.isPlaceholder(link.envelope)) {
-        return link.failure;
-      }
-    }
-    return null;
   }
 
   /** Returns whether the view lacked what {@code failed} was to overwrite or end. */

@@ -180,7 +180,8 @@ final class NodeResolver {
               Fact.ofExistence(target),
               own ->
                   own.getKind() == OperationKind.INSERT || own.getKind() == OperationKind.ENSURE);
-      if (failedCreator != null && hasNeverExisted(target)) {
+      if ((failedCreator != null || chain.findPlaceholderVerdict(List.of()) != null)
+          && hasNeverExisted(target)) {
         throw FailedGuard.ofMissingNode(target);
       }
       return value;
