@@ -230,6 +230,20 @@ class DamagedStoreTest extends TabletTestBase {
     assertThat(tablet.getField(ORDERS, "terms")).isEqualTo("\"net-thirty\"");
   }
 
+  /** The texts are a column's definition, and the header's versions for writing and reading. */
+  @ParameterizedTest(name = "[{index}]")
+  @ValueSource(strings = {"node BLOB", "\2\2\0@"})
+  void replacesAReplicaWithADamagedFirstPage(String text) throws IOException {
+    saveOrders(1);
+    closeTablet();
+    flipBit(listFilesWithText(store, "net-thirty").getFirst(), text);
+
+    openTablet(store);
+    tablet.syncCommit();
+
+    assertThat(tablet.getChildNames(ORDERS)).containsExactly(formatName(0));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void neverShowsAChangedValue(boolean readsFirst) throws IOException {

@@ -42,8 +42,7 @@ final class ReplicaFiles implements AutoCloseable {
       }
       row = database == null ? null : StateRow.find(database);
     } catch (StoreException e) {
-      // Damage to the header or the schema can cause a generic error, such as an unknown column.
-      if (e.getKind() == StoreException.Kind.NO_SPACE) {
+      if (!isDamage(e)) {
         throw e;
       }
     }
@@ -51,6 +50,11 @@ final class ReplicaFiles implements AutoCloseable {
       select(NO_FILE);
     }
     return row;
+  }
+
+  /** Damage to the header or the schema can cause a generic error, such as an unknown column. */
+  static boolean isDamage(StoreException failure) {
+    return failure.getKind() != StoreException.Kind.NO_SPACE;
   }
 
   /** Returns null if the replica is empty. */

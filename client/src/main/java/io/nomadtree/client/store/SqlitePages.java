@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,8 @@ final class SqlitePages implements AutoCloseable {
   boolean tryRestoreSize() {
     try {
       long size = (long) readPageSize() * readBytes(PAGE_COUNT_OFFSET, Integer.BYTES).getInt();
-      if (size <= getFile().length() || !Arrays.equals(readBytes(0, MAGIC.length).array(), MAGIC)) {
+      if (size <= getFile().length()
+          || !Objects.equals(readBytes(0, MAGIC.length), ByteBuffer.wrap(MAGIC))) {
         return false;
       }
       getFile().setLength(size);
@@ -60,11 +62,13 @@ final class SqlitePages implements AutoCloseable {
     for (long start = pageSize; start < path.toFile().length(); start += pageSize) {
       try {
         ByteBuffer page = readBytes(start, pageSize);
+        byte[] bytes = new byte[pageSize];
+        page.get(bytes);
         // The page's type and cell count can be damaged, so its cell pointers decide.
         for (int offset = LEAF_HEADER_BYTES;
             offset < pageSize && page.getChar(offset) > offset && page.getChar(offset) < pageSize;
             offset += Character.BYTES) {
-          readCell(page.array(), page.getChar(offset), columnCount, consumer);
+          readCell(bytes, page.getChar(offset), columnCount, consumer);
         }
       } catch (IOException e) {
         // The pages after a bad sector can be readable.

@@ -202,9 +202,16 @@ public final class SqliteStore implements DeviceStore {
     SqliteDatabase database = replicas.findDatabase();
     if (!isVerified && database != null) {
       SqliteReplica replica = new SqliteReplica(database);
-      if (replica.isIntact()) {
-        replica.addMissingChecksums();
-      } else {
+      try {
+        if (replica.isIntact()) {
+          replica.addMissingChecksums();
+        } else {
+          requestWholeDownload();
+        }
+      } catch (StoreException e) {
+        if (!ReplicaFiles.isDamage(e)) {
+          throw e;
+        }
         requestWholeDownload();
       }
     }
@@ -350,7 +357,7 @@ public final class SqliteStore implements DeviceStore {
       deleteStagedChunks();
       replicas.deleteOtherFiles();
       SqliteDatabase database = replicas.findDatabase();
-      if (e.getKind() == StoreException.Kind.DAMAGED) {
+      if (ReplicaFiles.isDamage(e)) {
         throw reportDamage(e);
       } else if (database == null) {
         requestWholeDownload();
@@ -392,7 +399,7 @@ public final class SqliteStore implements DeviceStore {
     try {
       return database == null ? null : query.apply(database);
     } catch (StoreException e) {
-      throw e.getKind() == StoreException.Kind.DAMAGED ? reportDamage(e) : e;
+      throw ReplicaFiles.isDamage(e) ? reportDamage(e) : e;
     }
   }
 
