@@ -25,8 +25,12 @@ import java.util.stream.Stream;
  */
 record AncestorLoader(
     Upload upload, ShardRouter router, ShardMap shardMap, Set<Integer> downShardIds) {
+  /** After this time without an answer from the root's shard, the nodes' own shards are asked. */
+  private static final long ROOT_TIMEOUT_MILLIS = 50;
+
   boolean isShardDown(NodeId node) {
-    return downShardIds.contains(shardMap.getShardId(node.placementKey()));
+    int shardId = shardMap.getShardId(node.placementKey());
+    return downShardIds.contains(shardId) || upload.context().blockedShardIds().contains(shardId);
   }
 
   /** Loads histories that are final through the given timestamps, or fails. */
@@ -83,8 +87,13 @@ record AncestorLoader(
             .filter(header -> header.parent().isRoot() && !header.name().isEmpty())
             .map(header -> List.of(header.name()))
             .toList();
-    return new AncestorLocator(router, /* unavailableShardId= */ -1, timestamp, timestamp)
-        .locateOnPaths(List.copyOf(nodes), paths);
+    CompletableFuture<Map<NodeId, AncestorCache.Entry>> confirmed =
+        new AncestorLocator(router, /* unavailableShardId= */ -1, timestamp, timestamp)
+            .locateOnPaths(List.copyOf(nodes), paths);
+    if (!confirmed.isDone()) {
+      router.getScheduler().schedule(() -> confirmed.complete(Map.of()), ROOT_TIMEOUT_MILLIS);
+    }
+    return confirmed;
   }
 
   private <T> CompletableFuture<List<T>> loadByShard(

@@ -131,6 +131,17 @@ final class Attempt {
     return facts.listHeldLocks();
   }
 
+  /**
+   * Records a shard that is down, or has a conflicting lock in doubt. Returns whether another
+   * attempt can then succeed, without locks on that shard's ancestors.
+   */
+  boolean recordBlockedShard(NomadtreeException error) {
+    return facts.hasAvoidableLock
+        && error instanceof Blocked blocked
+        && blocked.outcome != PrepareResponse.Outcome.LOCK_TIMEOUT
+        && upload.context().blockedShardIds().add(blocked.shardId);
+  }
+
   /** Returns the shards that can hold locks of this attempt. */
   Set<Integer> getLockedShardIds() {
     return roundsByShard.keySet();

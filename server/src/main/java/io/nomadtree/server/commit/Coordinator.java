@@ -233,6 +233,8 @@ public final class Coordinator {
           if ((isClash || error instanceof StaleShardMapException)
               && retryCount < MAX_LOCK_RETRY_COUNT) {
             retry(upload, attempt.getLocks(), retryCount + 1, result);
+          } else if (attempt.recordBlockedShard(error)) {
+            retry(upload, null, retryCount, result);
           } else if (error.getCode() == ErrorCode.LIMIT_EXCEEDED
               && QueuedTransaction.countOperations(upload.chunk()) > 0) {
             retry(shrinkOversized(upload, String.valueOf(error.getMessage())), null, 0, result);

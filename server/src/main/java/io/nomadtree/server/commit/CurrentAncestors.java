@@ -39,6 +39,7 @@ final class CurrentAncestors {
 
     for (NodeId step = node; isMissing(step) && nodesToLock.add(step); step = predictParent(step)) {
       if (!facts.isShardDown.test(step)) {
+        facts.hasAvoidableLock = true;
         needs.addNode(facts.getNode(step), Lock.READ);
         // This keeps the cache current, and tells later attempts if the shard is down.
         needs.recentAncestors.add(step);
@@ -67,8 +68,9 @@ final class CurrentAncestors {
   }
 
   /**
-   * Returns a history with each commit from before the upload's arrival, or null if the node's
-   * shard is down. It takes a lock only if such a commit can still be in progress.
+   * Returns a history with each commit from before the upload's arrival, or null if a shard that is
+   * down or a commit in doubt leaves that open. It takes a lock only if such a commit can still be
+   * in progress.
    */
   @Nullable NodeHistory findRecentHistory(NodeId node) {
     if (!isMissing(node)) {
@@ -81,7 +83,7 @@ final class CurrentAncestors {
     Optional<AncestorCache.Entry> answer = facts.recentAncestors.get(node);
     if (answer != null) {
       return answer
-          .map(entry -> isRecent(entry) ? entry.history() : tree.getHistory(node))
+          .map(entry -> isRecent(entry) ? entry.history() : findHistoryByLock(node))
           .orElse(null);
     }
     NodeId step = node;
@@ -89,6 +91,14 @@ final class CurrentAncestors {
       step = predictParent(step);
     }
     throw new MissingFact();
+  }
+
+  private @Nullable NodeHistory findHistoryByLock(NodeId node) {
+    if (facts.isShardDown.test(node)) {
+      return null;
+    }
+    facts.hasAvoidableLock = true;
+    return tree.getHistory(node);
   }
 
   private boolean isMissing(NodeId node) {

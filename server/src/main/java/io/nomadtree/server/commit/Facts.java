@@ -55,7 +55,10 @@ final class Facts {
 
   long horizon;
 
-  /** Whether the shard of a node has stopped answering. */
+  /** Whether {@link CurrentAncestors} has requested a lock that it can replace or omit. */
+  boolean hasAvoidableLock;
+
+  /** Whether the shard of a node has stopped answering, or has blocked this upload. */
   final Predicate<NodeId> isShardDown;
 
   private final EntryTable<LockState> partitions;

@@ -19,6 +19,8 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grants the token's
  * @param device null if the store has no pin for this subject
+ * @param blockedShardIds those on which an attempt of this request could not get a lock, because
+ *     the shard is down or a holder is in doubt. Later attempts avoid locks on their ancestors
  */
 record UploadContext(
     UploadRequest request,
@@ -38,6 +42,7 @@ record UploadContext(
     TransactionStore transactions,
     AncestorCache ancestors,
     SourceLoader sources,
+    Set<Integer> blockedShardIds,
     Epochs epochs,
     ReceiptSigner receipts,
     long currentTimestamp) {
@@ -66,6 +71,7 @@ record UploadContext(
         new TransactionStore(state.getStore()),
         ancestors,
         new SourceLoader(sources, request.getKnownPast()),
+        ConcurrentHashMap.newKeySet(),
         epochs,
         new ReceiptSigner(epochs, request.getSubject()),
         currentTimestamp);

@@ -12,6 +12,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
@@ -61,6 +62,7 @@ class DeadShardScriptTest {
 
   @AfterEach
   void checkHistory() {
+    cluster.setRaftFilter((_, _) -> true);
     simulation.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
     CheckResult result = fleet.finish();
     assertThat(result.isPassed()).as(result::formatSummary).isTrue();
@@ -102,6 +104,50 @@ class DeadShardScriptTest {
 
     assertThat(writer.getDevice().findVerdict(excess).getError().getCode())
         .isEqualTo(ErrorCode.RULE_VIOLATED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void enforcesRulesWithoutShardOfAncestorWhoseCachedPositionCoversTheBase(int shardId) {
+    sealArchive();
+    cacheAncestors();
+    stopReplication(shardId);
+
+    assertThat(uploadAddition(15_000))
+        .isNotNull()
+        .returns(VerdictStatus.COMMITTED, Verdict::getStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/, false",
+    "/, true",
+    "/territories, false",
+    "/territories, true",
+    "/territories/west, false",
+    "/territories/west, true"
+  })
+  void commitsBelowAncestorWhosePartitionHasACommitInDoubt(String path, boolean hasRules) {
+    NodeId ancestor = office.getDevice().read(tree -> tree.getNode(path).id());
+    commit(office, tx -> tx.ensure(ancestor, "notes"));
+    if (hasRules) {
+      sealArchive();
+    }
+    cacheAncestors();
+    leaveInDoubt(tx -> tx.delete(NodeId.ofEnsured(ancestor, "notes")));
+
+    assertThat(uploadAddition(1000))
+        .isNotNull()
+        .returns(VerdictStatus.COMMITTED, Verdict::getStatus);
+  }
+
+  @Test
+  void waitsUnderRulesWhileThePositionOfAnAncestorIsInDoubt() {
+    sealArchive();
+    cacheAncestors();
+    leaveInDoubt(tx -> tx.rename(tx.resolve("/territories/west"), "former"));
+
+    assertThat(uploadAddition(10_000)).isNull();
   }
 
   @ParameterizedTest
@@ -181,6 +227,46 @@ class DeadShardScriptTest {
     device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
     fleet.awaitSyncs(List.of(device));
     assertThat(device.getDevice().findVerdict(id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+  }
+
+  private void sealArchive() {
+    TransactionId id = office.getDevice().transact(tx -> tx.set(account, "credit", 0)).id();
+    fleet.drain(List.of(office));
+    RuleOperator.installRules(
+        simulation,
+        cluster,
+        1,
+        office.getDevice().findVerdict(id),
+        "{'path':'/archive','exceptRoles':'admin','sealed':true}");
+  }
+
+  /** Waits until the leaders are balanced, so that the writer's coordinator keeps its cache. */
+  private void cacheAncestors() {
+    simulation.runFor(10_000);
+    assertThat(uploadAddition(1000)).isNotNull();
+  }
+
+  /** Unlike {@link #removeMajority}, this changes the leader of no other shard. */
+  private void stopReplication(int shardId) {
+    cluster.setRaftFilter((_, message) -> message.getGroupId() != shardId);
+  }
+
+  /** Returns null if there is no verdict after {@code timeoutMillis}. Keeps the writer's base. */
+  private Verdict uploadAddition(long timeoutMillis) {
+    TransactionId id = writer.getDevice().transact(tx -> tx.add(account, "credit", 1)).id();
+    writer.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    simulation.runFor(timeoutMillis);
+    return writer.getDevice().findVerdict(id);
+  }
+
+  /** Shard 5 prepares {@code body} on the other shards, and cannot log its decision. */
+  private void leaveInDoubt(Consumer<TransactionBuilder> body) {
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"), 5, "/");
+    clerk.getDevice().transact(body);
+    stopReplication(5);
+    clerk.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    simulation.runFor(5000);
+    assertThat(cluster.getReplicas()).anyMatch(replica -> replica.getPreparedAttemptCount() > 0);
   }
 
   private void assertDownloadStalls() {
