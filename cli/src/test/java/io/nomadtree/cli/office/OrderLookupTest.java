@@ -72,6 +72,7 @@ class OrderLookupTest extends OfficeTestBase {
     assertFails(
         () -> support.transact("write", formatSet("~/west/acme", "phone", "'2'")),
         "NOT_AUTHORIZED");
+    assertThat(support.get("/v1/inbox?author=%s", supportSubject).get("transactions")).isEmpty();
     JsonNode write = west.transact("write", formatSet(admin.getId("~/east/bolt"), "phone", "'2'"));
 
     String id = write.get("transaction").asText();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An administrator whose subject is revoked, and one whose token is ended. */
 @Timeout(180)
@@ -95,6 +96,30 @@ class RevocationTest {
     OfficeTestBase.waitUntil(
         () -> sendRequest(2, endedToken, "POST /v1/status").contains("UNAUTHENTICATED"));
     assertRejected(2, DIAGNOSTIC_ROUTES);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsEndedTokenOnIsolatedNodeThatMissedTheEnding() throws Exception {
+    String token = issueToken("late");
+    cluster.killNode(1);
+    OfficeTestBase.waitUntil(
+        () ->
+            ApiCaller.exchange(
+                        admin
+                            .createRequest("/v1/tokens/end")
+                            .POST(
+                                HttpRequest.BodyPublishers.ofString(
+                                    "{\"token\":\"%s\"}".formatted(token)))
+                            .build())
+                    .statusCode()
+                == 200);
+    cluster.killNode(2);
+    cluster.killNode(3);
+
+    cluster.startNode(1);
+
+    assertThat(sendRequest(1, token, "POST /v1/status")).doesNotContain("replicas");
   }
 
   private void assertRejected(int nodeId, List<String> routes) {

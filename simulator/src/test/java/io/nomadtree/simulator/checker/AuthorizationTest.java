@@ -101,6 +101,22 @@ class AuthorizationTest {
   }
 
   @Test
+  void reportsForwardingOutOfGrantsThroughMergeBelowTheBase() {
+    office.commit(merge(ACME, BOLT));
+    rep.advanceBase();
+    rep.send(insert(ACME, "")).addRedirect(0, ACME, BOLT).commit();
+    scenario.assertViolates(Promise.ACCESS_CONTROL, "NOT_AUTHORIZED");
+  }
+
+  @Test
+  void requiresForwardingOutOfGrantsThroughMergeAboveThePinnedBase() {
+    syncAcme();
+    office.commit(merge(ACME, BOLT));
+    rep.send(insert(ACME, "")).reject(ErrorCode.NOT_AUTHORIZED);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
+  }
+
+  @Test
   void acceptsWritesToOwnNodeThatWasForwardedOutOfGrants() {
     syncAcme();
     office.commit(merge(ACME, BOLT));

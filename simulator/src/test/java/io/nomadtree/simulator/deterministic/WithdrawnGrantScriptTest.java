@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a device can still commit after its grant was withdrawn, or its pin has ended. */
 class WithdrawnGrantScriptTest extends ScriptedTestBase {
@@ -26,6 +27,16 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
   @BeforeEach
   void restrictRep() {
     restrictRepToWest();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant() {
+    withdrawWest();
+    queue(tx -> tx.insert(acme, "1", Map.of()));
+    upload(rep);
+
+    assertInvalid(queue(tx -> tx.insert(acme, "2", Map.of())), ErrorCode.NOT_AUTHORIZED);
   }
 
   @Test

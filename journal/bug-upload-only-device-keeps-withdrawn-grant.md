@@ -1,0 +1,19 @@
+# Open: a device that never downloads keeps a withdrawn grant (K29)
+
+Found by a model's reading.
+
+## Symptom
+
+A device that only uploads still adds data under a withdrawn grant, and through a merge into another territory, until its pin ends.
+
+## Cause
+
+Its new work has the old base, for which the pin has recorded the grant.
+
+## Why it is open
+
+Its requests equal those of a device that uploads an old outbox in several parts, whose orders must commit. Nothing proves when a transaction was saved.
+
+## Test
+
+`WithdrawnGrantScriptTest.deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant` is expected to fail.
