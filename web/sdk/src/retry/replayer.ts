@@ -78,9 +78,8 @@ export class Replayer {
   replayUnchanged(transaction: Transaction, draft: TransactionDraft) {
     let isQueued = false;
     try {
-      const conflicts = new Attempt({ transaction }, this.#redirects, this.#omittedIds, draft)
-        .run()
-        .concat(this.#listUsesOfOmittedNodes(transaction));
+      const attempt = new Attempt({ transaction }, this.#redirects, this.#omittedIds, draft);
+      const conflicts = attempt.run().concat(this.#listUsesOfOmittedNodes(transaction, attempt));
       isQueued = conflicts.length === 0;
       return conflicts;
     } finally {
@@ -96,9 +95,11 @@ export class Replayer {
    * A view takes such a node for one that it does not carry, and a commit accepts a pin of it.
    * Anyone can have created an ensured one.
    */
-  #listUsesOfOmittedNodes({ operations }: Transaction): RetryConflict[] {
+  #listUsesOfOmittedNodes({ operations }: Transaction, attempt: Attempt): RetryConflict[] {
     return operations.flatMap((operation, operationIndex) => {
-      const node = listNodes(operation).find((id) => this.#omittedIds.has(id) && !isEnsured(id));
+      const node = listNodes(operation)
+        .map(attempt.mapNode)
+        .find((id) => this.#omittedIds.has(id) && !isEnsured(id));
       if (!node) {
         return [];
       }
@@ -116,7 +117,7 @@ export class Replayer {
 }
 
 class Attempt {
-  readonly #mapNode: (node: NodeId) => NodeId;
+  readonly mapNode: (node: NodeId) => NodeId;
   readonly #trial: ReplayTrial;
   readonly #conflicts: RetryConflict[] = [];
   /** The node that the current operation of the original created, until the retry creates it. */
@@ -130,7 +131,7 @@ class Attempt {
     private readonly omittedIds: Set<NodeId | undefined>,
     private readonly draft: TransactionDraft,
   ) {
-    this.#mapNode = redirects.beginReplay(plan.transaction);
+    this.mapNode = redirects.beginReplay(plan.transaction);
     this.#trial = new ReplayTrial(draft);
   }
 
@@ -155,7 +156,7 @@ class Attempt {
       draft.append({ op: "resolve", transaction: original.id, dismissed: false });
     }
     const renamer =
-      draft.rules && new FieldRenamer(original, this.plan.verdict, draft.rules, this.#mapNode);
+      draft.rules && new FieldRenamer(original, this.plan.verdict, draft.rules, this.mapNode);
     original.operations.forEach((operation, index) => {
       this.#formerId = findCreatedNode(original.id, index, operation);
       if (replacements?.has(index)) {
@@ -270,7 +271,7 @@ class Attempt {
   }
 
   #mapNodes(operation: Operation): Operation {
-    return mapNodes(operation, this.#mapNode);
+    return mapNodes(operation, this.mapNode);
   }
 }
 

@@ -1,4 +1,6 @@
-import type { NodeId } from "../model/ids.js";
+import { checkFormat } from "../model/errors.js";
+import { isEnsured, type NodeId } from "../model/ids.js";
+import { findCreatedNode } from "../model/operation.js";
 import type { Transaction } from "../model/transaction.js";
 
 /** The nodes that replace others in the retries of one transaction and its dependents. */
@@ -7,19 +9,44 @@ export class RetryRedirects {
   readonly #requested: Map<NodeId, NodeId>;
   /** Those of the failed retries that have been replayed so far. */
   readonly #inherited = new Map<NodeId, NodeId>();
+  #isFirstReplay = true;
 
   constructor(requested?: ReadonlyMap<NodeId, NodeId>) {
     this.#requested = new Map(requested);
   }
 
-  /** Returns the mapping for the nodes of `original`. It repeats none of its own redirects. */
+  /**
+   * Returns the mapping for the nodes of `original`. It repeats none of its own redirects.
+   * Throws `MALFORMED` for a dependent whose redirects would misdirect the other dependents.
+   */
   beginReplay(original: Transaction): (node: NodeId) => NodeId {
     const missing = new Map(this.#inherited);
+    original.redirects?.forEach(({ from }) => missing.delete(from));
+    const mapNode = (node: NodeId) => this.#applyRequested(missing.get(node) ?? node);
+    if (!this.#isFirstReplay && original.redirects) {
+      this.#checkSharedRedirects(original, mapNode);
+    }
+    this.#isFirstReplay = false;
     for (const { from, to } of original.redirects ?? []) {
-      missing.delete(from);
       this.#inherited.set(from, this.#inherited.get(from) ?? to);
     }
-    return (node) => this.#applyRequested(missing.get(node) ?? node);
+    return mapNode;
+  }
+
+  /** A redirect to a node that `dependent` ensures follows from that of the node's parent. */
+  #checkSharedRedirects(dependent: Transaction, mapNode: (node: NodeId) => NodeId): void {
+    const createdIds = new Set(
+      dependent.operations.map((operation, index) =>
+        findCreatedNode(dependent.id, index, operation),
+      ),
+    );
+    for (const { from, to } of dependent.redirects ?? []) {
+      checkFormat(
+        (isEnsured(to) && createdIds.has(to)) ||
+          this.#applyRequested(this.#inherited.get(from) ?? from) === mapNode(to),
+        `it has its own redirect of node ${from} to ${to}; retry it by its own ID`,
+      );
+    }
   }
 
   addRedirect(from: NodeId, to: NodeId): void {

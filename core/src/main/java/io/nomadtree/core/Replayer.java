@@ -86,11 +86,11 @@ public final class Replayer {
   public List<RetryConflict> replayUnchanged(Transaction original, Draft draft) {
     boolean isQueued = false;
     try {
-      List<RetryConflict> conflicts =
-          new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft)
-              .run();
+      Attempt attempt =
+          new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft);
+      List<RetryConflict> conflicts = attempt.run();
       if (conflicts.isEmpty() && !omittedNodes.isEmpty()) {
-        conflicts = listUsesOfOmittedNodes(original);
+        conflicts = listUsesOfOmittedNodes(original, attempt.mapping);
       }
       isQueued = conflicts.isEmpty();
       return conflicts;
@@ -109,10 +109,11 @@ public final class Replayer {
    * A view takes such a node for one that it does not carry, and a commit accepts a pin of it.
    * Anyone can have created an ensured one.
    */
-  private List<RetryConflict> listUsesOfOmittedNodes(Transaction original) {
+  private List<RetryConflict> listUsesOfOmittedNodes(
+      Transaction original, UnaryOperator<NodeId> mapping) {
     List<RetryConflict> conflicts = new ArrayList<>();
     for (int index = 0; index < original.getOperationsCount(); index++) {
-      Operation operation = original.getOperations(index);
+      Operation operation = Operations.mapNodes(original.getOperations(index), mapping);
       for (NodeId node : Operations.listNodes(operation)) {
         if (omittedNodes.contains(node) && !node.isEnsured()) {
           String message = "the retry leaves out the work that creates node " + node;

@@ -1,11 +1,14 @@
 package io.nomadtree.core;
 
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -17,20 +20,50 @@ final class RetryRedirects {
   /** Those of the failed retries that have been replayed so far. */
   private final Map<NodeId, NodeId> inherited = new HashMap<>();
 
+  private boolean isFirstReplay = true;
+
   RetryRedirects(Map<NodeId, NodeId> requested) {
     this.requested = new HashMap<>(requested);
   }
 
   /**
    * Returns the mapping for the nodes of {@code original}. It repeats none of its own redirects.
+   * Throws {@code MALFORMED} for a dependent whose redirects would misdirect the other dependents.
    */
   UnaryOperator<NodeId> beginReplay(Transaction original) {
     Map<NodeId, NodeId> missing = new HashMap<>(inherited);
+    original.getRedirectsList().forEach(redirect -> missing.remove(NodeId.of(redirect.getFrom())));
+    UnaryOperator<NodeId> mapping = node -> applyRequested(missing.getOrDefault(node, node));
+    if (!isFirstReplay && original.getRedirectsCount() > 0) {
+      checkSharedRedirects(original, mapping);
+    }
+    isFirstReplay = false;
     for (Redirect redirect : original.getRedirectsList()) {
-      missing.remove(NodeId.of(redirect.getFrom()));
       inherited.putIfAbsent(NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
     }
-    return node -> applyRequested(missing.getOrDefault(node, node));
+    return mapping;
+  }
+
+  /** A redirect to a node that {@code dependent} ensures follows from that of the node's parent. */
+  private void checkSharedRedirects(Transaction dependent, UnaryOperator<NodeId> mapping) {
+    Set<NodeId> ensuredNodes = new HashSet<>();
+    for (int index = 0; index < dependent.getOperationsCount(); index++) {
+      NodeId node =
+          Operations.findCreatedNode(dependent.getId(), index, dependent.getOperations(index));
+      if (node != null && node.isEnsured()) {
+        ensuredNodes.add(node);
+      }
+    }
+    for (Redirect redirect : dependent.getRedirectsList()) {
+      NodeId from = NodeId.of(redirect.getFrom());
+      NodeId to = NodeId.of(redirect.getTo());
+      if (!ensuredNodes.contains(to)
+          && !applyRequested(inherited.getOrDefault(from, from)).equals(mapping.apply(to))) {
+        throw new NomadtreeException(
+            ErrorCode.MALFORMED,
+            "it has its own redirect of node " + from + " to " + to + "; retry it by its own ID");
+      }
+    }
   }
 
   void addRedirect(NodeId from, NodeId to) {

@@ -95,6 +95,20 @@ class InboxRetryTest extends OfficeTestBase {
   }
 
   @Test
+  void dependentsNeedNoGrantOnTheNodesOfAnAcceptedOrder() {
+    String order = queueOrder();
+    queueLine("1", _ -> {});
+    queue(tx -> tx.set(tx.resolve(topPath + "/west/acme/order/1"), "quantity", 2));
+    queueLine("2", tx -> tx.set(acme, "phone", "none"));
+    refuseOrderAndRestock();
+    admin.commit(formatMove("~/west/acme", "~/east"));
+    String forbidden = retry(order).at("/verdicts/0/transaction").textValue();
+
+    assertThat(listOutcomes(retry(forbidden)))
+        .containsExactly("committed", "committed", "committed", "invalid NOT_AUTHORIZED");
+  }
+
+  @Test
   void redirectsWorkOutOfTheGrantsOfItsAuthor() {
     String order = queue(tx -> tx.insert(acme, "order", Map.of()));
     queueLine("1", _ -> {});

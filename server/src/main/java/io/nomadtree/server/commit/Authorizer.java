@@ -161,7 +161,8 @@ final class Authorizer implements AccessCheck {
   }
 
   private boolean isAllowedAsOwnPendingNode(NodeId node, Grants.Right right) {
-    if (pinned.grants() == null || !isOwnPendingNode(node)) {
+    // The server has chosen the base and the chain of a delegate's upload, so it needs no pin.
+    if ((pinned.grants() == null && !upload.claims().getIsDelegate()) || !isOwnPendingNode(node)) {
       return false;
     }
     usedRecordedGrants = true;

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardResponse;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +88,39 @@ final class CommitCrashTest extends FaultTestBase {
   void commitsOnceWhenParticipantDies(Step step) throws Exception {
     assertAllCommitted(killLeaderAt(step, PARTICIPANT_NODE_ID, rep::sync).get(), 1);
     assertOrderAppliedOnce();
+  }
+
+  /** The history has no JSON transactions, so this one deletes what it inserts on each shard. */
+  @Test
+  void acknowledgesNoJsonResendBeforeTheParticipantsHaveApplied() throws Exception {
+    String operations =
+        "{'op':'insert','parent':'/%1$s','name':'new','placement':'inherit'},"
+            + "{'op':'delete','node':'/%1$s/new'}";
+    String body =
+        "{'idempotencyKey':'key','operations':[%s,%s]}"
+            .formatted(operations.formatted("key-account"), operations.formatted("stock"))
+            .replace('\'', '"');
+    String token = issueToken(Principal.createAdministrator("shop"));
+    OfficeClient client = new OfficeClient(cluster.getUrls());
+    Callable<String> request =
+        () -> client.call(token, "/v1/transact", body).get("status").asText();
+    Future<String> firstCopy;
+    Future<String> resend;
+    int coordinatorNodeId;
+    try (PeerProxy.DropRule rule =
+        network.dropMessages(message -> isAfter(Step.DECISION_LOGGED, message))) {
+      firstCopy = startTask(request);
+      waitUntil("the decision is logged", () -> countDroppedLinks(rule) > 0);
+      resend = startTask(request);
+      assertThatThrownBy(() -> resend.get(3, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      coordinatorNodeId = rule.getDroppedMessages().getFirst().senderNodeId();
+    }
+    // The next leader sends the decision again.
+    cluster.killNode(coordinatorNodeId);
+    cluster.startMissingNodes();
+
+    assertThat(resend.get()).isEqualTo(firstCopy.get()).isEqualTo("committed");
   }
 
   /** Also reads the tree during the recovery, for the checker to find a partly applied order. */
