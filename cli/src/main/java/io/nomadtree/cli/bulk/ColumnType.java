@@ -33,9 +33,11 @@ final class ColumnType {
   /** Group 1 is a year in a date pattern. A quoted literal matches without it. */
   private static final Pattern YEAR_LETTERS = Pattern.compile("'[^']*'|(y+|u+)");
 
+  /** A field of a date pattern that can follow without a separator, as in {@code HH[:]mm}. */
+  private static final Pattern ADJACENT_FIELD = Pattern.compile("(\\[[^\\[\\]]*\\])*\\[?[A-Za-z]");
+
   private static final Pattern UNAMBIGUOUS_ZONE =
-      Pattern.compile(
-          "(?<![A-Za-z])([A-Z][a-z]+(/[A-Z][\\w+-]*)+|(UTC|GMT|Z)([+-]\\d\\d:\\d\\d)?(?![A-Za-z]))");
+      Pattern.compile("(?<![A-Z])(UTC|GMT|Z)([+-]\\d\\d:\\d\\d)?(?![A-Z])");
 
   private static final Pattern FIRST_YEAR = Pattern.compile("(.*) from ([0-9]{4})");
 
@@ -143,7 +145,9 @@ final class ColumnType {
           }
           return convertTime(
               parsed,
-              hasZoneName ? parseZoneName(text) : parsed.query(TemporalQueries.zoneId()),
+              hasZoneName
+                  ? parseZoneName(text, ZoneId.from(parsed))
+                  : parsed.query(TemporalQueries.zoneId()),
               isDate);
         } catch (DateTimeException _) {
           // The next format can match.
@@ -164,8 +168,13 @@ final class ColumnType {
    * The JDK reads an abbreviation such as IST or EST as some region, and ignores whether it names
    * summer time.
    */
-  private static ZoneId parseZoneName(String cell) {
-    Matcher zone = UNAMBIGUOUS_ZONE.matcher(cell);
+  private static ZoneId parseZoneName(String cell, ZoneId parsedZone) {
+    String upperCaseCell = cell.toUpperCase(Locale.ROOT);
+    String region = parsedZone.getId().toUpperCase(Locale.ROOT);
+    if (region.contains("/") && upperCaseCell.contains(region)) {
+      return parsedZone;
+    }
+    Matcher zone = UNAMBIGUOUS_ZONE.matcher(upperCaseCell);
     if (!zone.find()) {
       throw new DateTimeException("the zone name is ambiguous");
     }
@@ -188,10 +197,7 @@ final class ColumnType {
   private static DateTimeFormatter createTimeFormat(String specification) {
     Matcher firstYear = FIRST_YEAR.matcher(specification);
     boolean hasFirstYear = firstYear.matches();
-    String pattern =
-        PATTERN_TOKEN
-            .matcher(hasFirstYear ? firstYear.group(1) : specification)
-            .replaceAll(token -> convertToken(token.group()));
+    String pattern = allowUnpaddedFields(hasFirstYear ? firstYear.group(1) : specification);
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     int end = 0;
     for (MatchResult year :
@@ -215,8 +221,15 @@ final class ColumnType {
   }
 
   /** A day, month or hour between separators needs no leading zero. */
-  private static String convertToken(String token) {
-    return token.matches("dd|MM|HH|hh") ? token.substring(1) : Matcher.quoteReplacement(token);
+  private static String allowUnpaddedFields(String pattern) {
+    return PATTERN_TOKEN
+        .matcher(pattern)
+        .replaceAll(
+            token ->
+                token.group().matches("dd|MM|HH|hh")
+                        && !ADJACENT_FIELD.matcher(pattern.substring(token.end())).lookingAt()
+                    ? token.group().substring(1)
+                    : Matcher.quoteReplacement(token.group()));
   }
 
   /** Returns ISO 8601 text, or null if that would lose a part of {@code parsed}. */

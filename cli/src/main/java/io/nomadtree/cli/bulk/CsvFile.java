@@ -69,7 +69,7 @@ final class CsvFile {
           file.toString(),
           "skipped the columns that \"columns\" does not list: " + quoteNames(extraColumns));
     }
-    if (header.names().reversed().stream().dropWhile(String::isEmpty).anyMatch(String::isEmpty)) {
+    if (header.names().getFirst().isEmpty()) {
       report.reportNote(file.toString(), "skipped the columns without a name");
     }
     long lastLineNumber = 0;
@@ -126,8 +126,10 @@ final class CsvFile {
                     .equalsIgnoreCase(
                         table.normalizeColumnName(
                             QUOTED_AFTER_MARK.matcher(row.get(i)).replaceFirst("$1")));
-      } else if (!Cells.isBlank(row.get(i)) && names.stream().skip(i).allMatch(String::isEmpty)) {
-        // After the last named column, it can be the rest of a cell with an unquoted delimiter.
+      } else if (cells.isEmpty()) {
+        TotalRowDetector.checkIndexCell(table, row.get(i));
+      } else if (!Cells.isBlank(row.get(i))) {
+        // After a named column, it can be the rest of a cell with an unquoted delimiter.
         throw new BadRowException(
             "cell %d, %s, has no column in the header"
                 .formatted(i + 1, BadRowException.quote(row.get(i))));

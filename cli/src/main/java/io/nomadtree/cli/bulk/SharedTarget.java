@@ -63,19 +63,43 @@ final class SharedTarget {
   ImportTarget createOnlyPart(long fingerprint, Uploader.Settings settings, Report report)
       throws InterruptedException {
     // No directory has this name, and other input has another.
-    Part part = new Part("/" + fingerprint, fingerprint);
-    ReadRequest.Builder request = ReadRequest.newBuilder().setNode(part.getId().toBytes());
+    String name = "/" + fingerprint;
+    ReadRequest.Builder request = ReadRequest.newBuilder().setNode(snapshot.getNodes(0).getId());
     if (snapshot.getNodes(0).getFieldsCount() > 0 || SnapshotIndex.hasChildren(server, request)) {
-      Verdict probe =
-          part.claimName(
-              new Uploader(settings, snapshot.getEpoch(), report),
-              part.getValidFrom(),
-              NO_PLAN_HASH);
-      if (probe.getError().getCode() != ErrorCode.ID_REUSED) {
+      recordStart(new Uploader(settings, snapshot.getEpoch(), report), name, /* isEmpty= */ false);
+      return new Part(name, fingerprint);
+    }
+    return new Part(name, fingerprint) {
+      @Override
+      public long begin(Uploader uploader) throws InterruptedException {
+        recordStart(uploader, name, /* isEmpty= */ true);
+        return super.begin(uploader);
+      }
+    };
+  }
+
+  /**
+   * Throws unless this or an earlier run of the input {@code name} has found the node empty. Only
+   * an administrator can read a claim without making it, so the runs append to a sequence of
+   * claims.
+   */
+  private void recordStart(Uploader uploader, String name, boolean isEmpty)
+      throws InterruptedException {
+    for (int index = 0; ; index++) {
+      Part marker = new Part(name + "/" + index, 0);
+      Verdict verdict = marker.claimName(uploader, marker.getValidFrom(), isEmpty ? 1 : 0);
+      boolean hasOtherContent = verdict.getError().getCode() == ErrorCode.ID_REUSED;
+      if (!hasOtherContent && verdict.getStatus() != VerdictStatus.COMMITTED) {
+        throw new IllegalStateException(Uploader.describeFailure(verdict));
+      }
+      boolean wasEmpty = isEmpty != hasOtherContent;
+      if (wasEmpty) {
+        return;
+      }
+      if (!isEmpty && verdict.getTimestamp() > snapshot.getTimestamp()) {
         throw NewTarget.createExistsFailure(TreePaths.format(targetNames));
       }
     }
-    return part;
   }
 
   private void ensureNode(List<String> names, Uploader uploader) throws InterruptedException {
@@ -98,7 +122,7 @@ final class SharedTarget {
    * content from everything that determines the plan. The cluster keeps verdicts for ever and
    * rejects an ID with other content, so a name is bound to one plan. Not thread-safe.
    */
-  private final class Part implements ImportTarget {
+  private class Part implements ImportTarget {
     private final String name;
     private final Hasher planHasher;
 

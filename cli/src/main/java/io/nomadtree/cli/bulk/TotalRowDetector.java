@@ -53,6 +53,13 @@ final class TotalRowDetector {
             .toList();
   }
 
+  /** Throws {@link BadRowException} if {@code cell}, of an unnamed index column, labels totals. */
+  static void checkIndexCell(Mapping.Table table, String cell) {
+    if (!table.keepTotalRows() && LABEL.matcher(Cells.stripWhitespace(cell)).matches()) {
+      throw new BadRowException(MESSAGE);
+    }
+  }
+
   /** Throws {@link BadRowException} if {@code row} holds totals, and otherwise adds it up. */
   void checkRow(Map<String, Value> row) {
     Map<String, BigDecimal> amounts = new HashMap<>();

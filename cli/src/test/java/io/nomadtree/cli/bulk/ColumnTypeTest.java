@@ -33,6 +33,13 @@ class ColumnTypeTest {
           date:dd/MM/yy from 1950   | 02/01/96                | 1996-01-02
           date:yyMMdd from 1950     | 000229                  | 2000-02-29
           date:yyyyMMdd             | 19960102                | 1996-01-02
+          date:dd[/]MM[/]yyyy       | 03072025                | 2025-07-03
+          date:[dd/MM/yyyy][yyyy-MM-dd] | 3/7/2025            | 2025-07-03
+          dateTime:yyyy-MM-dd[ HH[:]mm] | 2025-7-3 0830       | 2025-07-03T08:30:00
+          dateTime:yyyyMMdd HHmm z  | 20260701 1200 US/Eastern | 2026-07-01T12:00:00-04:00
+          dateTime:yyyyMMdd HHmm z  | 20260701 1200 Etc/GMT+5 | 2026-07-01T12:00:00-05:00
+          dateTime:yyyyMMdd HHmm z  | 20260701 1200 etc/gmt+5 | 2026-07-01T12:00:00-05:00
+          dateTime:yyyyMMdd HHmm z  | 20260701 1200 utc       | 2026-07-01T12:00:00Z
           date:dd/MM/yyyy           | 3/7/2025                | 2025-07-03
           dateTime:yyyyMMdd HHmm z  | 20260701 1200 GMT       | 2026-07-01T12:00:00Z
           dateTime:yyyyMMdd HHmm z  | 20260701 1200 Asia/Tokyo | 2026-07-01T12:00:00+09:00

@@ -118,6 +118,26 @@ class ExportTest extends BulkTestBase {
     assertThat(describeSubtree(orders)).isEqualTo(expected);
   }
 
+  @Test
+  void importsEnsuredRootOnceTheRefusedTargetIsEmpty() throws IOException {
+    Path file = directory.resolve("orders.jsonl");
+    commitEdit(
+        transaction ->
+            transaction.insert(
+                transaction.ensure(NodeId.ROOT, target.substring(1)), "order", Map.of()));
+    assertExitCode(runOnCluster("export", target, file), 0);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      runOnCluster("import", file, "--into", target).assertFailure(1, "exists");
+    }
+    commitEdit(transaction -> transaction.delete(transaction.resolve(target + "/order")));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertExitCode(runOnCluster("import", file, "--into", target), 0);
+    }
+
+    assertThat(describeSubtree(target)).containsExactly(".", "./order");
+  }
+
   /** Has references that are forward, cyclic, to the root and to a node outside the subtree. */
   private void createTree(Device device) {
     device.transact(

@@ -174,6 +174,23 @@ class ImportInputTest extends BulkTestBase {
   }
 
   @Test
+  void rejectsUnquotedDelimiterBeforeAnUnnamedColumn() throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING);
+    writeFile("items.csv", "id,price,,since\na,1,219.25,,\n");
+
+    assertThat(assertExitCode(runImport(), 1)).contains("cell 3, \"219.25\", has no column");
+  }
+
+  @Test
+  void rejectsTotalsLabelInTheIndexColumn() throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING);
+    writeFile("items.csv", ",id,price,since\n0,a,1,\n1,b,4,\nSubtotal,ab,5,\n2,c,7,\n");
+
+    assertThat(assertExitCode(runImport(), 1))
+        .contains("items.csv:4: the row appears to hold totals");
+  }
+
+  @Test
   void stripsInvisibleCharactersAroundKeysAndHeaders() throws IOException {
     writeFile("mapping.json", ITEM_MAPPING.replace("decimal", "text").replace("date", "text"));
     writeFile(

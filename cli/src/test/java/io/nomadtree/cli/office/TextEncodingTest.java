@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.Charset;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,12 @@ class TextEncodingTest extends OfficeTestBase {
     assertThat(runFeedWithoutLocale("s\\374d", 2)).contains("is not valid UTF-8");
   }
 
+  @Test
+  void launcherDecodesUtf8ArgumentsIfTheLocaleIsNotInstalled() throws Exception {
+    assertThat(runFeed(Map.of("LANG", "xx_XX.UTF-8"), "s\\303\\274d", 0))
+        .contains(topPath + "/s\\u00FCd");
+  }
+
   private String sendRawFeedRequest(Charset charset) throws IOException {
     URI uri = URI.create(admin.url());
     String request =
@@ -57,13 +64,19 @@ class TextEncodingTest extends OfficeTestBase {
     }
   }
 
-  /** The shell turns the octal escapes in {@code name} into bytes. */
   private String runFeedWithoutLocale(String name, int expectedExitCode) throws Exception {
+    return runFeed(Map.of(), name, expectedExitCode);
+  }
+
+  /** The shell turns the octal escapes in {@code name} into bytes. */
+  private String runFeed(Map<String, String> localeVariables, String name, int expectedExitCode)
+      throws Exception {
     String command =
         "../nomadtree feed --cluster '%s' --from %s --path $'%s/%s'"
             .formatted(ClusterTestBase.getSharedDirectory(), start, topPath, name);
     ProcessBuilder builder = new ProcessBuilder("bash", "-c", command).redirectErrorStream(true);
     builder.environment().keySet().removeIf(key -> key.equals("LANG") || key.startsWith("LC_"));
+    builder.environment().putAll(localeVariables);
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
