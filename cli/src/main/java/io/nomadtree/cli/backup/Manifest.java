@@ -41,9 +41,14 @@ record Manifest(
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
 
   /** An {@link EpochOrigin}. */
-  record Origin(int epoch, int parentEpoch, String timestamp, boolean forcedRejoin) {
+  record Origin(
+      int epoch,
+      int parentEpoch,
+      String timestamp,
+      @Nullable String firstTimestamp,
+      boolean forcedRejoin) {
     Origin(int epoch, int parentEpoch, String timestamp) {
-      this(epoch, parentEpoch, timestamp, false);
+      this(epoch, parentEpoch, timestamp, null, false);
     }
 
     static Origin of(EpochOrigin origin) {
@@ -51,6 +56,7 @@ record Manifest(
           origin.getEpoch(),
           origin.getParentEpoch(),
           Timestamps.format(origin.getTimestamp()),
+          Timestamps.format(origin.getFirstTimestamp()),
           origin.getIsForcedRejoin());
     }
 
@@ -60,6 +66,7 @@ record Manifest(
           .setEpoch(epoch)
           .setParentEpoch(parentEpoch)
           .setTimestamp(Timestamps.parse(timestamp))
+          .setFirstTimestamp(firstTimestamp == null ? 0 : Timestamps.parse(firstTimestamp))
           .build();
     }
   }

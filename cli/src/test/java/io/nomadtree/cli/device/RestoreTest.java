@@ -32,6 +32,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of the work that a backup lacks. */
 class RestoreTest extends RestoreTestBase {
@@ -267,6 +268,85 @@ class RestoreTest extends RestoreTestBase {
   }
 
   @Test
+  void lostTimestampIsRejectedAfterASecondRestore() throws Exception {
+    Path backup = createBackup("first");
+    String lost = commitJsonTransaction(formatSet("phone", "2"));
+    restoreCluster(backup, LAYOUT);
+    restoreCluster(createBackup("second"), LAYOUT);
+
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    assertThatThrownBy(() -> api.get("/v1/tree", Map.of("node", "/acme", "at", lost)))
+        .hasMessageContaining("a restore has lost");
+  }
+
+  @Test
+  void feedListsWhatAReorderedResendApplied() throws Exception {
+    Path backup = createBackup("backup");
+    String resend =
+        getId(
+            office.commit(
+                formatSet("phone", "2"),
+                "{'op':'rename','node':'/old/bolt','name':'first'}",
+                "{'op':'set','node':'/acme','field':'total','value':100}",
+                formatAdd(1),
+                formatSet("city", "B")));
+    rep.sync();
+    rep.commit(
+        formatSet("phone", "3"),
+        "{'op':'rename','node':'/old/first','name':'second'}",
+        formatAdd(-5));
+
+    restoreCluster(backup, LAYOUT);
+    rep.syncCommit();
+    office.syncCommit();
+
+    JsonNode events =
+        new JsonClient(cluster.getEndpoint())
+            .get("/v1/feed", Map.of("from", "0000000000000000"))
+            .get("events");
+    JsonNode event = events.get(events.size() - 1);
+    assertThat(getId(event)).isEqualTo(resend);
+    assertThat(event.get("effects"))
+        .extracting(effect -> effect.path("field").asText() + "=" + effect.path("value").asText())
+        .containsExactly("total=96", "city=B");
+    assertThat(office.getField("/acme", "total")).isEqualTo("96");
+  }
+
+  @Test
+  void resendDoesNotWaitForADeleteOrMergeThatNoDeviceRetains() throws Exception {
+    String ensure = "{'op':'ensure','parent':'/acme','name':'orders'}";
+    rep.commit(ensure);
+    Path backup = createBackup("backup");
+    commitJsonTransaction(
+        "{'op':'merge','node':'/old/bolt','into':'/acme'}",
+        "{'op':'delete','node':'/acme/orders'}");
+    rep.transact(formatInsert("/old/bolt", "4711", "{}"));
+    rep.transact(ensure, formatInsert("/acme/orders", "4712", "{}"));
+    assertThat(rep.sync())
+        .extracting(RestoreTest::getStatus)
+        .containsExactly("committed", "committed");
+
+    restoreCluster(backup, LAYOUT);
+
+    assertThat(rep.sync())
+        .extracting(RestoreTest::getStatus)
+        .containsExactly("committed", "committed");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void jsonTransactionAfterTheBackupSurvives() throws Exception {
+    Path backup = createBackup("backup");
+    commitJsonTransaction(formatSet("phone", "2"));
+
+    restoreCluster(backup, LAYOUT);
+    office.sync();
+    rep.sync();
+
+    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"2\"");
+  }
+
+  @Test
   void nodeThatJoinsBeforeTheRestoreAwaitsIt() throws Exception {
     Path backup = createBackup("backup");
     replaceCluster(createLayout(1, 1));
@@ -318,6 +398,16 @@ class RestoreTest extends RestoreTestBase {
     assertThat(rep.send("{'command':'sync'}").at("/error/code").asText())
         .isEqualTo("UNAUTHENTICATED");
     office.commit(formatAdd(1));
+  }
+
+  /** Returns the commit timestamp. */
+  private String commitJsonTransaction(String... operations) throws Exception {
+    String request =
+        "{'idempotencyKey':'k','operations':[%s]}".formatted(String.join(",", operations));
+    return new JsonClient(cluster.getEndpoint())
+        .post("/v1/transact", JsonDevice.parse(request.replace('\'', '"')))
+        .get("commitTimestamp")
+        .asText();
   }
 
   private Verdict uploadTransaction(Transaction.Builder transaction) throws IOException {

@@ -148,7 +148,7 @@ final class Evaluator {
             0,
             OperationKind.OPERATION_KIND_UNSPECIFIED,
             findAuthor(transaction),
-            resend.findOriginalCommit());
+            resend.findOriginalCommit(queued.transaction()));
     Chain.Link link =
         chain.begin(
             queued.transaction(), timestamp, upload.request().getSubject(), writer.author());
@@ -392,9 +392,10 @@ final class Evaluator {
     }
   }
 
-  private static Verdict.Builder createCommittedVerdict(Chain.Link link) {
+  private Verdict.Builder createCommittedVerdict(Chain.Link link) {
     Verdict.Builder verdict = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
     link.addOutcomes(verdict);
+    resend.addOutcomes(verdict);
     return verdict;
   }
 }

@@ -98,6 +98,8 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
       } else {
         effects.add(EffectLister.listEffects(record));
       }
+      effects.set(
+          i, EffectLister.applyRecomputedValues(cluster, record.getVerdict(), effects.get(i)));
     }
     return effects;
   }

@@ -77,6 +77,7 @@ final class EndingGuards {
     effects.lockStructure(node);
     Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
     if (hadNoEffect() || order.isDeletedLater(node)) {
+      order.resend.recordSuperseded();
       return;
     }
     if (end == null) {
@@ -111,6 +112,7 @@ final class EndingGuards {
     effects.lockStructure(node);
     Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
     if (hadNoEffect()) {
+      order.resend.recordSuperseded();
       return;
     }
     if (end != null) {

@@ -40,6 +40,7 @@ record FieldGuards(
             ? ResendOrder.Position.LAST
             : order.locateFieldWrite(cell, field.kind());
     if (position == ResendOrder.Position.SUPERSEDED) {
+      order.resend.recordSuperseded();
       return;
     }
     Value operand = resolver.resolveReference(field.operand());
@@ -47,7 +48,11 @@ record FieldGuards(
     if (field.isOverwrite()) {
       Fact fact = Fact.ofField(cell.node(), cell.name());
       if (position == ResendOrder.Position.ORIGINAL) {
-        operand = order.applyLaterWrites(cell, operand);
+        Value requested = operand;
+        operand = order.applyLaterWrites(cell, requested);
+        if (!operand.equals(requested)) {
+          order.resend.recordRecomputed();
+        }
       } else {
         author.requireOverwritable(
             fact,
@@ -137,6 +142,8 @@ record FieldGuards(
   private void repeatFallback(DecodedOperation.FieldAccess field, Writer writer) {
     if (order.resend.hasRunFallback()) {
       runFallback(field.otherwise(), writer);
+    } else if (field.kind() != OperationKind.EXPECT) {
+      order.resend.recordSuperseded();
     }
   }
 

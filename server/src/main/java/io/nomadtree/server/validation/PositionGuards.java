@@ -72,6 +72,7 @@ record PositionGuards(
       resolver.findEnd(requestedParent, Grants.Right.WRITE, name);
       tree.getEnsuredHistory(requestedParent, ensure.node());
       if (order.isDeletedLater(ensure.node())) {
+        order.resend.recordSuperseded();
         return;
       }
     }
@@ -129,6 +130,7 @@ record PositionGuards(
     effects.lockStructure(node);
     ResendOrder.Position position = locateWrite(Fact.ofParent(node), writer);
     if (position == ResendOrder.Position.SUPERSEDED) {
+      order.resend.recordSuperseded();
       return;
     }
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
@@ -158,6 +160,7 @@ record PositionGuards(
     effects.lockStructure(node);
     ResendOrder.Position position = locateWrite(Fact.ofName(node), writer);
     if (position == ResendOrder.Position.SUPERSEDED) {
+      order.resend.recordSuperseded();
       return;
     }
     Header header = resolver.requireLive(node, Grants.Right.WRITE);

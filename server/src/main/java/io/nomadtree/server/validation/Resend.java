@@ -1,6 +1,7 @@
 package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Receipts;
@@ -49,12 +50,17 @@ public final class Resend {
     }
   }
 
+  /** Marks the writes that cannot return after a restore. No receipt has its epoch. */
+  private static final StoredOriginalCommit UNRETAINED = StoredOriginalCommit.getDefaultInstance();
+
   private final Chain chain;
   final Epochs epochs;
   final CommutingRuns runs;
   private final Map<Integer, ByteString> discardedHashes = new TreeMap<>();
   private final Set<NodeId> endedNodes = new TreeSet<>();
   private final List<Redirect> namesakes = new ArrayList<>(0);
+  private final List<Integer> supersededIndexes = new ArrayList<>(0);
+  private final List<Integer> recomputedIndexes = new ArrayList<>(0);
   private Set<Integer> fallbackIndexes = Set.of();
   private @Nullable Receipt receipt;
 
@@ -70,6 +76,8 @@ public final class Resend {
     discardedHashes.clear();
     endedNodes.clear();
     namesakes.clear();
+    supersededIndexes.clear();
+    recomputedIndexes.clear();
     fallbackIndexes =
         verified == null ? Set.of() : new HashSet<>(verified.getFallbackIndexesList());
     if (verified != null) {
@@ -80,14 +88,17 @@ public final class Resend {
   }
 
   /** Returns what the transaction's versions store of its receipt, or null. */
-  public @Nullable StoredOriginalCommit findOriginalCommit() {
-    return receipt == null
-        ? null
-        : StoredOriginalCommit.newBuilder()
-            .setEpoch(receipt.getEpoch())
-            .setTimestamp(receipt.getTimestamp())
-            .setIsSigned(isSigned())
-            .build();
+  public @Nullable StoredOriginalCommit findOriginalCommit(DecodedTransaction transaction) {
+    if (receipt == null) {
+      return transaction.envelope().getStoreSecret() == 0 && transaction.hasEnding()
+          ? UNRETAINED
+          : null;
+    }
+    return StoredOriginalCommit.newBuilder()
+        .setEpoch(receipt.getEpoch())
+        .setTimestamp(receipt.getTimestamp())
+        .setIsSigned(isSigned())
+        .build();
   }
 
   /** Returns the receipt of a first commit, without a signature. */
@@ -102,6 +113,23 @@ public final class Resend {
             created.addDiscards(Discard.newBuilder().setOperationIndex(index).setHash(hash)));
     endedNodes.forEach(node -> created.addEndedNodes(node.toBytes()));
     return created.addAllNamesakes(namesakes).build();
+  }
+
+  /** Adds the operations that the original order has changed to the verdict of their commit. */
+  public void addOutcomes(Verdict.Builder commit) {
+    if (receipt != null) {
+      commit.addAllSupersededIndexes(supersededIndexes).addAllRecomputedIndexes(recomputedIndexes);
+    }
+  }
+
+  /** Records that the current operation has no effect. */
+  void recordSuperseded() {
+    supersededIndexes.add(chain.getOperationIndex());
+  }
+
+  /** Records that the current operation writes another value than its operand. */
+  void recordRecomputed() {
+    recomputedIndexes.add(chain.getOperationIndex());
   }
 
   boolean hasReceipt() {
@@ -164,6 +192,7 @@ public final class Resend {
   void recordEndedNode(NodeId node, Header end) {
     if (isRecording()
         && !end.isForwarding()
+        && !UNRETAINED.equals(end.writer().original())
         && end.writer().timestamp() != chain.getCurrent().timestamp) {
       endedNodes.add(node);
     }

@@ -95,6 +95,10 @@ final class ExpectedVerdict {
       commit.addAllRedirects(outcome.redirects());
       if (outcome.runsFallback()) {
         commit.addFallbackIndexes(chain.getIndex());
+      } else if (outcome.isSupersededWrite()) {
+        commit.addSupersededIndexes(chain.getIndex());
+      } else if (outcome.isRecomputed(chain.getOperation())) {
+        commit.addRecomputedIndexes(chain.getIndex());
       }
     } else if (failedGuard.error() != null) {
       addError(failedGuard.error(), /* isCertain= */ true);

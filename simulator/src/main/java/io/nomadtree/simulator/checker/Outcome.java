@@ -30,6 +30,16 @@ record Outcome(
     return new Outcome(operation, nodeId, false, false, List.of(), List.of(), false);
   }
 
+  boolean isSupersededWrite() {
+    return isSuperseded && !operation.hasExpect() && !operation.hasExpectChildren();
+  }
+
+  /** Returns whether later resends have changed the value that {@code requested} sets. */
+  boolean isRecomputed(Operation requested) {
+    return !requested.getSet().getValue().hasReference()
+        && !requested.getSet().getValue().equals(operation.getSet().getValue());
+  }
+
   boolean isForwarded() {
     return !redirects.isEmpty();
   }

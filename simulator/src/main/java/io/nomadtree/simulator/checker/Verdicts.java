@@ -132,6 +132,8 @@ final class Verdicts {
       parts.add("effective_base=" + Identifiers.formatTimestamp(verdict.getEffectiveBase()));
     }
     verdict.getFallbackIndexesList().forEach(index -> parts.add("fallback " + index));
+    verdict.getSupersededIndexesList().forEach(index -> parts.add("superseded " + index));
+    verdict.getRecomputedIndexesList().forEach(index -> parts.add("recomputed " + index));
     for (Redirect redirect : verdict.getRedirectsList()) {
       parts.add(
           "redirect %d: %s -> %s"
