@@ -224,7 +224,8 @@ final class Evaluator {
     } else if (presented != null) {
       verdict.setReceipt(presented);
     } else if (isCommitted && signer.canSign()) {
-      verdict.setReceipt(signer.signCommit(resend.createReceipt(verdict), queued.transaction()));
+      Receipt created = resend.createReceipt(verdict, upload.listMissingOrigins());
+      verdict.setReceipt(signer.signCommit(created, queued.transaction()));
     } else if (!isCommitted && awaitsOtherResends(queued, verdict.getError().getCode())) {
       verdict.setReceipt(Receipt.getDefaultInstance());
     }

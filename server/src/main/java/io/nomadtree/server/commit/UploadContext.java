@@ -3,6 +3,7 @@ package io.nomadtree.server.commit;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.CompiledRules;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -18,6 +19,8 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,7 +63,9 @@ record UploadContext(
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
     GrantSet grants = Messages.parse(GrantSet.parser(), request.getGrants());
-    Epochs epochs = state.getEpochs().withOrigins(request.getEpochOriginsList());
+    List<EpochOrigin> origins = new ArrayList<>(request.getEpochOriginsList());
+    request.getReceiptsMap().values().forEach(receipt -> origins.addAll(receipt.getOriginsList()));
+    Epochs epochs = state.getEpochs().withOrigins(origins);
     return new UploadContext(
         request,
         Grants.of(grants),
@@ -165,5 +170,12 @@ record UploadContext(
       updated.setSyncedAt(currentTimestamp);
     }
     return Objects.equals(updated.build(), device) ? null : updated.build();
+  }
+
+  /** Returns the cluster's origins that the request lacks, oldest first. */
+  List<EpochOrigin> listMissingOrigins() {
+    List<EpochOrigin> origins = new ArrayList<>(epochs.getState().getOriginsList());
+    origins.removeAll(request.getEpochOriginsList());
+    return origins;
   }
 }

@@ -6,6 +6,7 @@ import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.protocol.Discard;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
@@ -102,7 +103,7 @@ public final class Resend {
   }
 
   /** Returns the receipt of a first commit, without a signature. */
-  public Receipt createReceipt(Verdict.Builder commit) {
+  public Receipt createReceipt(Verdict.Builder commit, List<EpochOrigin> origins) {
     Receipt.Builder created =
         Receipt.newBuilder().setEpoch(commit.getEpoch()).setTimestamp(commit.getTimestamp());
     commit
@@ -112,7 +113,7 @@ public final class Resend {
         (index, hash) ->
             created.addDiscards(Discard.newBuilder().setOperationIndex(index).setHash(hash)));
     endedNodes.forEach(node -> created.addEndedNodes(node.toBytes()));
-    return created.addAllNamesakes(namesakes).build();
+    return created.addAllNamesakes(namesakes).addAllOrigins(origins).build();
   }
 
   /** Adds the operations that the original order has changed to the verdict of their commit. */
@@ -192,7 +193,7 @@ public final class Resend {
   void recordEndedNode(NodeId node, Header end) {
     if (isRecording()
         && !end.isForwarding()
-        && !UNRETAINED.equals(end.writer().original())
+        && !Objects.equals(end.writer().original(), UNRETAINED)
         && end.writer().timestamp() != chain.getCurrent().timestamp) {
       endedNodes.add(node);
     }

@@ -302,6 +302,19 @@ class RestoreScriptTest extends ScriptedTestBase {
     assertThat(findId("/east/bolt/orders")).isNotNull();
   }
 
+  @Test
+  void resendCommitsAlthoughItsDeviceNeverDownloadedInTheLostEpoch() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.set(acme, "phone", "2"));
+    restoreBackup(backup);
+    sync(office);
+    TransactionId edit = queue(tx -> tx.set(acme, "phone", "3"));
+    upload(rep);
+    restoreBackup(backup);
+
+    assertCommitted(edit);
+  }
+
   private void assertInboxIsEmpty() {
     assertThat(fleet.getDevices()).allMatch(device -> device.getDevice().getRefusals().isEmpty());
     assertThat(findRecords(FindTransactionsRequest.newBuilder().setUnresolvedOnly(true))).isEmpty();
