@@ -31,13 +31,14 @@ final class GrantHistory {
   }
 
   /**
-   * Returns {@code device}, in which the grants of the request's cursor cover its watermark. That
-   * includes the pin, which a clone can have advanced.
+   * Returns {@code device}, in which the grants of the request's cursor cover its watermark. The
+   * cursor also restores its pin, which a clone can have advanced.
    */
   static DeviceRecord applyCursor(DeviceRecord device, UploadRequest request) {
     List<RecordedGrants> entries = device.getGrantsList();
     long watermark = request.getCursorWatermark();
-    if (entries.size() == 1 && device.getPin() <= watermark) {
+    long pin = request.getCursorPin() != 0 ? request.getCursorPin() : watermark;
+    if (entries.size() == 1 && device.getPin() <= pin) {
       return device;
     }
     for (int index = entries.size() - 1; index >= 0; index--) {
@@ -47,8 +48,7 @@ final class GrantHistory {
           && request.getCursorRegistration()
               == Grants.hashRegistration(
                   request.getSubject(), request.getHomeKey(), entry.getGrants())) {
-        DeviceRecord.Builder covering =
-            device.toBuilder().setPin(Math.min(device.getPin(), watermark));
+        DeviceRecord.Builder covering = device.toBuilder().setPin(Math.min(device.getPin(), pin));
         if (watermark > getLastBase(entries, index)) {
           covering.setGrants(index, entry.toBuilder().setProvenThrough(watermark));
         }

@@ -194,6 +194,7 @@ record Upload(
     return UploadResponse.newBuilder()
         .setBatch(batch)
         .setMinimumWatermark(minimumWatermark)
+        .setPin(device == null ? 0 : device.getPin())
         .setIsRevoked(context.isRevoked())
         .setEpochState(context.epochs().getState());
   }

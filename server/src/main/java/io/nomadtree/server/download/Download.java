@@ -79,6 +79,7 @@ public final class Download {
   private Epochs epochs = Epochs.INITIAL;
   private long from;
   private long watermark;
+  private long pin;
   private long unsentByteCount;
   private int pageBytes;
   private Predicate<List<ByteString>> chunkReserver = _ -> true;
@@ -98,6 +99,8 @@ public final class Download {
       ByteString grants,
       SyncRequest syncRequest,
       @Nullable CursorState cursor) {
+    // A sync without the home shard has no pending work, so no lower base.
+    pin = cursor == null ? 0 : cursor.getWatermark();
     this.services = services;
     this.cursor = cursor;
     request = new DownloadRequest(services.signer(), principal, grants, syncRequest, cursor);
@@ -122,6 +125,11 @@ public final class Download {
         : services
             .signer()
             .verify(TokenSigner.Purpose.CURSOR, request.getCursor(), CursorState.parser());
+  }
+
+  /** Sets the device's pin, which the next cursor records. */
+  public void setPin(long pin) {
+    this.pin = pin;
   }
 
   /** Returns whether the cursor proves that the home shard has recorded the pin and the grants. */
@@ -459,6 +467,7 @@ public final class Download {
             .createCursor()
             .setEpoch(epochs.getCurrent())
             .setWatermark(watermark)
+            .setPin(pin < watermark ? pin : 0)
             .setAnchors(paths.serialize());
     for (int id = readShardIds.nextSetBit(0); id >= 0; id = readShardIds.nextSetBit(id + 1)) {
       next.addShardIds(id);

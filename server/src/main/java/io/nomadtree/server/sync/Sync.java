@@ -220,6 +220,7 @@ final class Sync {
             .setKnownPast(knownPast)
             .setCursorRegistration(cursor.getRegistration())
             .setCursorWatermark(cursor.getWatermark())
+            .setCursorPin(cursor.getPin())
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getEpochOriginsList())
             .addAllFailedNonces(request.getFailedNoncesList())
@@ -300,6 +301,9 @@ final class Sync {
     decidedCount += batch.getVerdictsCount();
     isRevoked = response.getIsRevoked();
     start = addResponse(start, response);
+    if (download != null) {
+      download.setPin(response.getPin());
+    }
     services.clock().observe(start.minimumWatermark());
     boolean hasMore = decidedCount < transactions.size();
     if (batch.getVerdictsCount() + batch.getResolutionsCount() == 0 && !batch.hasRules()) {

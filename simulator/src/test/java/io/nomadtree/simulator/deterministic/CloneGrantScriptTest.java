@@ -50,6 +50,19 @@ class CloneGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void commitsOrderQueuedDuringSyncAfterCloneAdvancedThePin() {
+    restrictRepToWest();
+    SimulatedDevice clone = fleet.addClone(rep);
+    commit(office, tx -> tx.add(acme, "stock", 1));
+    TransactionId order = queueDuringSync(tx -> tx.insert(acme, "1", Map.of()));
+    commit(office, tx -> tx.move(acme, east));
+    sync(clone);
+    sync(clone);
+
+    assertCommitted(order);
+  }
+
+  @Test
   void commitsOrderQueuedDuringSyncAfterCloneRecordedOtherGrantsBelowItsBase() {
     sync(syncRepAboveClockOfHomeShard());
     withdrawWest();
