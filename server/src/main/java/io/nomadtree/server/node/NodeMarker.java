@@ -4,6 +4,7 @@ import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.storage.SharedMemoryMarker;
 import io.nomadtree.server.storage.SyncMarker;
 import java.io.IOException;
+import java.nio.LongBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -57,6 +58,11 @@ public final class NodeMarker implements SyncMarker {
             e.toString());
       }
     }
+  }
+
+  @Override
+  public LongBuffer getExtension() {
+    return sharedMemory.getExtension();
   }
 
   @Override

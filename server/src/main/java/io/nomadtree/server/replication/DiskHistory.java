@@ -34,7 +34,7 @@ final class DiskHistory {
 
   /** Begins a run after the {@code commitCount} commits that the disk holds. */
   DiskHistory(
-      Environment environment, DiskHistoryRecord record, long commitCount, boolean beginsEpoch) {
+      Environment environment, DiskHistoryRecord record, long commitCount, boolean followsLoss) {
     this.environment = environment;
     runs = new ArrayList<>(record.getRunsList());
     stampsByNodeId = new TreeMap<>(record.getStampsByNodeIdMap());
@@ -42,7 +42,7 @@ final class DiskHistory {
       runs.add(DiskStamp.getDefaultInstance());
     }
     setCommitCount(commitCount);
-    beginRun(getStamp().getRunNumber() + 1, beginsEpoch);
+    beginRun(getStamp().getRunNumber() + 1, followsLoss);
   }
 
   synchronized DiskStamp getStamp() {
@@ -82,7 +82,7 @@ final class DiskHistory {
       return false;
     }
     beginRun(
-        Math.max(issued.getRunNumber(), getStamp().getRunNumber()) + 1, /* beginsEpoch= */ true);
+        Math.max(issued.getRunNumber(), getStamp().getRunNumber()) + 1, /* followsLoss= */ true);
     return true;
   }
 
@@ -103,14 +103,14 @@ final class DiskHistory {
             .build());
   }
 
-  /** The runs of earlier epochs do not matter, because every replica rejoins after them. */
-  private void beginRun(long runNumber, boolean beginsEpoch) {
+  /** The runs before a known loss are dropped, because they could only prove it again. */
+  private void beginRun(long runNumber, boolean followsLoss) {
     runs.add(
         getStamp().toBuilder()
             .setRunNumber(runNumber)
             .setRunId((int) environment.nextRandomLong())
             .build());
-    runs.subList(0, Math.max(0, runs.size() - (beginsEpoch ? 1 : MAX_RUN_COUNT))).clear();
+    runs.subList(0, Math.max(0, runs.size() - (followsLoss ? 1 : MAX_RUN_COUNT))).clear();
     hasUnsavedRun = true;
   }
 }

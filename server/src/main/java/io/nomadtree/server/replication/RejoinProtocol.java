@@ -112,6 +112,8 @@ final class RejoinProtocol {
   private MemberState describeState() {
     MemberState.Builder state =
         MemberState.newBuilder()
+            // First, so that the other fields have the results of those checks.
+            .addAllCheckedNodeIds(context.stamps().listCheckedNodeIds())
             .setTerm(log.getTerm())
             .setLast(log.getLast())
             .setIsRolledBack(log.isRolledBack())

@@ -20,7 +20,9 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>Every member has answered. The members are the voters of the latest committed configuration
- *       that any answer names, and of the one that is pending in the best log.
+ *       that any answer names, and of the one that is pending in the best log. Each one that
+ *       rejoins with a seemingly complete log has heard from all others, which can prove its disk
+ *       old.
  *   <li>Every majority of the voters includes one that has lost nothing.
  *   <li>The group has not moved: enough voters have caught up that one would know of it, or enough
  *       other nodes, the <i>witnesses</i>, have answered that one would be a new voter.
@@ -74,6 +76,9 @@ final class RejoinRound {
   List<Integer> listMissingNodeIds() {
     List<Integer> silentMembers =
         listPeerNodeIds().stream().filter(nodeId -> !statesByNodeId.containsKey(nodeId)).toList();
+    if (silentMembers.isEmpty()) {
+      silentMembers = listUncheckedMembers();
+    }
     List<Integer> voters = membership.getCommitted().getVoterNodeIdsList();
     int minoritySize = (voters.size() - 1) / 2;
     if (!silentMembers.isEmpty()
@@ -85,6 +90,22 @@ final class RejoinRound {
             .filter(nodeId -> !answeredNodeIds.contains(nodeId))
             .toList();
     return silentWitnesses.size() > minoritySize ? silentWitnesses : List.of();
+  }
+
+  /** Returns the members whose answer can precede the proof that their disk is old. */
+  private List<Integer> listUncheckedMembers() {
+    Set<Integer> peerNodeIds = listPeerNodeIds();
+    return peerNodeIds.stream()
+        .filter(
+            nodeId -> {
+              MemberState state = Objects.requireNonNull(statesByNodeId.get(nodeId));
+              Set<Integer> checkedNodeIds = new TreeSet<>(state.getCheckedNodeIdsList());
+              checkedNodeIds.add(nodeId);
+              return !state.getIsCaughtUp()
+                  && !state.getIsIncomplete()
+                  && !checkedNodeIds.containsAll(peerNodeIds);
+            })
+        .toList();
   }
 
   /**

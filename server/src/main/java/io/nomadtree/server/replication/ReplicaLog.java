@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -145,8 +146,14 @@ final class ReplicaLog {
   }
 
   private boolean isDiskRolledBack() {
-    return record.getVerifiedEpoch() < sharedLog.getRollbackEpoch()
-        && !sharedLog.isCreatedAfterRollback(groupId);
+    return record.getVerifiedEpoch() < record.getRollbackEpoch()
+        || (record.getVerifiedEpoch() < sharedLog.getRollbackEpoch()
+            && !sharedLog.isCreatedAfterRollback(groupId));
+  }
+
+  /** Records in the first {@code batch} of an epoch that this group has lost synced writes. */
+  void addRollback(WriteBatch batch) {
+    batch.put(recordKey, record.setRollbackEpoch(sharedLog.getEpoch()).build().toByteArray());
   }
 
   /**
@@ -264,7 +271,8 @@ final class ReplicaLog {
     write.lastIndex = getLast().getIndex();
     write.batch.put(recordKey, record.build().toByteArray());
     submittedWrites.add(write);
-    sharedLog.write(write.batch, () -> scheduler.execute(this::completeWrite));
+    sharedLog.write(
+        OptionalInt.of(groupId), write.batch, () -> scheduler.execute(this::completeWrite));
   }
 
   private void completeWrite() {

@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,15 +41,21 @@ final class SharedLog {
 
   private record OpenedStore(LogStore store, boolean wasCorrupt) {}
 
-  private record PendingWrite(WriteBatch batch, long queuedMillis, Runnable onDurable) {}
+  private record PendingWrite(
+      OptionalInt groupId, WriteBatch batch, long queuedMillis, Runnable onDurable) {}
 
   private final Environment environment;
   private final Scheduler writer;
   private final SyncMarker marker;
+  private final WrittenGroups writtenGroups;
   private final LogStore store;
   private final LogLatencyMeter latencyMeter = new LogLatencyMeter();
   private final DiskHistory history;
   private final long initialCommitCount;
+
+  /** The node has run on another log since, and the marker says for which groups. */
+  private final boolean isRemounted;
+
   private final AtomicLong epoch;
   private volatile long rollbackEpoch;
   private volatile boolean hasWrittenMarker;
@@ -74,12 +82,21 @@ final class SharedLog {
     long token = marker.read();
     boolean canCompare = token != 0 && record.getEpoch() != 0;
     // With previousSyncToken, the process ended between an fsync and the update of the marker.
-    boolean isCurrent =
-        canCompare && (token == record.getSyncToken() || token == record.getPreviousSyncToken());
+    LongPredicate matchesToken =
+        value -> value == record.getSyncToken() || value == record.getPreviousSyncToken();
+    boolean isCurrent = canCompare && matchesToken.test(token);
+    writtenGroups = new WrittenGroups(marker);
+    isRemounted = canCompare && !isCurrent && writtenGroups.isTrackedSince(matchesToken);
+    if (record.getEpoch() == 0) {
+      writtenGroups.beginTracking(token);
+    }
     // The first commit precedes all other stores.
     boolean isErased = record.getEpoch() == 0 && (hasOtherStores || marker.hasBeenWritten());
     boolean isRolledBack =
-        opened.wasCorrupt || store.hasLostCommits() || isErased || (canCompare && !isCurrent);
+        opened.wasCorrupt
+            || store.hasLostCommits()
+            || isErased
+            || (canCompare && !isCurrent && !isRemounted);
     boolean beginsEpoch = isRolledBack || !isCurrent;
     epoch = new AtomicLong(record.getEpoch() + (beginsEpoch ? 1 : 0));
     rollbackEpoch = isRolledBack ? epoch.get() : record.getRollbackEpoch();
@@ -90,11 +107,19 @@ final class SharedLog {
             read(HISTORY_KEY, DiskHistoryRecord.parser())
                 .orElse(DiskHistoryRecord.getDefaultInstance()),
             record.getCommitCount(),
-            beginsEpoch);
+            isRolledBack);
     if (isRolledBack) {
       LOGGER.warn("The log has lost synced writes; all replicas on this node will rejoin");
     }
-    commit(new WriteBatch());
+    WriteBatch batch = new WriteBatch();
+    if (isRemounted) {
+      List<Integer> groupIds = writtenGroups.listGroupIds();
+      LOGGER.warn(
+          "The log has lost synced writes of the groups {}; all replicas on this node will rejoin",
+          groupIds);
+      groupIds.forEach(groupId -> new ReplicaLog(groupId, this, Runnable::run).addRollback(batch));
+    }
+    commit(batch, /* hasGroupWrites= */ false);
   }
 
   private static OpenedStore openOrReplaceStore(StorageEngine engine) {
@@ -118,7 +143,7 @@ final class SharedLog {
   void beginEpoch(DiskStamp issued) {
     long newEpoch = epoch.incrementAndGet();
     // Once replicas have run, the stamp is usually that of a disk whose loss they have repaired.
-    if (!hasWrittenMarker && issued.getCommitCount() > initialCommitCount) {
+    if (!hasWrittenMarker && !isRemounted && issued.getCommitCount() > initialCommitCount) {
       rollbackEpoch = newEpoch;
       laterGroupIds.clear();
     }
@@ -130,7 +155,7 @@ final class SharedLog {
   }
 
   void saveHistory() {
-    write(new WriteBatch(), () -> {});
+    write(OptionalInt.empty(), new WriteBatch(), () -> {});
   }
 
   /** Records that no replica of the group has run on this node before {@code firstEpoch}. */
@@ -164,8 +189,9 @@ final class SharedLog {
   }
 
   /** Queues {@code batch}. {@code onDurable} runs on the log's scheduler and must not block. */
-  synchronized void write(WriteBatch batch, Runnable onDurable) {
-    pendingWrites.add(new PendingWrite(batch, environment.getMonotonicMillis(), onDurable));
+  synchronized void write(OptionalInt groupId, WriteBatch batch, Runnable onDurable) {
+    pendingWrites.add(
+        new PendingWrite(groupId, batch, environment.getMonotonicMillis(), onDurable));
     if (pendingWrites.size() == 1) {
       writer.execute(this::commitPendingWrites);
     }
@@ -180,8 +206,11 @@ final class SharedLog {
   private void commitPendingWrites() {
     List<PendingWrite> writes = takePendingWrites();
     WriteBatch batch = new WriteBatch();
-    writes.forEach(write -> batch.addAll(write.batch));
-    commit(batch);
+    for (PendingWrite write : writes) {
+      batch.addAll(write.batch);
+      write.groupId.ifPresent(writtenGroups::addGroup);
+    }
+    commit(batch, /* hasGroupWrites= */ batch.size() > 0);
     latencyMeter.recordCommit(
         writes.getFirst().queuedMillis,
         environment.getMonotonicMillis(),
@@ -189,8 +218,7 @@ final class SharedLog {
     writes.forEach(write -> write.onDurable.run());
   }
 
-  private void commit(WriteBatch batch) {
-    boolean hasGroupWrites = batch.size() > 0;
+  private void commit(WriteBatch batch, boolean hasGroupWrites) {
     long commitCount = history.getStamp().getCommitCount() + 1;
     long token = environment.nextRandomLong() | 1;
     DiskRecord record =

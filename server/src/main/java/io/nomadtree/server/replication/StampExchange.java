@@ -49,12 +49,25 @@ final class StampExchange {
   }
 
   void sendMessage(int targetNodeId, Transport.Channel channel, ReplicaMessage.Builder message) {
-    message.setSenderStamp(history.getStamp()).setTargetStamp(history.getPeerStamp(targetNodeId));
+    // The stamp of this run replaces the one with which the target could prove the disk stale.
+    if (runNumbersByNodeId.containsKey(targetNodeId)) {
+      message.setSenderStamp(history.getStamp());
+    }
+    message.setTargetStamp(history.getPeerStamp(targetNodeId));
     transport.send(targetNodeId, channel, message.build());
+  }
+
+  /** Returns the nodes from which a message has passed {@link #checkStamps}. */
+  Set<Integer> listCheckedNodeIds() {
+    return new TreeSet<>(runNumbersByNodeId.keySet());
   }
 
   /** Call it before any replica gets {@code message}. */
   void checkStamps(int senderNodeId, ReplicaMessage message) {
+    // A list of idle groups has no stamps, and so does not count as a check.
+    if (!message.hasTargetStamp()) {
+      return;
+    }
     if (history.beginEpochIfStale(message.getTargetStamp())) {
       LOGGER.warn(
           "Node {} has seen a later state of this node's disk; all replicas on this node will rejoin",

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.UUID;
  */
 public final class SharedMemoryMarker implements SyncMarker {
   private static final Path DIRECTORY = Path.of("/dev/shm");
+  private static final int SIZE_BYTES = (1 + EXTENSION_WORD_COUNT) * Long.BYTES;
 
   private final ByteBuffer buffer;
 
@@ -36,7 +38,7 @@ public final class SharedMemoryMarker implements SyncMarker {
     }
     Path file = getFile(identity);
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-      return new SharedMemoryMarker(channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES));
+      return new SharedMemoryMarker(channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES));
     } catch (IOException e) {
       throw new StorageException("Cannot open the sync marker " + file + ": " + e, e);
     }
@@ -44,7 +46,7 @@ public final class SharedMemoryMarker implements SyncMarker {
 
   /** Returns a marker that lasts only as long as the process. */
   public static SharedMemoryMarker createPrivate() {
-    return new SharedMemoryMarker(ByteBuffer.allocate(Long.BYTES));
+    return new SharedMemoryMarker(ByteBuffer.allocate(SIZE_BYTES));
   }
 
   /** Removes the marker of a stopped node, as a reboot does. */
@@ -69,5 +71,10 @@ public final class SharedMemoryMarker implements SyncMarker {
   @Override
   public void write(long value) {
     buffer.putLong(0, value);
+  }
+
+  @Override
+  public LongBuffer getExtension() {
+    return buffer.asLongBuffer().slice(1, EXTENSION_WORD_COUNT);
   }
 }

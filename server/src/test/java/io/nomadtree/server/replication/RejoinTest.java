@@ -12,8 +12,10 @@ import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.storage.SyncMarker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -97,6 +99,64 @@ class RejoinTest {
     simulation.getNode(1).start();
 
     assertAllHave(15);
+  }
+
+  /** Group 2 is on the nodes 1, 4 and 5, so it runs on the empty directory of node 1. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesWithARemountedDiskAlthoughAnotherGroupHasRunWithoutIt(boolean reboots) {
+    startCluster(5, TINY_OPTIONS);
+    List<Integer> otherMembers = List.of(1, 4, 5);
+    HistoryChecker otherChecker = new HistoryChecker();
+    IntFunction<CheckedReplica> startOtherReplica =
+        nodeId ->
+            cluster.startReplica(
+                nodeId, 2, Replication.createPlacement(otherMembers), otherChecker);
+    assertRejoins(otherMembers.stream().map(startOtherReplica::apply).toList());
+    MemoryStorageEngine volume = simulation.getNode(1).copyDisk();
+    for (int nodeId : List.of(1, 2, 3)) {
+      simulation.getNode(nodeId).replaceDisk(new MemoryStorageEngine());
+      if (reboots) {
+        simulation.getNode(nodeId).cutPower();
+      }
+      simulation.getNode(nodeId).start();
+    }
+    assertRejoins(List.of(startOtherReplica.apply(1)));
+    assertNoLeader(1, "the data of nodes [1, 2, 3]");
+
+    simulation.getNode(1).replaceDisk(volume);
+    simulation.getNode(1).start();
+
+    simulation.runFor(OBSERVATION_MILLIS);
+    assertThat(cluster.findLeader(1)).isPresent();
+    assertAllHave(10);
+  }
+
+  private void assertRejoins(List<CheckedReplica> replicas) {
+    simulation.runFor(OBSERVATION_MILLIS);
+    assertThat(replicas).allMatch(replica -> replica.getStatus().waitingFor().isEmpty());
+  }
+
+  @Test
+  void waitsIfTheGroupHasCommittedWithoutTwoRemountedDisks() {
+    startCluster(3, TINY_OPTIONS);
+    List<MemoryStorageEngine> volumes = new ArrayList<>();
+    for (int nodeId : List.of(1, 2)) {
+      volumes.add(simulation.getNode(nodeId).copyDisk());
+      simulation.getNode(nodeId).replaceDisk(new MemoryStorageEngine());
+      simulation.getNode(nodeId).start();
+      simulation.runFor(OBSERVATION_MILLIS);
+    }
+    simulation.getNode(3).kill();
+    cluster.commitEntries(5);
+
+    List.of(1, 2)
+        .forEach(nodeId -> simulation.getNode(nodeId).replaceDisk(volumes.get(nodeId - 1)));
+    List.of(1, 2).forEach(nodeId -> simulation.getNode(nodeId).start());
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+
+    assertNoLeader(1, "the data of nodes [1, 2]");
   }
 
   @Test
@@ -186,6 +246,34 @@ class RejoinTest {
     simulation.getNodes().forEach(SimulatedNode::start);
 
     assertNoLeader(1, "the data of nodes [1, 2]");
+  }
+
+  /** With {@code isProofDelayed}, node 2 answers node 3 before it knows that its disk is old. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsIfTwoNodesBootFromSnapshotsOfTheirLastRun(boolean isProofDelayed) {
+    startCluster(3, TINY_OPTIONS);
+    List<SimulatedNode> nodes = List.of(simulation.getNode(2), simulation.getNode(3));
+    List<MemoryStorageEngine> copies = nodes.stream().map(SimulatedNode::copyDisk).toList();
+    cluster.commitEntries(5);
+    simulation.runFor(2000);
+    long term = cluster.awaitLeader().getLeaderTerm();
+    simulation.getNetwork().isolate(1);
+    cluster.awaitLeaderAfter(term);
+    cluster.commitEntries(5);
+
+    nodes.forEach(node -> node.replaceDisk(copies.get(node.getNodeId() - 2)));
+    nodes.forEach(SimulatedNode::cutPower);
+    simulation.runFor(OBSERVATION_MILLIS);
+    simulation.getNetwork().heal();
+    if (isProofDelayed) {
+      simulation.getNetwork().block(1, 2);
+    }
+    nodes.forEach(SimulatedNode::start);
+    simulation.runFor(OBSERVATION_MILLIS);
+    simulation.getNetwork().heal();
+
+    assertNoLeader(2, "the data of nodes [2, 3]");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.nomadtree.server.simulation;
 
 import io.nomadtree.server.storage.SyncMarker;
+import java.nio.LongBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -137,6 +138,7 @@ public final class SimulatedNode {
   }
 
   private static final class MemoryMarker implements SyncMarker {
+    private final LongBuffer extension = LongBuffer.allocate(EXTENSION_WORD_COUNT);
     private long value;
 
     @Override
@@ -147,6 +149,11 @@ public final class SimulatedNode {
     @Override
     public void write(long newValue) {
       value = newValue;
+    }
+
+    @Override
+    public LongBuffer getExtension() {
+      return extension;
     }
   }
 }
