@@ -48,8 +48,13 @@ final class DisplayedTree {
 
   /** Returns the committed tree at {@code timestamp}. */
   static DisplayedTree ofSnapshot(ModelTree model, long timestamp) {
+    return ofSnapshot(model.getNodes(), timestamp);
+  }
+
+  /** Returns only {@code nodes}, as they were at {@code timestamp}. */
+  static DisplayedTree ofSnapshot(Iterable<ModelNode> nodes, long timestamp) {
     DisplayedTree tree = new DisplayedTree(/* isRecordedView= */ false);
-    for (ModelNode node : model.getNodes()) {
+    for (ModelNode node : nodes) {
       Position position = node.findPositionAt(timestamp);
       if (position != null && position.isLive()) {
         ByteString parent =

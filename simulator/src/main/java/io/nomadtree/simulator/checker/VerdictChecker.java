@@ -5,11 +5,13 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,14 +129,18 @@ record VerdictChecker(
         || verdict.hasDependsOn()
         || (guard.kind() != GuardFailure.VALUE_CHANGED
             && guard.kind() != GuardFailure.POSITION_CHANGED)
-        || !DisplayedTree.ofSnapshot(tree, Long.MAX_VALUE)
-            .hasValue(guard.facts().iterator().next(), verdict.getFoundValue())) {
+        || !hasCurrentValue(guard.facts().iterator().next(), verdict.getFoundValue())) {
       report(
           entry,
           Promise.JUSTIFIED_REFUSAL,
           "its edit would not have overwritten the found value "
               + ModelValues.formatValue(verdict.getFoundValue()));
     }
+  }
+
+  private boolean hasCurrentValue(Fact fact, Value value) {
+    List<ModelNode> nodes = Stream.ofNullable(tree.findNode(fact.nodeId())).toList();
+    return DisplayedTree.ofSnapshot(nodes, Long.MAX_VALUE).hasValue(fact, value);
   }
 
   private void checkCopiedReason(TransactionEntry entry, Authorization authorization) {
