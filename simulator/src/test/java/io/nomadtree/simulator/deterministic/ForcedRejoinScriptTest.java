@@ -7,8 +7,10 @@ import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +26,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class ForcedRejoinScriptTest extends ScriptedTestBase {
   private static final int LOST_SHARD_ID = 2;
 
+  /** A test has already failed for this reason, and no sync can finish. */
+  private boolean isStuck;
+
   /** The checker's promises do not cover an override. Every device must still finish its syncs. */
   @AfterEach
   @Override
   void checkHistory() {
-    fleet.drainAll();
+    if (!isStuck) {
+      fleet.drainAll();
+    }
   }
 
   @Test
@@ -136,6 +143,30 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     sync(rep);
     assertThat(getNumber("/stock", "available"))
         .isEqualTo(findId("/orders/order") == null ? 100 : 95);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void servesAfterAnOverrideThatLostASplit() {
+    simulation.runFor(1000);
+    List<Integer> lostShardIds = List.of(LOST_SHARD_ID, cluster.getMap().getShardsCount());
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            targetNodeId != 1 || !lostShardIds.contains(message.getGroupId()));
+    cluster.change(
+        ClusterChange.newBuilder()
+            .setSplitShard(
+                SplitShardRequest.newBuilder()
+                    .setShardId(LOST_SHARD_ID)
+                    .setSplitKey(createKey(LOST_SHARD_ID))));
+
+    loseMajorityAndOverride();
+    List.of(1, 3).forEach(cluster::forceRejoin);
+    simulation.runFor(20_000);
+
+    isStuck =
+        cluster.getReplicas().stream().anyMatch(replica -> !replica.getWaitingFor().isEmpty());
+    assertThat(isStuck).as(() -> cluster.getReplicas().toString()).isFalse();
   }
 
   @Test
