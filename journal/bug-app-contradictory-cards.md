@@ -14,7 +14,8 @@ before its refusal is removed.
 ## Fix
 
 A refusal is hidden once the replica has its order or note, in any account. A notice is hidden while its refusal is
-listed. A phone or contact edit has no node of its own, so its refusal stays until the resolution arrives.
+listed. A phone or contact edit has no node of its own, so its refusal stays until the resolution arrives. If its
+account has the entered value, the banner says so, and not "was not applied".
 
 ## Cost
 
@@ -22,4 +23,5 @@ None is expected. It was not measured.
 
 ## Test
 
-"work has one card after a reload between its notice and its removal" in `app.test.ts`.
+"work has one card after a reload between its notice and its removal", "a refused edit whose value has been downloaded
+is not called unapplied" in `app.test.ts`.

@@ -13,7 +13,7 @@ Each tab drew the order number when it saved.
 ## Fix
 
 Each edit of a draft draws the number. The transaction, which runs under the store's lock, saves nothing if the account
-has an entry with it. A draft of 0.2.0 has no number until it is edited.
+has an entry with it. A draft of 0.2.0 gets its number when it is first shown.
 
 ## Cost
 

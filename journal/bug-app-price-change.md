@@ -12,7 +12,8 @@ The draft had no price to compare with.
 
 ## Fix
 
-Each line keeps the price of its first input, and the form reports a difference beside the total.
+Each line keeps the price of its first input, and the form reports a difference beside the total. Several
+differences are listed at the end of the form, and only counted beside the total.
 
 ## Cost
 

@@ -13,7 +13,8 @@ The badge showed the verdict of the resolving transaction.
 ## Fix
 
 A resolution without effects has the badge "not applied", and the failed attempt says so too. Once its operations are
-pruned, a retry without effects cannot be told from an order.
+pruned, nothing records what a retry applied. Its `firstAttempt` remains, so every such retry has the badge "retried", and
+its effects are called unknown.
 
 ## Cost
 
@@ -21,4 +22,5 @@ One more request for each failed card. It was not measured.
 
 ## Test
 
-"a … that applies nothing says so" in `console.test.ts`.
+"a … that applies nothing says so", "does not show a pruned retry that skipped every operation as committed"
+in `console.test.ts`.

@@ -1,5 +1,6 @@
 /** Input that is not saved yet. It outlasts navigation, a reload, a sign-out and its account. */
 import type { NodeId } from "@nomadtree/sdk";
+import { useLayoutEffect } from "preact/hooks";
 import { useLiveQuery, useSession } from "./hooks.js";
 import { createEntryNumber, type Account, type DetailField } from "./sales.js";
 import {
@@ -26,7 +27,7 @@ export type Draft = {
   [Form in FormName]: { account: NodeId; customer?: string; form: Form; value: DraftValues[Form] };
 }[FormName];
 
-/** A draft of release 0.2.0 has none until it is edited. */
+/** A draft of release 0.2.0 has none until it is shown. */
 interface DraftMetadata {
   /** Each edit replaces it, so that two saves with one number have the same content. */
   readonly number: string;
@@ -35,6 +36,11 @@ interface DraftMetadata {
 
 function readMetadata(repName: string, account: NodeId, form: FormName) {
   return readStoredState(repName, `draft-metadata/${account}/${form}`) as DraftMetadata | undefined;
+}
+
+function writeMetadata(repName: string, account: Account, form: FormName): void {
+  const metadata: DraftMetadata = { number: createEntryNumber(), customer: account.title };
+  writeStoredState(repName, `draft-metadata/${account.id}/${form}`, metadata);
 }
 
 export function hasDraft(repName: string, account: NodeId, form: FormName): boolean {
@@ -47,8 +53,7 @@ export function writeDraft(
   form: FormName,
   value: Draft["value"],
 ): void {
-  const metadata: DraftMetadata = { number: createEntryNumber(), customer: account.title };
-  writeStoredState(repName, `draft-metadata/${account.id}/${form}`, metadata);
+  writeMetadata(repName, account, form);
   writeStoredState(repName, `draft/${account.id}/${form}`, value);
 }
 
@@ -66,6 +71,15 @@ export function useDraft<Form extends FormName>(account: Account, form: Form) {
     value === undefined
       ? deleteDraft(repName, account.id, form)
       : writeDraft(repName, account, form, value);
+  useLayoutEffect(() => {
+    if (hasDraft(repName, account.id, form) && !readMetadata(repName, account.id, form)) {
+      try {
+        writeMetadata(repName, account, form);
+      } catch {
+        // With full storage, the draft must still be shown, so that the rep can save it.
+      }
+    }
+  });
   const number = readMetadata(repName, account.id, form)?.number ?? createEntryNumber();
   return [draft, setDraft, number] as const;
 }

@@ -123,13 +123,19 @@ export function findCommittedNode(reader: TreeReader, work: Work): TreeNode | un
   return node?.validFrom ? node : undefined;
 }
 
+/** Such work has failed although some of its effects, possibly its node, are committed. */
+export function isPartlyLost({ verdict }: Refusal): boolean {
+  return verdict.status === "invalid" && verdict.error.code === "PARTLY_LOST";
+}
+
 /** A download can contain the office's retry one sync before its resolution arrives. */
 export function listFailedWork(device: Device): Refusal[] {
   return device
     .getRefusals()
     .filter(
-      ({ transaction }) =>
-        !device.read((reader) => findCommittedNode(reader, describeWork(transaction))),
+      (refusal) =>
+        isPartlyLost(refusal) ||
+        !device.read((reader) => findCommittedNode(reader, describeWork(refusal.transaction))),
     );
 }
 

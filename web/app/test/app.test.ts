@@ -4,6 +4,7 @@ import {
   createLiveReference,
   Device,
   MemoryStorage,
+  type NodeId,
   type TransactionBuilder,
 } from "@nomadtree/sdk";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
@@ -628,6 +629,23 @@ test("work has one card after a reload between its notice and its removal", asyn
   expect(await ana.findCard(number).count()).toBe(1);
 });
 
+test("a refused edit whose value has been downloaded is not called unapplied", async () => {
+  await createAccount("Same value");
+  const setPhone = (phone: string) =>
+    commitInOffice((tx) => tx.set(tx.resolve("/sales/accounts/Same value"), "phone", phone));
+  const ana = await openRepAtAccount("ana", "Same value");
+  await ana.setOnline(false);
+  await ana.editPhone("555-0111");
+  await setPhone("555-0222");
+  await ana.setOnline(true);
+  await ana.main.getByText("555-0222").waitFor();
+  await ana.main.getByText("was not applied").waitFor();
+  // The device sees the same state if it downloads the office's retry before its resolution.
+  await setPhone("555-0111");
+  await ana.main.getByText("555-0111").waitFor();
+  expect(await ana.main.locator(".notice").innerText()).toContain("the account now has its value");
+});
+
 test("sending the second edit of a field again removes the card of the first", async () => {
   await createAccount("Two edits");
   const ana = await openRepAtAccount("ana", "Two edits");
@@ -663,13 +681,27 @@ test("a draft outlasts its account, and reports a changed price", async () => {
   await ana.waitForTopBar("All committed");
 });
 
-test.for(["Place order", "Save note"])("two tabs save one draft once: %s", async (name) => {
-  await createAccount(`Tabs ${name}`);
-  const ana = await openRepAtAccount("ana", `Tabs ${name}`);
+test.for([
+  { name: "Place order", release: "0.3.0" },
+  { name: "Save note", release: "0.3.0" },
+  { name: "Place order", release: "0.2.0" },
+  { name: "Save note", release: "0.2.0" },
+])("two tabs save one draft once: $name, draft of $release", async ({ name, release }) => {
+  const title = `Tabs ${name} ${release}`;
+  await createAccount(title);
+  const ana = await openRepAtAccount("ana", title);
   await ana.setOnline(false);
   await (name === "Save note"
     ? ana.page.getByLabel("New note").fill("Once")
     : ana.enterOrder({ "Bread flour": 1 }));
+  if (release === "0.2.0") {
+    await ana.page.evaluate(() =>
+      Object.keys(localStorage)
+        .filter((key) => key.includes("/draft-metadata/"))
+        .forEach((key) => localStorage.removeItem(key)),
+    );
+    await ana.page.reload();
+  }
   const tab = await ana.context.newPage();
   await tab.goto(ana.page.url());
   // One message makes both tabs click, before either has saved.
@@ -682,10 +714,31 @@ test.for(["Place order", "Save note"])("two tabs save one draft once: %s", async
   for (const page of [ana.page, tab]) {
     await page.getByRole("banner").getByText("saved on tablet").waitFor();
   }
-  await ana.openAccount(`Tabs ${name}`);
+  await ana.openAccount(title);
   await ana.setOnline(true);
   await ana.waitForTopBar("All committed");
   expect(await ana.main.getByRole("article").count()).toBe(1);
+});
+
+test("many changed prices do not cover the order form", async () => {
+  const titles = Array.from({ length: 8 }, (_, index) => `Allspice ${index}`);
+  const updateProducts = (update: (tx: TransactionBuilder, product: NodeId) => void) =>
+    commitInOffice((tx) =>
+      titles.forEach((title) => update(tx, tx.resolve(`/sales/products/${title}`))),
+    );
+  for (const title of titles) {
+    await createProduct(title, 5);
+  }
+  onTestFinished(() => updateProducts((tx, product) => tx.delete(product)));
+  const ana = await openRepAtAccount("ana", "Café Solstice");
+  await ana.page.setViewportSize({ width: 375, height: 667 });
+  await ana.enterOrder(Object.fromEntries(titles.map((title) => [title, 1])));
+  await updateProducts((tx, product) => tx.set(product, "price", 12));
+  await expect.poll(() => ana.main.getByText("from $10.00 to $12.00").count()).toBe(8);
+  await ana.saveScreenshot("prices");
+  const total = ana.main.locator(".order-total");
+  expect((await total.boundingBox())?.height).toBeLessThan(667 / 2);
+  expect(await total.innerText()).toContain("8 prices have changed");
 });
 
 test("a search ignores the kind of apostrophe", async () => {

@@ -447,10 +447,14 @@ async function refuseEdit(name: string): Promise<string> {
   return id;
 }
 
-async function resolveInOffice(action: "retry" | "dismiss", request: object) {
-  const response = await fetch(`${cluster.urls[0]}/v1/inbox/${action}`, {
+async function resolveInOffice(
+  action: "retry" | "dismiss",
+  request: object,
+  { urls, token } = cluster,
+) {
+  const response = await fetch(`${urls[0]}/v1/inbox/${action}`, {
     method: "POST",
-    headers: { Authorization: `Bearer ${cluster.token}` },
+    headers: { Authorization: `Bearer ${token}` },
     body: JSON.stringify(request),
   });
   expect(response.status).toBe(200);
@@ -637,6 +641,41 @@ test("reports a pruned snapshot, and shows no values under its time", async () =
   await loadAddress(`tree/acme?at=${creation?.timestamp}`, pruning.urls[0], pruning.token);
   await expectText(page.getByRole("alert"), "horizon");
   expect(await page.getByRole("main").textContent()).not.toContain("Salem");
+});
+
+test("does not show a pruned retry that skipped every operation as committed", async () => {
+  const pruning = await startSingleNode("--retention", "3s");
+  const headers = { Authorization: `Bearer ${pruning.token}` };
+  const setCity = () =>
+    commitInOffice(`{"op":"set","node":"/acme","field":"city","value":"Salem"}`, pruning);
+  await commitInOffice(`{"op":"insert","parent":"/","name":"acme"}`, pruning);
+  const token = await issueToken(pruning, "pruned", "--write", "/acme");
+  const rep = await Device.open(new MemoryStorage(), { urls: pruning.urls, token });
+  onTestFinished(() => rep.close());
+  await rep.subscribe(["/acme"]);
+  await rep.sync({ timeoutMillis: Infinity });
+  const { id } = await rep.transact((tx) => {
+    tx.setMetadata("order", "pruned");
+    tx.set(tx.resolve("/acme"), "city", "Bend");
+  });
+  await setCity();
+  await rep.sync({ timeoutMillis: Infinity });
+  await resolveInOffice("retry", { transaction: id, skip: [0] }, pruning);
+  await runCommand("devices", "retire", "pruned", "--cluster", pruning.directory);
+  const readRetry = async () => {
+    await setCity();
+    const url = `${pruning.urls[0]}/v1/transactions?businessKey=pruned`;
+    return ((await (await fetch(url, { headers })).json()) as TransactionPage).transactions[1];
+  };
+  await expect
+    .poll(readRetry, { interval: 500 })
+    .toMatchObject({ verdict: { status: "committed" }, resolves: [] });
+  await loadAddress("transactions?businessKey=pruned", pruning.urls[0], pruning.token);
+  const badges = page.locator("article header .badge");
+  await badges.first().waitFor();
+  await saveScreenshot("pruned-retry");
+  expect(await badges.allTextContents()).toEqual(["retried", "refused"]);
+  await expectText(page.getByRole("article"), "Retried with unknown effects");
 });
 
 test("follows a split, and shows the history after a restore", async () => {

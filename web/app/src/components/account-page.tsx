@@ -1,8 +1,9 @@
+import type { Refusal } from "@nomadtree/sdk";
 import { useDraft } from "../drafts.js";
 import { formatMoney, formatTime } from "../format.js";
 import { useLiveQuery, useOutbox, useSave, useSession } from "../hooks.js";
 import { addNote, listNotes, listOrders, saveEntry, type Account, type Order } from "../sales.js";
-import { describeWork } from "../work.js";
+import { describeWork, isPartlyLost } from "../work.js";
 import { ErrorMessage, Form, StateBadge } from "./controls.js";
 import { Detail } from "./detail.js";
 
@@ -11,10 +12,8 @@ export function AccountPage({ account }: { account: Account }) {
   const [orderDraft] = useDraft(account, "order");
   const { failures, notices } = useOutbox();
   const banners = [
-    ...failures.map(
-      ({ transaction }) => ({ work: describeWork(transaction), state: "refused" }) as const,
-    ),
-    ...notices,
+    ...failures.map((failure) => createFailureBanner(failure, account)),
+    ...notices.map(({ work, state, text }) => ({ work, state, text: `${work.title}: ${text}` })),
   ].filter(({ work }) => work.account === account.id);
   return (
     <>
@@ -30,10 +29,7 @@ export function AccountPage({ account }: { account: Account }) {
       {banners.map((banner, index) => (
         <a key={index} class={`notice ${banner.state}`} href="#/outbox">
           <StateBadge state={banner.state} />
-          <span>
-            {banner.work.title}
-            {"text" in banner ? `: ${banner.text}` : " was not applied."}
-          </span>
+          <span>{banner.text}</span>
           <strong>Review ›</strong>
         </a>
       ))}
@@ -61,6 +57,17 @@ export function AccountPage({ account }: { account: Account }) {
       </div>
     </>
   );
+}
+
+/** A download can contain the office's retry of an edit one sync before its resolution arrives. */
+function createFailureBanner(failure: Refusal, account: Account) {
+  const work = describeWork(failure.transaction);
+  const outcome = isPartlyLost(failure)
+    ? "was partly lost"
+    : work.edit && account[work.edit.field] === work.content
+      ? "was refused, but the account now has its value"
+      : "was not applied";
+  return { work, state: "refused", text: `${work.title} ${outcome}.` } as const;
 }
 
 function OrderEntry({ order }: { order: Order }) {

@@ -122,10 +122,17 @@ export function OrderPage({ account }: { account: Account }) {
           {otherProducts.map(renderRow)}
         </section>
       )}
+      {priceChanges.length > 1 &&
+        priceChanges.map((text, index) => <ErrorMessage key={index} text={text} />)}
       <div class="card order-total">
-        {priceChanges.map((text) => (
-          <ErrorMessage key={text} text={text} />
-        ))}
+        {/* This card is sticky, so a list in it would cover the form. */}
+        <ErrorMessage
+          text={
+            priceChanges.length > 1
+              ? `${priceChanges.length} prices have changed. See the end of this form.`
+              : priceChanges[0]
+          }
+        />
         <ErrorMessage
           text={
             invalidProduct

@@ -9,6 +9,12 @@ import { OperationText } from "./operation-text.js";
 import { FailureSides } from "./refusal-card.js";
 
 const TONES = { committed: "good", refused: "warning", invalid: "bad" } as const;
+const PRUNED_RETRY = {
+  badge: "retried",
+  tone: "neutral",
+  outcome: "with unknown effects",
+  text: "This retry committed, but can have skipped any operation. Its operations are past the retention period, so check the tree.",
+} as const;
 const MAX_SHOWN_NODE_COUNT = 3;
 const OPERATIONS_PER_PAGE = 100;
 
@@ -23,8 +29,8 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
   return (
     <article class="card transaction">
       <header>
-        <Badge tone={emptyResolution ? "warning" : TONES[verdict.status]}>
-          {emptyResolution ? "not applied" : verdict.status}
+        <Badge tone={emptyResolution?.tone ?? TONES[verdict.status]}>
+          {emptyResolution?.badge ?? verdict.status}
         </Badge>
         <h2>
           {metadata.label ?? "Transaction"} {metadata.businessKey}
@@ -54,7 +60,7 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
       ))}
       {operations.length === 0 ? (
         <p class="muted">
-          {emptyResolution ??
+          {emptyResolution?.text ??
             (isCommitted
               ? "It changed no node, or its operations are past the retention period."
               : "The server does not have its operations.")}
@@ -79,21 +85,25 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
   );
 }
 
-/** Describes a commit that only ends failed work, and returns undefined for any other event. */
-function findEmptyResolution({
-  verdict,
-  effects,
-  resolves,
-  metadata,
-}: TransactionEvent): string | undefined {
+/** Describes a dismissal or retry that lists no effects, and returns undefined for any other event. */
+function findEmptyResolution(event: TransactionEvent) {
+  const { verdict, effects, resolves, metadata } = event;
   if (verdict.status !== "committed" || effects.length > 0) {
     return undefined;
   }
-  // After the retention period, only the label tells a dismissal from an order.
+  const unapplied = {
+    badge: "not applied",
+    tone: "warning",
+    outcome: "without any effect",
+  } as const;
+  // After the retention period, only the label identifies a dismissal, and `firstAttempt` a retry.
   if (metadata.label === "dismissal" || resolves.some(({ dismissed }) => dismissed)) {
-    return "It dismissed a failed transaction, which was not applied.";
+    return { ...unapplied, text: "It dismissed a failed transaction, which was not applied." };
   }
-  return resolves.length > 0 ? "It retried a failed transaction, and changed no node." : undefined;
+  if (resolves.length > 0) {
+    return { ...unapplied, text: "It retried a failed transaction, and changed no node." };
+  }
+  return event.firstAttempt === event.transaction ? undefined : PRUNED_RETRY;
 }
 
 /** The inbox lists work under the author of its first attempt. */
@@ -110,7 +120,7 @@ function InboxLink({ event }: { event: TransactionEvent }) {
 function Outcome({ resolution }: { resolution: NonNullable<TransactionEvent["resolution"]> }) {
   const { transaction, author: resolver, commitTimestamp } = resolution.resolvedBy;
   const { event } = useTransaction(transaction);
-  const result = event && (findEmptyResolution(event) ? " without any effect" : " and committed");
+  const result = event && ` ${findEmptyResolution(event)?.outcome ?? "and committed"}`;
   return (
     <b>
       <TransactionLink id={transaction}>
