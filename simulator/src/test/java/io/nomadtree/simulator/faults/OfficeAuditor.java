@@ -250,7 +250,7 @@ final class OfficeAuditor {
   private static ObjectNode formatFields(Node node) {
     return node == null
         ? Json.createObject()
-        : NodeJson.formatFields(NodeJson.getFields(node), false);
+        : NodeJson.formatFields(NodeJson.getFields(node), true);
   }
 
   private static ObjectNode compareFields(ObjectNode before, ObjectNode after) {
