@@ -298,11 +298,15 @@ public final class NetChanges {
     }
   }
 
-  /** Returns false once the values pass {@code maxBytes}. That of a max can exceed its operand. */
+  /**
+   * Returns false once the results of relative writes, which the caller could not count, pass
+   * {@code maxBytes}.
+   */
   private boolean addFields(TreeReader reader, Collection<LastWrite> lastWrites, long maxBytes) {
     List<FieldChange> added = new ArrayList<>();
     WireWriter scratch = new WireWriter(0);
     long addedBytes = 0;
+    long resultBytes = 0;
     for (LastWrite last : lastWrites) {
       Cell cell = last.cell;
       long timestamp = last.timestamp;
@@ -325,13 +329,14 @@ public final class NetChanges {
         addedBytes += update.size() + HEAP_BYTES_PER_FIELD;
         added.add(change);
       }
-      if (addedBytes > maxBytes) {
+      resultBytes += last.value == null ? update.size() : 0;
+      if (resultBytes > maxBytes) {
         break;
       }
     }
     fields.insertAll(added);
     addHeapBytes(addedBytes);
-    return addedBytes <= maxBytes;
+    return resultBytes <= maxBytes;
   }
 
   private synchronized void addHeapBytes(long byteCount) {
