@@ -28,29 +28,41 @@ final class ScanRound {
   private final ShardMap shardMap;
   private final Map<Integer, List<ScanTask>> tasksByShard = new TreeMap<>();
   private final Map<Integer, CompletableFuture<ScanResponse>> responsesByShard = new TreeMap<>();
+
+  /** The tasks of the prefix that a later round runs, because they are on further shards. */
+  private final List<ScanTask> skippedTasks = new ArrayList<>(0);
+
   private final int pageBytes;
   private int taskCount;
 
-  /** Selects a prefix of {@code tasks}, and leaves them unchanged. */
+  /** Selects from a prefix of {@code tasks}, and leaves them unchanged. */
   ScanRound(ShardMap shardMap, Collection<ScanTask> tasks, int requestedPageBytes) {
     this.shardMap = shardMap;
     boolean isSmallPage = requestedPageBytes < DownloadRequest.MAX_PAGE_BYTES;
     boolean hasChecks = tasks.iterator().next().hasCheck();
     int maxShardCount = hasChecks ? MAX_CHECKED_SHARD_COUNT : isSmallPage ? 1 : MAX_PAGE_COUNT;
+    // As many as one page can add, so that running later tasks first hardly grows the resume token.
+    int maxReorderedCount = requestedPageBytes / (2 * StepOutput.OVERHEAD_BYTES);
     for (ScanTask task : tasks) {
       int shardId = shardMap.getShardId(task.node().placementKey());
       List<ScanTask> shardTasks = tasksByShard.get(shardId);
+      boolean isSkipped = shardTasks == null && tasksByShard.size() == maxShardCount;
       if (taskCount == MAX_TASK_COUNT
           || (hasChecks && !task.hasCheck())
-          || (shardTasks == null && tasksByShard.size() == maxShardCount)) {
+          || (isSkipped && maxShardCount > 1)
+          || (!skippedTasks.isEmpty() && taskCount >= maxReorderedCount)) {
         break;
+      }
+      taskCount++;
+      if (isSkipped) {
+        skippedTasks.add(task);
+        continue;
       }
       if (shardTasks == null) {
         shardTasks = new ArrayList<>(Math.min(tasks.size(), 32));
         tasksByShard.put(shardId, shardTasks);
       }
       shardTasks.add(task);
-      taskCount++;
     }
     pageBytes =
         isSmallPage || tasksByShard.size() <= MAX_PAGE_COUNT
@@ -103,6 +115,7 @@ final class ScanRound {
     for (int i = 0; i < taskCount; i++) {
       tasks.removeFirst();
     }
+    skippedTasks.reversed().forEach(tasks::addFirst);
     return responses;
   }
 }
