@@ -47,6 +47,12 @@ final class Attempt {
 
   private static final int ORDERED_LOCK_TIMEOUT_MILLIS = 1000;
 
+  /** Of the answers to all rounds that ask for optional facts. */
+  private static final int MAX_OPTIONAL_FACT_BYTES = 16 << 20;
+
+  /** The shards of such a round share this many times the remainder of that limit. */
+  private static final int OPTIONAL_ANSWER_FACTOR = 4;
+
   /** The attempt can commit {@code entry}. */
   record Proposal(
       ShardEntry entry, List<Evaluator.Outcome> outcomes, @Nullable DeviceRecord device) {}
@@ -89,6 +95,7 @@ final class Attempt {
   private Map<Integer, ShardRound> shardRounds = Map.of();
 
   private long factBytes;
+  private long optionalFactBytes;
 
   Attempt(
       AttemptKey key,
@@ -105,6 +112,8 @@ final class Attempt {
     shardMap = router.getShardMap();
     ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
     facts = new Facts(upload.chunk(), ancestorLoader::isShardDown);
+    facts.omitsOptionalFacts =
+        upload.chunk().stream().anyMatch(QueuedTransaction::omitsOptionalFacts);
     plan = Planner.plan(upload.chunk(), facts);
   }
 
@@ -155,6 +164,14 @@ final class Attempt {
       int shardId = round.getKey();
       ByteString locks = round.getValue().getLocks();
       round.getValue().query.setParentsThrough(parentsThrough);
+      if (needs.hasOptionalFacts) {
+        round
+            .getValue()
+            .setMaxAnswerBytes(
+                (MAX_OPTIONAL_FACT_BYTES - optionalFactBytes)
+                    * OPTIONAL_ANSWER_FACTOR
+                    / Math.max(OPTIONAL_ANSWER_FACTOR, shardRounds.size()));
+      }
       PrepareRequest request =
           PrepareRequest.newBuilder()
               .setAttempt(key)
@@ -198,6 +215,7 @@ final class Attempt {
               () -> {
                 ancestors.join().forEach(facts.ancestors::putAll);
                 recentAncestors.join().forEach(facts.recentAncestors::putIfAbsent);
+                received.forEach(answer -> countFactBytes(answer, needs));
                 received.forEach(this::addAnswer);
                 evaluate(timestamps);
               },
@@ -251,9 +269,15 @@ final class Attempt {
     return timestamps;
   }
 
-  private void addAnswer(Answer answer) {
-    factBytes += answer.response.getFacts().getSerializedSize();
+  private void countFactBytes(Answer answer, Needs needs) {
+    int byteCount = answer.response.getFacts().getSerializedSize();
+    factBytes += byteCount;
+    optionalFactBytes += needs.hasOptionalFacts ? byteCount : 0;
     CommitLimit.FACTS.checkSize(factBytes);
+    CommitLimit.FACTS.checkSize(optionalFactBytes, MAX_OPTIONAL_FACT_BYTES);
+  }
+
+  private void addAnswer(Answer answer) {
     Objects.requireNonNull(shardRounds.get(answer.shardId)).addAnswers(answer.response.getFacts());
     if (answer.shardId != key.getShardId()) {
       tokensByShard.put(answer.shardId, answer.response.getToken());

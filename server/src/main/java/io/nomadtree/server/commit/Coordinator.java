@@ -248,12 +248,12 @@ public final class Coordinator {
     if (upload.chunk().size() > 1) {
       return upload.truncate(upload.chunk().size() / 2);
     }
-    Failure failure = Failure.createInvalid(ErrorCode.LIMIT_EXCEEDED, problem);
-    return new Upload(
-        upload.context(),
-        upload.storedVerdicts(),
-        List.of(upload.chunk().getFirst().reject(failure)),
-        false);
+    QueuedTransaction queued = upload.chunk().getFirst();
+    QueuedTransaction replacement =
+        queued.transaction().hasEnding() && !queued.omitsOptionalFacts()
+            ? queued.withoutOptionalFacts()
+            : queued.reject(Failure.createInvalid(ErrorCode.LIMIT_EXCEEDED, problem));
+    return new Upload(upload.context(), upload.storedVerdicts(), List.of(replacement), false);
   }
 
   /**

@@ -55,6 +55,9 @@ final class Facts {
 
   long horizon;
 
+  /** Whether {@link TreeFacts#readOptionalFacts} reads nothing. */
+  boolean omitsOptionalFacts;
+
   /** Whether {@link CurrentAncestors} has requested a lock that it can replace or omit. */
   boolean hasAvoidableLock;
 

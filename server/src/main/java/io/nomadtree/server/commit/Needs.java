@@ -53,6 +53,9 @@ final class Needs {
   private final Set<Query> unmarkedItems = new HashSet<>();
 
   /** Allocates for about {@code operationCount} needs. */
+  /** Whether {@link WorkingTree#readOptionalFacts} has asked for some of the facts. */
+  boolean hasOptionalFacts;
+
   Needs(Facts facts, int operationCount) {
     this.facts = facts;
     locks = new ArrayList<>(operationCount);

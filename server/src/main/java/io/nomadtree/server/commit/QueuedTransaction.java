@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * @param operations empty if it is rejected
  * @param rejection why it is invalid whatever the tree holds, or null
  * @param receipt the verified receipt of a commit that a restore has lost, or null
+ * @param omitsOptionalFacts whether an attempt that could read optional facts has passed a limit
  */
 record QueuedTransaction(
     DecodedTransaction transaction,
     long base,
     List<DecodedOperation> operations,
     @Nullable Failure rejection,
-    @Nullable Receipt receipt) {
+    @Nullable Receipt receipt,
+    boolean omitsOptionalFacts) {
 
   /** Throws {@code MALFORMED} if {@code serialized} is no transaction. */
   static QueuedTransaction read(
@@ -46,7 +48,8 @@ record QueuedTransaction(
             .receipts()
             .verifyReceipt(
                 context.request().getReceiptsMap().get(transaction.envelope().getId().getNonce()),
-                transaction));
+                transaction),
+        /* omitsOptionalFacts= */ false);
   }
 
   /** Returns the transaction without its operations. */
@@ -63,7 +66,12 @@ record QueuedTransaction(
   }
 
   QueuedTransaction reject(Failure failure) {
-    return new QueuedTransaction(transaction, base, List.of(), failure, receipt);
+    return new QueuedTransaction(
+        transaction, base, List.of(), failure, receipt, omitsOptionalFacts);
+  }
+
+  QueuedTransaction withoutOptionalFacts() {
+    return new QueuedTransaction(transaction, base, operations, rejection, receipt, true);
   }
 
   /** Its author may have repeated the work since it failed, so it must not commit now. */

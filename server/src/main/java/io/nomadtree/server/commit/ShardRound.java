@@ -31,6 +31,7 @@ final class ShardRound {
   private final PackedWriter locks = new PackedWriter(INITIAL_BYTES);
   private final PackedWriter encodedItems = new PackedWriter(INITIAL_BYTES);
   private final List<Query> items = new ArrayList<>(32);
+  private ByteString sizeLimitItem = ByteString.EMPTY;
 
   ShardRound(Facts facts) {
     this.facts = facts;
@@ -88,8 +89,16 @@ final class ShardRound {
     return locks.build();
   }
 
+  /** A larger answer fails the round with {@code LIMIT_EXCEEDED}. */
+  void setMaxAnswerBytes(long byteCount) {
+    PackedWriter item = new PackedWriter(0);
+    QueryKind.SIZE_LIMIT.writeTo(item);
+    item.writeInt(Math.toIntExact(byteCount));
+    sizeLimitItem = item.build();
+  }
+
   FactQuery buildQuery() {
-    return query.setItems(encodedItems.build()).build();
+    return query.setItems(sizeLimitItem.concat(encodedItems.build())).build();
   }
 
   /** Adds the shard's answers to the attempt's facts. */

@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -417,6 +418,16 @@ final class WorkingTree implements TreeFacts, TreeEffects {
       needs.addLock(field, Lock.READ);
     }
     return getValue(cell);
+  }
+
+  @Override
+  public <T> @Nullable T readOptionalFacts(Supplier<@Nullable T> reader) {
+    try {
+      return facts.omitsOptionalFacts ? null : reader.get();
+    } catch (MissingFact e) {
+      needs.hasOptionalFacts = true;
+      throw e;
+    }
   }
 
   @Override

@@ -30,10 +30,15 @@ public enum CommitLimit {
 
   /** Throws {@code LIMIT_EXCEEDED} if {@code size} is past the limit. */
   public void checkSize(long size) {
-    if (size > maxSize) {
+    checkSize(size, maxSize);
+  }
+
+  /** As {@link #checkSize(long)}, with {@code limit} in place of the usual limit. */
+  public void checkSize(long size, long limit) {
+    if (size > limit) {
       throw new NomadtreeException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the transaction needs over " + maxSize + " " + description + "; divide it");
+          "the transaction needs over " + limit + " " + description + "; divide it");
     }
   }
 }

@@ -63,6 +63,7 @@ final class FactReader {
   private final Map<NodeId, NodeHistory> histories = new LinkedHashMap<>();
   private final Map<NodeId, NodeHistory> parents = new LinkedHashMap<>();
   private final @Nullable KeyRange parentRange;
+  private long maxAnswerBytes = Long.MAX_VALUE;
 
   /** A direct-mapped cache of answered nodes. A parent that has left it is answered again. */
   private final @Nullable NodeId[] recentNodes = new NodeId[RECENT_NODE_COUNT];
@@ -121,6 +122,7 @@ final class FactReader {
 
   private void checkSize() {
     CommitLimit.FACTS.checkSize(estimateAnswerBytes());
+    CommitLimit.FACTS.checkSize(estimateAnswerBytes(), maxAnswerBytes);
   }
 
   private void countMessageBytes(int byteCount) {
@@ -130,6 +132,7 @@ final class FactReader {
 
   private void readItem(PackedReader input) {
     switch (QueryKind.read(input)) {
+      case SIZE_LIMIT -> maxAnswerBytes = input.readInt();
       case HISTORY -> readHistory(input.readNode());
       case FIELD -> readField(FieldQuery.read(input), answers);
       case BLOCK -> answers.writeBoolean(reader.hasBlock(input.readNode()));

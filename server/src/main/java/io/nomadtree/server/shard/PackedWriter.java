@@ -115,7 +115,7 @@ public final class PackedWriter {
   }
 
   /** Takes one byte for each 7 significant bits. */
-  void writeInt(int value) {
+  public void writeInt(int value) {
     reserve(Integer.BYTES + 1);
     for (; (value & ~0x7F) != 0; value >>>= 7) {
       buffer[position++] = (byte) (value | 0x80);

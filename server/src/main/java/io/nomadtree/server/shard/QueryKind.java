@@ -24,7 +24,10 @@ public enum QueryKind {
    * A parent and a name follow. The answer is an optional node, the child that has the name or had
    * it last, and for such a child whether it has it.
    */
-  SLOT;
+  SLOT,
+
+  /** A size in bytes follows. It has no answer, and fails the query if all answers exceed it. */
+  SIZE_LIMIT;
 
   private static final QueryKind[] VALUES = values();
 

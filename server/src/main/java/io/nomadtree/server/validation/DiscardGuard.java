@@ -71,7 +71,8 @@ record DiscardGuard(
   /** A resend cannot repeat the proof from history, so its receipt says what was discarded. */
   private void recordHash(Supplier<DiscardedFacts> discarded, Observed observed) {
     try {
-      DiscardedFacts facts = resend.isRecording() ? loadTexts(discarded.get()) : null;
+      DiscardedFacts facts =
+          resend.isRecording() ? tree.readOptionalFacts(() -> loadTexts(discarded.get())) : null;
       ByteString hash = facts == null ? null : facts.computeHash();
       if (hash != null && !hash.equals(observed.hash())) {
         resend.recordDiscardedHash(hash);

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,14 @@ public interface TreeFacts extends Ancestry {
 
   /** {@code isTaking} is true if the caller takes the name when it is free. */
   Slot getSlot(NodeId parent, String name, boolean isTaking);
+
+  /**
+   * Returns the result of {@code reader}, which reads facts that no guard needs. Returns null if
+   * they are too large, so that they never cost a transaction its commit.
+   */
+  default <T> @Nullable T readOptionalFacts(Supplier<@Nullable T> reader) {
+    return reader.get();
+  }
 
   /** Returns the value of a field of a live node. */
   Value getValue(Cell cell);
