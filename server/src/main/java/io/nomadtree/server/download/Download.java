@@ -58,7 +58,7 @@ public final class Download {
   private static final ByteString CLEAR_REPLICA =
       Chunks.compress(Changes.newBuilder().addRemoved(NodeId.ROOT.toBytes()).build().toByteArray());
 
-  /** The size of the pages of a download that has found no memory for a round. */
+  /** A download that finds no memory for a round halves its pages, down to this size. */
   private static final int REDUCED_PAGE_BYTES = 32 << 10;
 
   private final ReadServices services;
@@ -374,7 +374,7 @@ public final class Download {
           ErrorCode.OVERLOADED,
           "the node has no memory for a page of large values, because others wait for slow readers");
     }
-    pageBytes = REDUCED_PAGE_BYTES;
+    pageBytes /= 2;
     moveChecksToFront();
   }
 
