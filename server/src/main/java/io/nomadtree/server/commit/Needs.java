@@ -52,10 +52,10 @@ final class Needs {
   /** Those of the items that have no entry to mark. */
   private final Set<Query> unmarkedItems = new HashSet<>();
 
-  /** Allocates for about {@code operationCount} needs. */
   /** Whether {@link WorkingTree#readOptionalFacts} has asked for some of the facts. */
   boolean hasOptionalFacts;
 
+  /** Allocates for about {@code operationCount} needs. */
   Needs(Facts facts, int operationCount) {
     this.facts = facts;
     locks = new ArrayList<>(operationCount);
