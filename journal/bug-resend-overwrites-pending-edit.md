@@ -1,6 +1,6 @@
-# A resend overwrites a pending edit that had seen it
+# A resend overwrote a pending edit that had seen it
 
-Found by a model's testing of the restore fixes, with real processes. It is open.
+Found by a model's testing of the restore fixes, with real processes.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ After a restore the third returned first. All three committed, the inbox was emp
 Pending work has no receipt, so it is unrelated to the resends that its view had shown. The second resend finds the value
 that it had observed, and overwrites it.
 
-## Options
+## Fix
 
-Neither was built. Counting the pending write as possibly later sends acknowledged orders to the inbox whenever both set a
-field to the same value. Counting it as later gives the right value, but lets an unsigned base supersede another's resend.
-That needs a signed watermark in each transaction.
+The versions of work with a lost base store that base. A resent `set` or `repoint` at or below it fails if it would change
+the value. The value stays right, but that resend needs a person. Moves and renames have no such check.
+
+Counting the pending write as possibly later would send acknowledged orders to the inbox whenever both set a field to the
+same value. Counting it as later needs no person, but lets an unsigned base supersede another's resend.
 
 ## Test
 
-`RestoreGapScriptTest.resendDoesNotOverwriteAPendingEditThatHadSeenIt` is expected to fail.
+`RestoreScriptTest.resendDoesNotOverwriteAPendingEditThatHadSeenIt`

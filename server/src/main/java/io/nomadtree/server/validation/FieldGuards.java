@@ -63,6 +63,9 @@ record FieldGuards(
             hasObserved(field, current),
             TextDigests.areEqual(current, operand),
             GuardFailure.VALUE_CHANGED);
+        if (order.resend.hasReceipt() && !TextDigests.areEqual(current, operand)) {
+          order.requireNoSuccessor(cell);
+        }
       }
       if (access.isLimitedToOwnWrites()) {
         author.requireOwnWrites(List.of(fact));

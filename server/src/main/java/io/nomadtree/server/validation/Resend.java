@@ -10,6 +10,7 @@ import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.shard.CommutingRuns;
@@ -90,10 +91,15 @@ public final class Resend {
 
   /** Returns what the transaction's versions store of its receipt, or null. */
   public @Nullable StoredOriginalCommit findOriginalCommit(DecodedTransaction transaction) {
+    Transaction envelope = transaction.envelope();
+    if (receipt == null && epochs.getBase(envelope) < envelope.getBase()) {
+      return StoredOriginalCommit.newBuilder()
+          .setEpoch(envelope.getEpoch())
+          .setBase(envelope.getBase())
+          .build();
+    }
     if (receipt == null) {
-      return transaction.envelope().getStoreSecret() == 0 && transaction.hasEnding()
-          ? UNRETAINED
-          : null;
+      return envelope.getStoreSecret() == 0 && transaction.hasEnding() ? UNRETAINED : null;
     }
     return StoredOriginalCommit.newBuilder()
         .setEpoch(receipt.getEpoch())
@@ -154,7 +160,7 @@ public final class Resend {
       return Relation.EARLIER;
     }
     StoredOriginalCommit original = writer.original();
-    if (original == null) {
+    if (original == null || original.getTimestamp() == 0) {
       return Relation.UNRELATED;
     }
     boolean isSameEpoch = original.getEpoch() == receipt.getEpoch();
@@ -162,6 +168,15 @@ public final class Resend {
       return isSameEpoch && original.getIsSigned() ? Relation.LATER : Relation.POSSIBLY_LATER;
     }
     return isSameEpoch ? Relation.EARLIER : Relation.UNRELATED;
+  }
+
+  /** Returns whether {@code writer} has no receipt, and a view that showed the first commit. */
+  boolean wasSeenBy(Writer writer) {
+    StoredOriginalCommit original = writer.original();
+    return receipt != null
+        && original != null
+        && original.getEpoch() == receipt.getEpoch()
+        && original.getBase() >= receipt.getTimestamp();
   }
 
   boolean isLater(Writer writer) {

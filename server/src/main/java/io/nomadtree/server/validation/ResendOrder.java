@@ -179,6 +179,16 @@ public final class ResendOrder {
     requireNoLater(writers, GuardFailure.UNSEEN_CHANGE, node);
   }
 
+  /** Throws if work whose view showed the first commit has written {@code cell}. */
+  void requireNoSuccessor(Cell cell) {
+    if (listOtherWriters(cell, OperationKind.SET).stream().anyMatch(resend::wasSeenBy)) {
+      throw new FailedGuard(
+          GuardFailure.VALUE_CHANGED,
+          "work that had seen this commit has already written to node " + cell.node(),
+          List.of());
+    }
+  }
+
   private void requireNoLater(List<Writer> writers, GuardFailure guard, NodeId node) {
     if (writers.stream().anyMatch(writer -> resend.getRelation(writer).canBeLater())) {
       throw new FailedGuard(

@@ -281,6 +281,9 @@ final class Evaluation {
     }
     Value newValue = resolveValue(set.getValue());
     Value value = node.getField(set.getField()).getValue();
+    if (resend != null && !ModelValues.areEqual(value, newValue) && resend.hasSuccessor(fact)) {
+      addFailure(FailedGuard.of(GuardFailure.VALUE_CHANGED, List.of(fact)));
+    }
     boolean isObserved =
         set.hasObserved()
             ? ModelValues.areEqual(value, set.getObserved())

@@ -118,6 +118,19 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
         .anyMatch(write -> canBeLater(write) && !(write.isRelative() && write.kind() == kind));
   }
 
+  /**
+   * Returns whether work without a receipt, whose view showed the first commit, wrote {@code fact}.
+   */
+  boolean hasSuccessor(Fact fact) {
+    return streamWrites(fact)
+        .filter(write -> write.transaction().getReceipt() == null)
+        .map(write -> write.transaction().decodeContent())
+        .anyMatch(
+            other ->
+                other.getEpoch() == receipt.getEpoch()
+                    && other.getBase() >= receipt.getTimestamp());
+  }
+
   /** Returns {@code value} after the later resends' writes, or null unless all are relative. */
   @Nullable Value applyLaterWrites(Fact field, Value value) {
     List<Write> writes =

@@ -88,22 +88,6 @@ class RestoreGapScriptTest extends ScriptedTestBase {
     assertThat(getNode("/east").fields()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void resendDoesNotOverwriteAPendingEditThatHadSeenIt() {
-    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.set(acme, "phone", "2"));
-    commit(rep, tx -> tx.set(acme, "phone", "1"));
-    sync(warehouse);
-    warehouse.getDevice().transact(tx -> tx.set(acme, "phone", "2"));
-
-    restoreBackup(backup);
-    List.of(warehouse, office, rep, office, rep).forEach(this::sync);
-
-    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("2");
-  }
-
   private void restoreAndSync(BackupOperator.Backup backup) {
     restoreBackup(backup);
     List.of(office, rep, office, rep).forEach(this::sync);

@@ -315,6 +315,21 @@ class RestoreScriptTest extends ScriptedTestBase {
     assertCommitted(edit);
   }
 
+  @Test
+  void resendDoesNotOverwriteAPendingEditThatHadSeenIt() {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.set(acme, "phone", "2"));
+    commit(rep, tx -> tx.set(acme, "phone", "1"));
+    sync(warehouse);
+    warehouse.getDevice().transact(tx -> tx.set(acme, "phone", "2"));
+
+    restoreBackup(backup);
+    List.of(warehouse, office, rep, office, rep).forEach(this::sync);
+
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("2");
+  }
+
   private void assertInboxIsEmpty() {
     assertThat(fleet.getDevices()).allMatch(device -> device.getDevice().getRefusals().isEmpty());
     assertThat(findRecords(FindTransactionsRequest.newBuilder().setUnresolvedOnly(true))).isEmpty();
