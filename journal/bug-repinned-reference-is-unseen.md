@@ -27,10 +27,11 @@ protocol change, but two devices with one base would not see each other's pins. 
 
 ## Cost
 
-`Reference.is_observed` is new in the protocol. Two devices that pin one field at different bases now conflict. A person's
-retry of a 0.2.0 delete or merge that discards a pinned reference needs consent. Speed was not measured.
+`Reference.is_observed` is new in the protocol. Two devices that pin one field at different bases now conflict.
+Speed was not measured.
 
 ## Test
 
 `PinnedReferenceScriptTest`, `HistoryAndDiffTest.pinningTheSameTargetAgainIsAChange`, and for both SDKs
 `conformance/conflicts.json` and `hashes.json`.
+`renewalThatPinsNoLaterThanTheBaseRefusesTheExpectOfAnEarlierSdk` shows the renewal that 0.2.0 work misses, and is expected to fail.

@@ -1,6 +1,7 @@
 /** What conformance/repair.json cannot express about retries. */
 import { expect, test } from "vitest";
 import type { TransactionBuilder } from "../src/index.js";
+import { hashLosses } from "../src/model/observed-hash.js";
 import { commitTransaction, createTree, syncDevice } from "./fixtures.js";
 
 test("rejects an asynchronous amendment, and queues nothing", async () => {
@@ -32,6 +33,38 @@ test("keeps the pinned timestamp of a consented reference", async () => {
 
   expect(retry?.base).not.toBe(base);
   expect(retry?.operations[1]).toMatchObject({ value: { pinnedTimestamp: base } });
+});
+
+test("replays a delete of SDK 0.2.0 without consent until its pinned reference is renewed", async () => {
+  const { office, openRep, acme } = await createTree();
+  const product = { ref: acme, pinned: true };
+  let node = acme;
+  await commitTransaction(office, (tx) => (node = tx.insert(acme, "line", { product })));
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => {
+    tx.set(acme, "phone", "rep");
+    tx.delete(node);
+  });
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "office"));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  const fields = new Map([["product", product]]);
+  const observedHash = hashLosses([
+    { node, losesPosition: true, parent: acme, name: "line", fields },
+  ]);
+  const refusals = rep.getRefusals().map(({ transaction, verdict }) => {
+    const operations = transaction.operations.map((operation) =>
+      operation.op === "delete" ? { ...operation, observedHash } : operation,
+    );
+    return { transaction: { ...transaction, operations }, verdict };
+  });
+
+  expect(rep.previewRetry(id, {}, refusals)).toEqual([]);
+
+  await commitTransaction(office, (tx) => tx.set(acme, "price", 20));
+  await commitTransaction(office, (tx) => tx.set(node, "product", product));
+  await syncDevice(rep);
+
+  expect(rep.previewRetry(id, {}, refusals)).toMatchObject([{ operationIndex: 1 }]);
 });
 
 test("lists no dismissal that another resolution preceded", async () => {

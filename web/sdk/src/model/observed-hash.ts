@@ -35,9 +35,15 @@ export function hashChildren(children: readonly NodeId[]): ObservedHash {
   return hasher.finish();
 }
 
-/** Returns the hash of a delete or merge. `losses` is sorted by node ID. */
-export function hashLosses(losses: readonly Loss[]): ObservedHash {
-  const hasher = new Hasher();
+/**
+ * Returns the hash of a delete or merge. `losses` is sorted by node ID. It leaves out the pinned
+ * timestamps up to `omittedTimestampLimit`, for comparison with SDKs before 0.3.0, which hashed none.
+ */
+export function hashLosses(
+  losses: readonly Loss[],
+  omittedTimestampLimit = ZERO_TIMESTAMP,
+): ObservedHash {
+  const hasher = new Hasher(omittedTimestampLimit);
   for (const { node, losesPosition, parent, name, fields } of losses) {
     hasher.addNode(node).addByte(Number(losesPosition));
     if (losesPosition) {
@@ -54,6 +60,8 @@ export function hashLosses(losses: readonly Loss[]): ObservedHash {
 /** Hashes a canonical encoding, in which equal values have the same bytes. */
 class Hasher {
   readonly #digest = sha256.create();
+
+  constructor(private readonly omittedTimestampLimit = ZERO_TIMESTAMP) {}
 
   addNode(node: NodeId): this {
     return this.#addBytes(hexToBytes(node));
@@ -85,7 +93,7 @@ class Hasher {
     }
     this.addByte(VALUE_TAGS.reference).addNode(value.ref);
     const timestamp = getPinnedTimestamp(value);
-    return timestamp === ZERO_TIMESTAMP
+    return timestamp <= this.omittedTimestampLimit
       ? this.addByte(Number(value.pinned))
       : this.addByte(TIMESTAMP_TAG).#addBytes(hexToBytes(timestamp));
   }

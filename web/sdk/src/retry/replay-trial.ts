@@ -1,4 +1,5 @@
 import type { GuardFailure } from "../model/errors.js";
+import type { Timestamp } from "../model/ids.js";
 import { hashChildren, hashLosses, hashValue } from "../model/observed-hash.js";
 import type {
   Ending,
@@ -33,7 +34,10 @@ type Edit = Overwrite | Move | Rename;
 export class ReplayTrial {
   readonly #writtenFacts = new Set<string>();
 
-  constructor(private readonly draft: TransactionDraft) {}
+  constructor(
+    private readonly draft: TransactionDraft,
+    private readonly originalBase: Timestamp,
+  ) {}
 
   /** Records an operation that the retry has accepted. */
   recordOperation(operation: Operation): void {
@@ -107,7 +111,8 @@ export class ReplayTrial {
     }
     const discarded = listLosses(overlay, ending);
     const passes = ending.observedHash
-      ? hashLosses(discarded) === ending.observedHash
+      ? hashLosses(discarded) === ending.observedHash ||
+        hashLosses(discarded, this.originalBase) === ending.observedHash
       : discarded.every(({ node }) => this.draft.insertedIds.has(node));
     return { passes, current: { discarded } };
   }

@@ -132,7 +132,7 @@ class Attempt {
     private readonly draft: TransactionDraft,
   ) {
     this.mapNode = redirects.beginReplay(plan.transaction);
-    this.#trial = new ReplayTrial(draft);
+    this.#trial = new ReplayTrial(draft, plan.transaction.base);
   }
 
   run(): RetryConflict[] {

@@ -33,11 +33,13 @@ final class ReplayTrial {
   private static final String NAME = "\0name";
 
   private final Observations.View view;
+  private final long originalBase;
   private final Set<NodeId> insertedNodes = new HashSet<>();
   private final Set<Fact> writtenFacts = new HashSet<>();
 
-  ReplayTrial(Observations.View view) {
+  ReplayTrial(Observations.View view, long originalBase) {
     this.view = view;
+    this.originalBase = originalBase;
   }
 
   /** Records an operation that the retry has accepted, and the node that it created. */
@@ -122,7 +124,8 @@ final class ReplayTrial {
     return new Comparison(
         observed.isEmpty()
             ? facts.losses().stream().allMatch(loss -> insertedNodes.contains(loss.node()))
-            : facts.computeHash().equals(observed),
+            : (facts.computeHash().equals(observed)
+                || facts.computeHash(originalBase).equals(observed)),
         GuardFailure.UNSEEN_CHANGE,
         new Current(null, null, null, null, facts.losses()));
   }

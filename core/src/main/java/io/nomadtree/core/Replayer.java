@@ -155,7 +155,7 @@ public final class Replayer {
       this.amendments = amendments;
       this.draft = draft;
       firstAttempt = Resolutions.getFirstAttempt(original);
-      trial = new ReplayTrial(draft.getView());
+      trial = new ReplayTrial(draft.getView(), original.getBase());
       mapping = redirects.beginReplay(original);
       renamer = new FieldRenamer(original, verdict, draft.getRules(), mapping);
     }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timestamp of a pinned reference is part of its value. */
 class PinnedReferenceScriptTest extends ScriptedTestBase {
@@ -71,6 +72,47 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
     assertRefused(queueDeleteWithoutTimestamps(), GuardFailure.UNSEEN_CHANGE, renewTerms());
   }
 
+  @Test
+  void retryIncludesTheDependentDeleteOfAnEarlierSdk() {
+    TransactionId order = refuseOrderWithDependentDelete();
+
+    assertThat(rep.getDevice().retry(createRetry(order))).hasSize(2);
+    sync(rep);
+    assertThat(findId("/west/acme/contact")).isNull();
+  }
+
+  @Test
+  void retryOmitsTheDependentDeleteOfAnEarlierSdkAfterARenewal() {
+    TransactionId order = refuseOrderWithDependentDelete();
+    renewTerms();
+    sync(rep);
+
+    assertThat(rep.getDevice().retry(createRetry(order))).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void renewalThatPinsNoLaterThanTheBaseRefusesTheExpectOfAnEarlierSdk() {
+    assertRefused(
+        queueUnobservedExpect(), GuardFailure.PREDICATE_FALSE, commit(office, this::pinTerms));
+  }
+
+  /** Returns an order that was refused for its stock, which has been replenished since. */
+  private TransactionId refuseOrderWithDependentDelete() {
+    share(tx -> tx.set(contact, "note", "call"));
+    TransactionId order =
+        queue(
+            tx -> {
+              tx.set(contact, "note", null);
+              tx.expectEquals(bolt, "stock", 10);
+            });
+    TransactionId delete = queueDeleteWithoutTimestamps();
+    commit(office, tx -> tx.set(bolt, "stock", 0));
+    assertDepends(delete, order);
+    share(tx -> tx.set(bolt, "stock", 10));
+    return order;
+  }
+
   private void pinTerms(TransactionBuilder tx) {
     tx.repoint(contact, "terms", NodeReference.pinned(bolt));
   }
@@ -113,7 +155,9 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
     rep.rewriteUnsentTransactions(
         transaction -> {
           Transaction.Builder result = transaction.toBuilder();
-          rewriter.accept(result.getOperationsBuilder(0));
+          if (transaction.getId().equals(id)) {
+            rewriter.accept(result.getOperationsBuilder(0));
+          }
           return result.build();
         });
     return id;
