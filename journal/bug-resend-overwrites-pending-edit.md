@@ -23,3 +23,8 @@ same value. Counting it as later needs no person, but lets an unsigned base supe
 ## Test
 
 `RestoreScriptTest.resendDoesNotOverwriteAPendingEditThatHadSeenIt`
+
+## Open
+
+The same history with moves or renames still loses the pending one in the simulation; no fix has been tried. Three tests in
+`RestoreGapScriptTest` are expected to fail: for the move, for the rename, and for the resend that needs a person.

@@ -3,12 +3,14 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -86,6 +88,47 @@ class RestoreGapScriptTest extends ScriptedTestBase {
     restoreAndSync(backup);
 
     assertThat(getNode("/east").fields()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendDoesNotUndoAPendingMoveThatHadSeenIt() {
+    restoreWithPendingRepetition(tx -> tx.move(acme, east), tx -> tx.move(acme, west));
+
+    assertThat(findId("/east/acme")).isEqualTo(acme);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendDoesNotUndoAPendingRenameThatHadSeenIt() {
+    restoreWithPendingRepetition(tx -> tx.rename(acme, "apex"), tx -> tx.rename(acme, "acme"));
+
+    assertThat(findId("/west/apex")).isEqualTo(acme);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendCommitsBehindAPendingEditThatHadSeenIt() {
+    restoreWithPendingRepetition(
+        tx -> tx.set(acme, "phone", "2"), tx -> tx.set(acme, "phone", "1"));
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  /**
+   * A change and its reversal are lost. A device that saw both repeats the change, and returns
+   * first.
+   */
+  private void restoreWithPendingRepetition(
+      Consumer<TransactionBuilder> change, Consumer<TransactionBuilder> reversal) {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    BackupOperator.Backup backup = createBackup();
+    share(change);
+    commit(rep, reversal);
+    sync(warehouse);
+    warehouse.getDevice().transact(change);
+    restoreBackup(backup);
+    List.of(warehouse, office, rep, office, rep).forEach(this::sync);
   }
 
   private void restoreAndSync(BackupOperator.Backup backup) {
