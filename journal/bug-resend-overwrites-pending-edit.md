@@ -28,3 +28,7 @@ same value. Counting it as later needs no person, but lets an unsigned base supe
 
 The same history with moves or renames still loses the pending one in the simulation; no fix has been tried. Three tests in
 `RestoreGapScriptTest` are expected to fail: for the move, for the rename, and for the resend that needs a person.
+
+A model's second reading found that a pending `set` is still lost if it commits as an automatic retry, and showed that on real processes in 3 of 3 runs.
+`Resend.findOriginalCommit` takes the lost base from the committing attempt, and a retry has a new base. The checker's `hasSuccessor` has the same gap.
+`resendDoesNotOverwriteTheRetryOfAPendingEditThatHadSeenIt` is expected to fail.

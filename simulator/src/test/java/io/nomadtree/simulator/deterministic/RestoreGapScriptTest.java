@@ -108,6 +108,25 @@ class RestoreGapScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendDoesNotOverwriteTheRetryOfAPendingEditThatHadSeenIt() {
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.set(acme, "phone", "2"));
+    commit(rep, tx -> tx.set(acme, "phone", "3"));
+    sync(clerk);
+    commit(clerk, tx -> tx.set(acme, "phone", "2"));
+    sync(warehouse);
+    warehouse.getDevice().transact(tx -> tx.set(acme, "phone", "3"));
+
+    restoreBackup(backup);
+    List.of(warehouse, office, warehouse, rep, clerk, rep).forEach(this::sync);
+
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("3");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void resendCommitsBehindAPendingEditThatHadSeenIt() {
     restoreWithPendingRepetition(
         tx -> tx.set(acme, "phone", "2"), tx -> tx.set(acme, "phone", "1"));
