@@ -70,6 +70,9 @@ final class BackupWriter {
       addCopyTask(seal.range(), page.setSection(BackupSection.TREE).build());
       addCopyTask(seal.range(), page.setSection(BackupSection.TRANSACTIONS).build());
     }
+    tasks.awaitTasks();
+    // The horizon can pass a consumer's position that is read earlier.
+    long copiedHorizon = horizon.get();
     addCopyTask(BackupClient.FIRST_KEY, page.setSection(BackupSection.SETTINGS).build());
     tasks.awaitTasks();
 
@@ -78,7 +81,7 @@ final class BackupWriter {
             Manifest.FORMAT_VERSION,
             Timestamps.format(timestamp),
             client.readDate(timestamp).toString(),
-            Timestamps.format(horizon.get()),
+            Timestamps.format(copiedHorizon),
             epoch,
             epochState.getOriginsList().stream().map(Manifest.Origin::of).toList(),
             HexFormat.of().formatHex(epochState.getReceiptSecret().toByteArray()),

@@ -49,6 +49,9 @@ final class ConsumerRegistry {
       case CREATE -> {
         if (stored == null) {
           checkCapacity();
+          if (requested.getPosition() != 0) {
+            leadership.getState().checkRetained(requested.getPosition());
+          }
           ShardState.addPut(writes, key, requested);
         }
       }
