@@ -17,7 +17,6 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.FaultInjector;
 import io.nomadtree.server.simulation.Simulation;
-import io.nomadtree.simulator.checker.DeviceRecorder;
 import io.nomadtree.simulator.checker.HistoryEvent;
 import io.nomadtree.simulator.checker.ReplicaDigest;
 import io.nomadtree.simulator.checker.UploadEvent;
@@ -133,9 +132,6 @@ final class RestoreScenario {
         .forEach(entry -> failedIds.add(entry.transaction().getId()));
     restored.verdicts.forEach(verdict -> failedIds.remove(verdict.getTransaction()));
 
-    if (!retention.equals(RetentionPolicy.DEFAULT)) {
-      allowPrunedBases(restored.content.horizon());
-    }
     startCluster(true);
     fleet.restoreBackup(restored.content, simulation, cluster);
     assertThat(backupOperator.readTree(WHOLE_TREE)).isEqualTo(restored.tree);
@@ -146,18 +142,6 @@ final class RestoreScenario {
     if (drains) {
       work(random.nextInt(10));
       drainAndCheck(failedIds);
-    }
-  }
-
-  /** A pin can advance while a backup is read, which then lacks the history of a resend's base. */
-  private void allowPrunedBases(long horizon) {
-    for (int i = 0; i < DEVICE_COUNT; i++) {
-      DeviceRecorder recorder = fleet.getDevices().get(i).getMonitor().getRecorder();
-      for (OutboxEntry entry : stores.get(i).readEntries(0, Integer.MAX_VALUE)) {
-        if (entry.transaction().getBase() < horizon) {
-          recorder.allowError(ErrorCode.HISTORY_PRUNED, entry.transaction().getId());
-        }
-      }
     }
   }
 
