@@ -14,9 +14,19 @@ class DelayedRequestTest extends OfficeTestBase {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void commitsNoEarlierCopyAfterAResendGotNotFound() throws IOException {
+    assertEarlierCopyFails("latest");
+  }
+
+  @Test
+  void commitsNoEarlierCopyOfARequestWithABase() throws IOException {
+    assertEarlierCopyFails(admin.get("/v1/tree?node=~").get("timestamp").asText());
+  }
+
+  private void assertEarlierCopyFails(String base) throws IOException {
     String body =
         admin.expand(
-            "{'idempotencyKey':'~','operations':[{'op':'insert','parent':'~/west/cole','name':'4711'}]}");
+            "{'idempotencyKey':'~','base':'%s','operations':[{'op':'insert','parent':'~/west/cole','name':'4711'}]}"
+                .formatted(base));
     String head =
         "POST /v1/transact HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
             .formatted(admin.token(), body.length());

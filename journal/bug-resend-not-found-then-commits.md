@@ -1,0 +1,18 @@
+# A resend gets 404, and a delayed earlier copy commits
+
+Open, and shown to have no complete fix. Found by a model's testing of the JSON API.
+
+**How it showed.** A copy of a `/v1/transact` request stalled. Its resend got 404, because a path did not exist. Somebody then
+created that path, and the first copy arrived and committed. A client that took the 404 for final would place the order twice.
+
+**Cause.** Without `base`, each copy resolves its paths at the latest timestamp, and a 404 stores nothing.
+
+**Why it stays.** The delayed copy has the same bytes as a deliberate resend after the missing node was created. The documents allow that
+resend, and it is the usual repair of an order whose account arrives later. The server must answer both alike:
+
+- Storing the 404 under the key makes that repair fail for ever.
+- Storing it for a time makes the repair fail for that time, and a copy in a paused node's socket can outlast any time.
+
+A request with `base` has no such race, since every copy resolves its paths in one snapshot.
+
+**Tests.** `DelayedRequestTest` has the bug, marked as expected to fail, and the same case with `base`.
