@@ -70,6 +70,7 @@ final class DiscardGuard {
     ByteString discardedHash = resend == null ? null : resend.findDiscardedHash();
     ByteString hash = Objects.requireNonNullElse(discardedHash, getObservedHash());
     if (hash.equals(ModelHashes.hashLosses(losses))
+        || hash.equals(ModelHashes.hashAbbreviatedLosses(losses))
         || hash.equals(ModelHashes.hashLosses(losses, chain.getTransaction().getBase()))) {
       reliesOnReceipt |= discardedHash != null;
       return null;

@@ -19,6 +19,7 @@ final class ModelHashes {
 
   private final List<ByteString> parts = new ArrayList<>();
   private long omittedTimestampLimit;
+  private boolean isAbbreviated;
 
   private ModelHashes() {}
 
@@ -46,10 +47,21 @@ final class ModelHashes {
   static ByteString hashLosses(Map<ModelNode, Boolean> losses, long omittedTimestampLimit) {
     ModelHashes hash = new ModelHashes();
     hash.omittedTimestampLimit = omittedTimestampLimit;
+    return hash.finishLosses(losses);
+  }
+
+  /** Replaces each text with its hash. */
+  static ByteString hashAbbreviatedLosses(Map<ModelNode, Boolean> losses) {
+    ModelHashes hash = new ModelHashes();
+    hash.isAbbreviated = true;
+    return hash.finishLosses(losses);
+  }
+
+  private ByteString finishLosses(Map<ModelNode, Boolean> losses) {
     losses.keySet().stream()
         .sorted(Comparator.comparing(ModelNode::getId, BYTE_ORDER))
-        .forEach(node -> hash.addLoss(node, losses.getOrDefault(node, false)));
-    return hash.finish();
+        .forEach(node -> addLoss(node, losses.getOrDefault(node, false)));
+    return finish();
   }
 
   private void addLoss(ModelNode node, boolean losesPosition) {
@@ -66,7 +78,12 @@ final class ModelHashes {
     values.forEach(
         (name, value) -> {
           addText(name);
-          addValue(value);
+          if (isAbbreviated && value.hasText()) {
+            addByte(255);
+            parts.add(hashValue(value));
+          } else {
+            addValue(value);
+          }
         });
   }
 
