@@ -2,12 +2,16 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Decimal } from "./decimal.js";
-import { ZERO_TIMESTAMP, type NodeId } from "./ids.js";
+import { ZERO_TIMESTAMP, type NodeId, type Timestamp } from "./ids.js";
 import type { ObservedHash } from "./operation.js";
 import { compareText, getPinnedTimestamp, type Value } from "./values.js";
 
 const BYTE_COUNT = 16;
 const TIMESTAMP_TAG = 2;
+const TEXT_HASH_TAG = 255;
+
+/** Above this total length of the discarded texts, their hashes replace them. */
+const MAX_INLINE_TEXT_LENGTH = 8 << 20;
 
 /** The field numbers of the message `Value`. */
 const VALUE_TAGS = { absent: 0, text: 1, boolean: 2, decimal: 3, reference: 4 };
@@ -36,13 +40,15 @@ export function hashChildren(children: readonly NodeId[]): ObservedHash {
 }
 
 /**
- * Returns the hash of a delete or merge. `losses` is sorted by node ID. It leaves out the pinned
- * timestamps up to `omittedTimestampLimit`, for comparison with SDKs before 0.3.0, which hashed none.
+ * Returns the hash of a delete or merge. `losses` is sorted by node ID. With `omittedTimestampLimit`
+ * it has whole texts and no pinned timestamps up to that limit, as that of SDKs before 0.3.0.
  */
 export function hashLosses(
   losses: readonly Loss[],
-  omittedTimestampLimit = ZERO_TIMESTAMP,
+  omittedTimestampLimit?: Timestamp,
 ): ObservedHash {
+  const isAbbreviated =
+    omittedTimestampLimit === undefined && sumTextLengths(losses) > MAX_INLINE_TEXT_LENGTH;
   const hasher = new Hasher(omittedTimestampLimit);
   for (const { node, losesPosition, parent, name, fields } of losses) {
     hasher.addNode(node).addByte(Number(losesPosition));
@@ -51,10 +57,23 @@ export function hashLosses(
     }
     hasher.addCount(fields.size);
     for (const [field, value] of [...fields].sort(([left], [right]) => compareText(left, right))) {
-      hasher.addText(field).addValue(value);
+      hasher.addText(field);
+      if (isAbbreviated && typeof value === "string") {
+        hasher.addTextHash(hashValue(value));
+      } else {
+        hasher.addValue(value);
+      }
     }
   }
   return hasher.finish();
+}
+
+function sumTextLengths(losses: readonly Loss[]): number {
+  let length = 0;
+  for (const { fields } of losses) {
+    fields.forEach((value) => (length += typeof value === "string" ? value.length : 0));
+  }
+  return length;
 }
 
 /** Hashes a canonical encoding, in which equal values have the same bytes. */
@@ -79,6 +98,10 @@ class Hasher {
   addText(text: string): this {
     const bytes = utf8ToBytes(text);
     return this.addCount(bytes.length).#addBytes(bytes);
+  }
+
+  addTextHash(hash: ObservedHash): this {
+    return this.addByte(TEXT_HASH_TAG).#addBytes(hexToBytes(hash));
   }
 
   addValue(value: Value): this {

@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The facts that a delete or merge keeps nowhere, on one state of the tree.
@@ -14,6 +17,8 @@ import java.util.Map;
  * @param losses by node ID; empty if the named node is not live
  */
 public record DiscardedFacts(List<Loss> losses) {
+  /** Above this total length of the texts, in UTF-16 code units, their hashes replace them. */
+  public static final int MAX_INLINE_TEXT_LENGTH = 8 << 20;
 
   /**
    * The discarded facts of one node, which loses at least one.
@@ -83,21 +88,45 @@ public record DiscardedFacts(List<Loss> losses) {
 
   /** Returns the {@code observed_hash} of a delete or merge that discards these facts. */
   public ByteString computeHash() {
-    return computeHash(0);
+    return sumValues(value -> value.getText().length()) > MAX_INLINE_TEXT_LENGTH
+        ? computeAbbreviatedHash(DiscardedFacts::hashText)
+        : computeHash(0);
+  }
+
+  /** Returns the sum of {@code measure} over the values of all discarded fields. */
+  public long sumValues(ToLongFunction<Value> measure) {
+    return losses.stream()
+        .flatMap(loss -> loss.fields().values().stream())
+        .mapToLong(measure)
+        .sum();
+  }
+
+  /** Returns the hash that replaces {@code value} in an abbreviated hash, or null for no text. */
+  public static @Nullable ByteString hashText(Value value) {
+    return value.hasText() ? ObservedHash.ofValue(value) : null;
+  }
+
+  /** Returns the hash in which the result of {@code textHasher} replaces each text. */
+  public ByteString computeAbbreviatedHash(Function<Value, @Nullable ByteString> textHasher) {
+    return computeHash(0, textHasher);
   }
 
   /**
-   * Returns the hash without the pinned timestamps up to {@code base}. SDKs before 0.3.0 hashed
-   * none, and a view at {@code base} cannot have displayed a higher one.
+   * Returns the hash with whole texts, and without the pinned timestamps up to {@code base}. SDKs
+   * before 0.3.0 hashed none, and a view at {@code base} cannot have displayed a higher one.
    */
   public ByteString computeHash(long base) {
+    return computeHash(base, value -> null);
+  }
+
+  private ByteString computeHash(long base, Function<Value, @Nullable ByteString> textHasher) {
     ObservedHash hash = new ObservedHash(base);
     for (Loss loss : losses) {
       hash.addNode(loss.node()).addFlag(loss.losesPosition());
       if (loss.losesPosition()) {
         hash.addNode(loss.parent()).addText(loss.name());
       }
-      hash.addFields(loss.fields());
+      hash.addFields(loss.fields(), textHasher);
     }
     return hash.finish();
   }

@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an {@code observed_hash}: the first 16 bytes of the SHA-256 of a canonical encoding.
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 public final class ObservedHash {
   private static final int BYTE_COUNT = 16;
   private static final byte TIMESTAMP_TAG = 2;
+  private static final byte TEXT_HASH_TAG = (byte) 255;
 
   private final MessageDigest digest = Hashes.createSha256();
   private final long omittedTimestampLimit;
@@ -60,12 +63,26 @@ public final class ObservedHash {
     return addBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Adds the count, and then the fields in the order of their names' UTF-8 bytes. */
-  ObservedHash addFields(Map<String, Value> fields) {
+  /**
+   * Adds the count, and then the fields in the order of their names' UTF-8 bytes. {@code
+   * textHasher} returns the hash that replaces a value, or null.
+   */
+  ObservedHash addFields(
+      Map<String, Value> fields, Function<Value, @Nullable ByteString> textHasher) {
     Map<ByteString, Value> sorted = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     fields.forEach((name, value) -> sorted.put(ByteString.copyFromUtf8(name), value));
     addCount(sorted.size());
-    sorted.forEach((name, value) -> addBytes(name.toByteArray()).addValue(value));
+    sorted.forEach(
+        (name, value) -> {
+          addBytes(name.toByteArray());
+          ByteString textHash = textHasher.apply(value);
+          if (textHash == null) {
+            addValue(value);
+          } else {
+            digest.update(TEXT_HASH_TAG);
+            digest.update(textHash.toByteArray());
+          }
+        });
     return this;
   }
 

@@ -115,6 +115,22 @@ class LargeFactsTest extends LargeDataTestBase {
   }
 
   @Test
+  void deleteOfOver32MibOfTextsIsJudgedByItsHash() {
+    NodeId account = insertAccount("acme");
+    NodeId photo = ensurePhotos(account, 35).getFirst();
+    List<Device> stale = List.of(openDevice(2), openDevice(2));
+
+    commitTransaction(device, transaction -> transaction.set(photo, "content", createPhoto(9)));
+    assertThat(
+            runTransaction(stale.getFirst(), transaction -> transaction.delete(account))
+                .getGuardFailure())
+        .isEqualTo(GuardFailure.UNSEEN_CHANGE);
+
+    commitTransaction(device, transaction -> transaction.set(photo, "content", createPhoto(0)));
+    commitTransaction(stale.getLast(), transaction -> transaction.delete(account));
+  }
+
+  @Test
   void mergeCopiesLongTextsWhole() {
     NodeId survivor = insertAccount("acme");
     NodeId duplicate = insertAccount("bolt");

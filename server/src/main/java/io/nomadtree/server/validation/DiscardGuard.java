@@ -37,7 +37,7 @@ record DiscardGuard(
   private static final GuardFailure GUARD = GuardFailure.UNSEEN_CHANGE;
   private static final ByteString HASH_OF_NOTHING = new DiscardedFacts(List.of()).computeHash();
 
-  /** The hash covers the texts themselves. With more of them, only the history decides. */
+  /** SDKs before 0.3.0 hash whole texts of any size. Above this, only the history decides. */
   private static final int MAX_HASHED_TEXT_BYTES = 32 << 20;
 
   /** The operation's observed fields. It observed nothing if {@code hash} is empty. */
@@ -71,9 +71,8 @@ record DiscardGuard(
   /** A resend cannot repeat the proof from history, so its receipt says what was discarded. */
   private void recordHash(Supplier<DiscardedFacts> discarded, Observed observed) {
     try {
-      DiscardedFacts facts =
-          resend.isRecording() ? tree.readOptionalFacts(() -> loadTexts(discarded.get())) : null;
-      ByteString hash = facts == null ? null : facts.computeHash();
+      ByteString hash =
+          resend.isRecording() ? tree.readOptionalFacts(() -> computeHash(discarded.get())) : null;
       if (hash != null && !hash.equals(observed.hash())) {
         resend.recordDiscardedHash(hash);
       }
@@ -83,20 +82,34 @@ record DiscardGuard(
   }
 
   private boolean hasHash(DiscardedFacts discarded, ByteString hash) {
+    if (hash.equals(computeHash(discarded))) {
+      return true;
+    }
+    if (discarded.sumValues(TextDigests::getReplacedBytes) > MAX_HASHED_TEXT_BYTES) {
+      return false;
+    }
     DiscardedFacts facts = loadTexts(discarded);
-    return facts != null
-        && (hash.equals(facts.computeHash()) || hash.equals(facts.computeHash(chain.getBase())));
+    return hash.equals(facts.computeHash(0)) || hash.equals(facts.computeHash(chain.getBase()));
   }
 
-  private @Nullable DiscardedFacts loadTexts(DiscardedFacts discarded) {
-    long textBytes =
-        discarded.losses().stream()
-            .flatMap(loss -> loss.fields().values().stream())
-            .mapToLong(TextDigests::getReplacedBytes)
-            .sum();
-    if (textBytes > MAX_HASHED_TEXT_BYTES) {
-      return null;
-    }
+  /**
+   * A digest has the size of its text in bytes, which is at least its length. So this hash is
+   * abbreviated whenever that of an SDK is.
+   */
+  private ByteString computeHash(DiscardedFacts discarded) {
+    long textSize =
+        discarded.sumValues(
+            value -> (long) TextDigests.getReplacedBytes(value) + value.getText().length());
+    return textSize <= DiscardedFacts.MAX_INLINE_TEXT_LENGTH
+        ? loadTexts(discarded).computeHash(0)
+        : discarded.computeAbbreviatedHash(
+            value ->
+                TextDigests.isDigest(value)
+                    ? TextDigests.getHash(value)
+                    : DiscardedFacts.hashText(value));
+  }
+
+  private DiscardedFacts loadTexts(DiscardedFacts discarded) {
     List<DiscardedFacts.Loss> losses = new ArrayList<>();
     MissingFact.forEach(
         discarded.losses(),
