@@ -14,6 +14,6 @@ A history could lease the horizon itself, but then a console that polls would st
 
 **Cost.** A read below every current lease waits for one log entry, which runs beside its scan. Downloads take no lease. It was not timed.
 
-**What remains.** A filtered history whose page ends within the 1,000 versions that its shard has scanned takes no lease.
+A history whose page ended within the versions that its shard had scanned, as a filtered one does, still took no lease. It now makes one more call for it.
 
-**Test.** `ReadLeaseScriptTest`.
+**Tests.** `ReadLeaseScriptTest`; `AdvancingHorizonTest.filteredHistoryKeepsItsNextPage`, which failed without that call.

@@ -40,6 +40,24 @@ class AdvancingHorizonTest {
     }
   }
 
+  @Test
+  void filteredHistoryKeepsItsNextPage(@TempDir Path directory) throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.createDefault().withNodeCount(1).withRetention(Duration.ofSeconds(5));
+    try (LocalCluster cluster = LocalCluster.start(directory, options)) {
+      ApiCaller admin = new ApiCaller(cluster.getUrl(1), cluster.getAdministratorToken(), "/stock");
+      admin.commit("{'op':'insert','parent':'/','name':'stock'}");
+      admin.commit(formatAdd(0));
+      admin.commit(formatAdd(0));
+      String nextTo = admin.get("/v1/history?node=~&field=0&limit=1").get("nextTo").asText();
+
+      Thread.sleep(8000);
+
+      assertThat(admin.get("/v1/history?node=~&field=0&to=%s", nextTo).get("horizon").asText())
+          .isLessThanOrEqualTo(nextTo);
+    }
+  }
+
   private static String formatAdd(int field) {
     return "{'op':'add','node':'~','field':'%d','delta':1}".formatted(field);
   }
