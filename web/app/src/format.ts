@@ -9,8 +9,8 @@ const TIME = new Intl.DateTimeFormat(undefined, {
 });
 
 /** `Intl` formats a string exactly, where a `number` would round. */
-export function formatMoney(amount: Decimal): string {
-  return MONEY.format(amount.toString());
+export function formatMoney(amount: Decimal | undefined): string {
+  return amount ? MONEY.format(amount.toString()) : "unknown";
 }
 
 /** Returns the empty string for what is not a time. */

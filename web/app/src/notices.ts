@@ -10,6 +10,7 @@ import {
   type TransactionId,
   type TreeReader,
 } from "@nomadtree/sdk";
+import { readText } from "./fields.js";
 import { formatTime } from "./format.js";
 import { toOrder } from "./sales.js";
 import { readStoredState, writeStoredState } from "./stored-state.js";
@@ -101,7 +102,7 @@ function completeNotice(reader: TreeReader, watermark: Timestamp, notice: Notice
     const isEditVisible =
       work.edit &&
       work.account &&
-      reader.findNode(work.account)?.getText(work.edit.field) === work.content;
+      readText(reader.findNode(work.account), work.edit.field) === work.content;
     if (!retryTimestamp || isEditVisible) {
       return notice;
     }

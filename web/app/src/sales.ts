@@ -19,6 +19,7 @@ import {
   type TreeNode,
   type TreeReader,
 } from "@nomadtree/sdk";
+import { readAmount, readReference, readText } from "./fields.js";
 
 export const DETAIL_LABELS = { contact: "Contact", phone: "Phone" };
 export type DetailField = keyof typeof DETAIL_LABELS;
@@ -37,19 +38,19 @@ const ORDER_NUMBER_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 function toAccount(node: TreeNode) {
   return {
     id: node.id,
-    title: node.getText("title") ?? node.name,
-    city: node.getText("city") ?? "",
-    contact: node.getText("contact") ?? "",
-    phone: node.getText("phone") ?? "",
-    credit: node.getDecimal("credit") ?? Decimal.ZERO,
-    revenue: node.getDecimal("revenue") ?? Decimal.ZERO,
+    title: readText(node, "title") ?? node.name,
+    city: readText(node, "city") ?? "",
+    contact: readText(node, "contact") ?? "",
+    phone: readText(node, "phone") ?? "",
+    credit: readAmount(node, "credit"),
+    revenue: readAmount(node, "revenue"),
   };
 }
 
 /** A node has a `validFrom` once the server has committed its insert. */
 function toEntry(node: TreeNode) {
-  const author = node.getText("author") ?? "";
-  return { id: node.id, author, time: node.getText("time") ?? "", isCommitted: !!node.validFrom };
+  const author = readText(node, "author") ?? "";
+  return { id: node.id, author, time: readText(node, "time") ?? "", isCommitted: !!node.validFrom };
 }
 
 function listChildren(reader: TreeReader, container: TreeNode | undefined): TreeNode[] {
@@ -71,15 +72,15 @@ export function listAccounts(reader: TreeReader): Account[] {
 }
 
 function toProduct(reader: TreeReader, node: TreeNode) {
-  const reference = node.getReference("stock");
+  const reference = readReference(node, "stock");
   const stock = reference && reader.findNode(reference);
   return {
     id: node.id,
-    title: node.getText("title") ?? node.name,
-    unit: node.getText("unit") ?? "",
-    price: node.getDecimal("price") ?? Decimal.ZERO,
+    title: readText(node, "title") ?? node.name,
+    unit: readText(node, "unit") ?? "",
+    price: readAmount(node, "price"),
     stock: stock?.id,
-    available: stock?.getDecimal("available") ?? Decimal.ZERO,
+    available: readAmount(stock, "available"),
   };
 }
 
@@ -123,12 +124,12 @@ export function toOrder(reader: TreeReader, node: TreeNode) {
   return {
     ...toEntry(node),
     number: node.name,
-    total: node.getDecimal("total") ?? Decimal.ZERO,
-    isOnHold: node.getText("status") === "hold",
+    total: readAmount(node, "total"),
+    isOnHold: readText(node, "status") === "hold",
     lines: reader.getChildren(node.id).map((line) => ({
-      title: line.getText("title") ?? "",
-      quantity: line.getDecimal("quantity") ?? Decimal.ZERO,
-      isBackorder: line.getBoolean("backorder") ?? false,
+      title: readText(line, "title") ?? "",
+      quantity: readText(line, "quantity") ?? "0",
+      isBackorder: line.fields.get("backorder") === true,
     })),
   };
 }
@@ -140,14 +141,15 @@ export function listOrders(reader: TreeReader, account: NodeId): Order[] {
 export function listNotes(reader: TreeReader, account: NodeId) {
   return listNewestFirst(reader, account, "notes").map((node) => ({
     ...toEntry(node),
-    text: node.getText("text") ?? "",
+    text: readText(node, "text") ?? "",
     number: node.name,
   }));
 }
 
-export function computeTotal(lines: readonly OrderLine[]): Decimal {
-  const amounts = lines.map(({ product, quantity }) => product.price.multiply(quantity));
-  return amounts.reduce((sum, amount) => sum.add(amount), Decimal.ZERO);
+/** Returns undefined if a price is not a number. */
+export function computeTotal(lines: readonly OrderLine[]): Decimal | undefined {
+  const amounts = lines.map(({ product, quantity }) => product.price?.multiply(quantity));
+  return amounts.reduce((sum, amount) => amount && sum?.add(amount), Decimal.ZERO);
 }
 
 /** The copied title says whom refused work was for, after its account has gone. */
@@ -195,13 +197,17 @@ export function placeOrder(
 ): void {
   checkUnsaved(listOrders(tx.snapshot, account), number);
   const total = computeTotal(lines);
+  if (!total) {
+    const title = lines.find(({ product }) => !product.price)?.product.title;
+    throw new Error(`the price of ${title} is not a number`);
+  }
   tx.setMetadata("order", number);
   const order = tx.insert(tx.ensure(account, "orders"), number, {
     status: "open",
     total,
     ...describeEntry(tx, account, author),
   });
-  lines.forEach(({ product: { id, title, price, stock }, quantity }, index) => {
+  lines.forEach(({ product: { id, title, price = null, stock }, quantity }, index) => {
     const fields = { title, quantity, price, product: createPinnedReference(id) };
     const line = tx.insert(order, String(index + 1), fields);
     if (stock) {

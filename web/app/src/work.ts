@@ -78,7 +78,7 @@ export function describeWork(transaction: Transaction): Work {
 
 export function formatOrder(
   lines: readonly { quantity?: unknown; title?: unknown }[],
-  total: Decimal,
+  total: Decimal | undefined,
 ): string {
   const items = lines.map((line) => `${toText(line.quantity)} × ${toText(line.title)}`);
   return `${items.join(", ")} · ${formatMoney(total)}`;

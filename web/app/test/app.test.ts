@@ -932,3 +932,24 @@ test("in WebKit, a rep works offline through a reload, syncs, and repairs a conf
   expect(account.getText("phone")).toBe("555-0100 ext. 4");
   expect(account.getDecimal("revenue")?.compare("513.6")).toBe(0);
 });
+
+test("fields of an unexpected type stop no upload, and give no price", async () => {
+  await createAccount("Types");
+  await createProduct("Typed yeast", 5);
+  await commitInOffice((tx) => {
+    tx.set(tx.resolve("/sales/accounts/Types"), "phone", 5550199);
+    tx.insert(tx.resolve("/sales/accounts"), "Text revenue", { revenue: "100" });
+    tx.set(tx.resolve("/sales/products/Typed yeast"), "price", "10");
+  });
+  const rep = await openRepAtAccount("ben", "Types");
+  await rep.main.getByText("5550199").waitFor();
+
+  await rep.placeOrder({ "Bread flour": 1 });
+  await rep.waitForTopBar("All committed");
+
+  await rep.main.getByRole("link", { name: "New order" }).click();
+  await rep.page.getByLabel("Search products").fill("Typed yeast");
+  await rep.getQuantityField("Typed yeast").fill("1");
+  await rep.pressButton("Place order");
+  await rep.main.getByText("Nothing was saved: the price of Typed yeast is not a number").waitFor();
+});

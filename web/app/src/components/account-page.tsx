@@ -80,7 +80,7 @@ function OrderEntry({ order }: { order: Order }) {
       <ul>
         {order.lines.map(({ title, quantity, isBackorder }, index) => (
           <li key={index}>
-            {quantity.toString()} × {title} {isBackorder && <em>Backorder</em>}
+            {quantity} × {title} {isBackorder && <em>Backorder</em>}
           </li>
         ))}
       </ul>

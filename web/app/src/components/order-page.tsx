@@ -141,7 +141,9 @@ export function OrderPage({ account }: { account: Account }) {
           }
         />
         <span>
-          {total.compare(account.credit) > 0 && <em>Above the credit left: it will be on hold</em>}
+          {total && account.credit && total.compare(account.credit) > 0 && (
+            <em>Above the credit left: it will be on hold</em>
+          )}
         </span>
         <strong>{formatMoney(total)}</strong>
         <button
@@ -173,8 +175,8 @@ function ProductRow(props: { product: Product; text: string; onChange: (text: st
         <strong>{product.title}</strong>
         <small>
           {product.unit && `${product.unit} · `}
-          {product.available.toString()} in stock{" "}
-          {product.available.compare(quantity ?? 0) < 0 && <em>Backorder</em>}
+          {product.available?.toString() ?? "unknown quantity"} in stock{" "}
+          {product.available && product.available.compare(quantity ?? 0) < 0 && <em>Backorder</em>}
         </small>
       </div>
       <span class="price">{formatMoney(product.price)}</span>

@@ -12,6 +12,7 @@ import {
 } from "@nomadtree/sdk";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { readText } from "../fields.js";
 import { formatTime } from "../format.js";
 import { useInputDelay, useSave, useSession } from "../hooks.js";
 import { DETAIL_LABELS, isStockDeleted, type Account } from "../sales.js";
@@ -117,7 +118,7 @@ function EditRepair(
   const displayedValue = account[field];
   const hasJustChanged = useInputDelay(displayedValue);
   const setField = (tx: TransactionBuilder) => {
-    if ((tx.snapshot.getNode(account.id).getText(field) ?? "") !== displayedValue) {
+    if ((readText(tx.snapshot.getNode(account.id), field) ?? "") !== displayedValue) {
       throw new Error(`the ${field} has just been changed again`);
     }
     tx.set(account.id, field, value.trim());
