@@ -1,6 +1,6 @@
-# A forced rejoin that loses a split leaves its shards stopped
+# A forced rejoin that lost a split left its shards stopped
 
-`review-recovery/force_rejoin_across_lost_split`. Found by a model's testing of the recovery fixes. Open.
+`review-recovery/force_rejoin_across_lost_split`. Found by a model's testing of the recovery fixes.
 
 ## How it showed
 
@@ -9,14 +9,23 @@ shard, the new shard waited for a copy of its data, and the other overridden sha
 
 ## Cause
 
-The map has the split, but the only surviving log ends before the fork. Nothing forks again. An overridden shard
-[begins an epoch on all shards](bug-force-rejoin-applies-twice.md) before it serves, so it waits too.
+The map has the split, but the only surviving log ends before the fork. Nothing forked again. An overridden shard
+[begins an epoch on all shards](bug-force-rejoin-applies-twice.md) before it serves, so it waited too.
 
-## A possible fix
+## Fix
 
-None was attempted. A leader whose range exceeds the one in the map would have to log the split again, and that fork
-would have to replace the new shard's empty replicas. Until then, only a restore helps.
+A replica that an override has left without data copies the store of the shard that it was split from, once that
+shard has applied an entry of its overridden term and still has the new shard's keys. It continues in the next range of
+terms, so it recovers like any overridden shard. Both leaders take their ranges from the map, and delete the other
+keys only after their recovery, when every shard has a leader. A chain of lost splits is copied link by link.
+
+The first version copied the store when the operator overrode the old shard. That failed because a survivor that never
+stopped does not wait, and so takes no part in the override. It also depended on the order of the commands.
+
+## Cost
+
+One checkpoint for each lost split, and a field in `GroupPlacement`. Speed was not measured.
 
 ## Test
 
-`ForcedRejoinScriptTest.servesAfterAnOverrideThatLostASplit`, which is expected to fail.
+`ForcedRejoinScriptTest.servesAfterAnOverrideThatLostASplit`.

@@ -27,8 +27,8 @@ not know. They appear in the inbox and the feed, also if no device resends them.
 
 ## What remains
 
-Such a transaction stays applied in part. If its home shard survived and another lost its part, its verdict
-still says that it committed.
+Such a transaction stays applied in part. So does one whose home shard survived while
+[another lost its part](bug-force-rejoin-hides-lost-part.md).
 
 ## Cost
 

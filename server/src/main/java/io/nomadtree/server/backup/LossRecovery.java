@@ -3,23 +3,21 @@ package io.nomadtree.server.backup;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.EpochOrigin;
-import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.commit.Coordinator;
+import io.nomadtree.server.proto.CommitQuery;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.proto.LossRecord;
 import io.nomadtree.server.proto.LossRequest;
 import io.nomadtree.server.proto.LossResponse;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.proto.ShardPolicy;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.ShardWrites;
-import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.proto.WriterQuery;
@@ -28,9 +26,9 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
-import io.nomadtree.server.shard.TransactionIndexer;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.LostEdges;
@@ -52,6 +50,10 @@ import org.slf4j.LoggerFactory;
  * scheduler, except for {@link #isPending}.
  *
  * <ol>
+ *   <li>It adopts the token endings, revocations and rules of the other shards.
+ *   <li>It waits for the outcome of its prepared attempts, and then has each home replace the
+ *       verdicts of the commits whose effects it lacks. Devices ask for their verdicts again only
+ *       once, when they learn of the epoch, so this comes first.
  *   <li>It begins an epoch on all shards, so that devices and feed consumers act as after a
  *       restore.
  *   <li>It stores an invalid verdict for each transaction whose verdict it has lost while another
@@ -71,11 +73,18 @@ public final class LossRecovery {
   private final Leadership leadership;
   private final ShardRouter router;
   private final ShardState state;
+  private final Coordinator coordinator;
+  private final Participant participant;
+  private final LostCommits lostCommits;
   private volatile LossRecord record;
 
-  public LossRecovery(Leadership leadership, ShardRouter router) {
+  public LossRecovery(
+      Leadership leadership, ShardRouter router, Coordinator coordinator, Participant participant) {
     this.leadership = leadership;
     this.router = router;
+    this.coordinator = coordinator;
+    this.participant = participant;
+    lostCommits = new LostCommits(leadership);
     state = leadership.getState();
     record =
         Objects.requireNonNullElse(
@@ -101,7 +110,7 @@ public final class LossRecovery {
       var _ = leadership.append(createEntry(record));
     }
     if (isPending()) {
-      beginEpoch();
+      adoptPolicy();
     }
   }
 
@@ -111,6 +120,32 @@ public final class LossRecovery {
 
   /** Answers a shard that recovers, which can be this one. */
   public CompletableFuture<LossResponse> handleRequest(LossRequest request) {
+    if (request.getReadsPolicy()) {
+      return leadership
+          .confirm()
+          .thenApply(
+              _ ->
+                  LossResponse.newBuilder()
+                      .setPolicy(ShardPolicies.readPolicy(state).setIsRecovering(isPending()))
+                      .build());
+    }
+    if (request.hasCommitQuery()) {
+      // An attempt that the lost log had prepared can still commit. No later one gets that far.
+      CompletableFuture<Void> decided =
+          request.getCommitQuery().getLastTimestamp() == 0
+              ? coordinator.awaitRunningAttempts()
+              : CompletableFuture.completedFuture(null);
+      return decided
+          .thenComposeAsync(_ -> leadership.confirm(), leadership.getExecutor())
+          .thenApplyAsync(
+              _ -> lostCommits.readPage(request.getCommitQuery()),
+              leadership.getEnvironment().getBulkPool());
+    }
+    if (request.hasLostPart()) {
+      return lostCommits
+          .replaceVerdict(request.getLostPart())
+          .thenApply(_ -> LossResponse.getDefaultInstance());
+    }
     if (request.hasWriterQuery()) {
       long lastKey = leadership.getRange().lastKey();
       return leadership
@@ -139,6 +174,66 @@ public final class LossRecovery {
     ShardCounters counters = state.getCounters();
     long logged = Math.max(counters.getClock(), counters.getCeiling()) - EVALUATION_MARGIN;
     return Math.max(counters.getHorizon(), Math.min(logged, state.getLowestPreparedToken() - 1));
+  }
+
+  private void adoptPolicy() {
+    callUntilAnswered(
+        () -> router.callAll(wrapRequest(LossRequest.newBuilder().setReadsPolicy(true))),
+        responses -> {
+          List<ShardPolicy> copies =
+              responses.stream().map(response -> response.getLoss().getPolicy()).toList();
+          copies.forEach(
+              copy ->
+                  leadership.observe(copy.getRules().getRules().getCommit().getCommitTimestamp()));
+          ShardWrites.Builder writes =
+              ShardPolicies.createUpdate(ShardPolicies.readPolicy(state).build(), copies);
+          leadership.whenDone(
+              leadership.append(ShardEntry.newBuilder().setWrites(writes)),
+              this::awaitPreparedAttempts);
+        });
+  }
+
+  private void awaitPreparedAttempts() {
+    if (participant.isIdle()) {
+      checkCommits(
+          CommitQuery.newBuilder()
+              .setFirstKey(leadership.getRange().firstKey())
+              .setLastKey(leadership.getRange().lastKey())
+              .setAfter(record.getCompleteThrough())
+              .build());
+    } else {
+      scheduleRetry(this::awaitPreparedAttempts);
+    }
+  }
+
+  private void checkCommits(CommitQuery query) {
+    callUntilAnswered(
+        () ->
+            router
+                .callOwner(
+                    query.getHomeKey(), wrapRequest(LossRequest.newBuilder().setCommitQuery(query)))
+                .thenApply(ShardResponse::getLoss)
+                .thenComposeAsync(
+                    page -> reportMissingParts(page).thenApply(_ -> page),
+                    leadership.getEnvironment().getBulkPool()),
+        page -> {
+          if (page.hasNextCommitQuery()) {
+            checkCommits(page.getNextCommitQuery());
+          } else {
+            beginEpoch();
+          }
+        });
+  }
+
+  private CompletableFuture<?> reportMissingParts(LossResponse page) {
+    return Futures.collect(
+        lostCommits.listMissingParts(page.getCommitPartsList()).stream()
+            .map(
+                part ->
+                    router.callOwner(
+                        part.getTransaction().getHomeKey(),
+                        wrapRequest(LossRequest.newBuilder().setLostPart(part))))
+            .toList());
   }
 
   /** Extends the longest list of origins. Another shard can do the same at the same time. */
@@ -206,39 +301,17 @@ public final class LossRecovery {
     for (StoredWriter writer : page.getWritersList()) {
       TransactionId id = TransactionIds.create(writer.getHomeKey(), writer.getNonce());
       if (ids.add(id) && transactions.loadLocation(id) == null) {
-        long timestamp = leadership.issueTimestamp();
-        addVerdict(entry.getWritesBuilder(), id, writer, timestamp);
-        entry.getCountersBuilder().setClock(timestamp);
+        lostCommits.addVerdict(
+            entry,
+            Transaction.newBuilder().setId(id).setOmission(Omission.FORCED_REJOIN).build(),
+            StoredTransaction.newBuilder().setAuthor(writer.getAuthor()),
+            LostCommits.createPartlyLost(
+                writer.getTimestamp(), "shard " + leadership.getShardId()));
       }
     }
     LostEdges.createRecords(state.getStore(), state.getTree(), page.getHeadersList())
         .forEach(edges -> entry.getWritesBuilder().addPartitionWrites(edges.toByteString()));
     return entry.hasWrites() ? leadership.append(entry) : CompletableFuture.completedFuture(null);
-  }
-
-  private void addVerdict(
-      ShardWrites.Builder writes, TransactionId id, StoredWriter writer, long timestamp) {
-    String message =
-        "the transaction had committed at %s, but a forced rejoin of shard %d lost that shard's part; its effects on other shards remain, and a retry would repeat them"
-            .formatted(Timestamps.format(writer.getTimestamp()), leadership.getShardId());
-    Transaction transaction =
-        Transaction.newBuilder().setId(id).setOmission(Omission.FORCED_REJOIN).build();
-    StoredTransaction.Builder stored =
-        StoredTransaction.newBuilder()
-            .setTransaction(transaction.toByteString())
-            .setAuthor(writer.getAuthor())
-            .setVerdict(
-                Verdict.newBuilder()
-                    .setTransaction(id)
-                    .setStatus(VerdictStatus.INVALID)
-                    .setTimestamp(timestamp)
-                    .setEpoch(state.getEpochs().getCurrent())
-                    .setError(
-                        ErrorDetail.newBuilder()
-                            .setCode(ErrorCode.PARTLY_LOST)
-                            .setMessage(message)));
-    TransactionIndexer.addDecided(
-        writes, StoredChunk.newBuilder().addTransactions(stored).build(), List.of(transaction));
   }
 
   private void finishRecovery() {

@@ -44,6 +44,7 @@ final class PageReader {
   private final RangeCursor cursor;
   private final KeyRange range;
   private final long timestamp;
+  private final boolean isRestored;
   private final BackupPage.Builder page = BackupPage.newBuilder();
   private long visitedBytes;
 
@@ -52,6 +53,7 @@ final class PageReader {
     this.cursor = cursor;
     this.range = range;
     this.timestamp = timestamp;
+    isRestored = Epochs.load(store).isRestored();
   }
 
   /** Returns a response with the page and the next position. */
@@ -195,13 +197,10 @@ final class PageReader {
     page.addRecords(BackupRecord.newBuilder().setPlacementKey(homeKey).setChunk(copy));
   }
 
-  /** Returns whether a resend has reclaimed the ID, which happens only after a restore. */
-  private static boolean isDisplaced(
-      TransactionStore transactions, Verdict verdict, StoredChunk chunk) {
+  /** Returns whether a resend has reclaimed the ID, or a forced rejoin has replaced the verdict. */
+  private boolean isDisplaced(TransactionStore transactions, Verdict verdict, StoredChunk chunk) {
     TransactionLocation location =
-        verdict.getEpoch() == Epochs.INITIAL.getCurrent()
-            ? null
-            : transactions.loadLocation(verdict.getTransaction());
+        isRestored ? transactions.loadLocation(verdict.getTransaction()) : null;
     return location != null && location.getChunkTimestamp() != TransactionStore.getTimestamp(chunk);
   }
 

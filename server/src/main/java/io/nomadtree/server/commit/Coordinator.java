@@ -22,9 +22,9 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +46,8 @@ public final class Coordinator {
   private static final int MAX_ENTRY_BYTES = 47 << 20;
   private static final int MAX_LOCK_RETRY_COUNT = 3;
   private static final int MAX_QUEUED_UPLOADS_PER_SENDER = 16;
+  private static final long POLL_INTERVAL_MILLIS = 2;
+  private static final long WAIT_TIMEOUT_MILLIS = 5000;
 
   /** Any subject can name any home key, so each has its own share of that key's queue. */
   private record Sender(long homeKey, String subject) {}
@@ -131,11 +133,30 @@ public final class Coordinator {
   }
 
   /**
-   * Returns a view of the attempts that can have drawn timestamps and whose decision, if any, is
-   * not in the store yet. The change feed waits for them.
+   * Completes once each attempt that can have drawn timestamps by now has been aborted, or has its
+   * decision in the store.
    */
-  public Set<AttemptKey> getRunningAttempts() {
-    return Collections.unmodifiableSet(runningAttempts);
+  public CompletableFuture<Void> awaitRunningAttempts() {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    awaitAttempts(new HashSet<>(runningAttempts), 0, ended);
+    return ended;
+  }
+
+  /** Polls, so that the commit path has no waiters to look for. */
+  private void awaitAttempts(
+      Set<AttemptKey> attempts, long waitedMillis, CompletableFuture<Void> ended) {
+    attempts.retainAll(runningAttempts);
+    if (attempts.isEmpty()) {
+      ended.complete(null);
+    } else if (waitedMillis >= WAIT_TIMEOUT_MILLIS) {
+      ended.completeExceptionally(
+          Futures.createUnavailable(
+              "an earlier commit on shard " + leadership.getShardId() + " is still undecided"));
+    } else {
+      leadership.schedule(
+          () -> awaitAttempts(attempts, waitedMillis + POLL_INTERVAL_MILLIS, ended),
+          POLL_INTERVAL_MILLIS);
+    }
   }
 
   /** Returns whether no upload is in progress, and all participants have applied all decisions. */

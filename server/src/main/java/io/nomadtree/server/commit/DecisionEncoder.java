@@ -20,6 +20,7 @@ import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
+import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,11 @@ final class DecisionEncoder {
           && grantByteCount < MAX_GRANT_BYTES) {
         stored.setGrants(grants);
         grantByteCount += grants.size();
+      }
+      for (EffectWriter.Part part : outcome.effects()) {
+        if (new EncodedWrite(part.serialized()).changesTree()) {
+          stored.addWrittenPlacementKeys(part.placementKey());
+        }
       }
       chunk.addTransactions(stored);
     }

@@ -2,18 +2,14 @@ package io.nomadtree.server.inspection;
 
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.commit.Coordinator;
-import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.VerdictCursor;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class FeedReader {
   private static final int MAX_PAGE_BYTES = 1 << 20;
-  private static final long POLL_INTERVAL_MILLIS = 2;
-  private static final long WAIT_TIMEOUT_MILLIS = 5000;
 
   private final Leadership leadership;
   private final ReadGate gate;
@@ -41,31 +35,8 @@ final class FeedReader {
 
   CompletableFuture<FeedPage> readPage(FeedQuery query) {
     return gate.admit(query.getThrough())
-        .thenComposeAsync(
-            _ -> {
-              CompletableFuture<Void> ended = new CompletableFuture<>();
-              awaitAttempts(new HashSet<>(coordinator.getRunningAttempts()), 0, ended);
-              return ended;
-            },
-            leadership.getExecutor())
+        .thenComposeAsync(_ -> coordinator.awaitRunningAttempts(), leadership.getExecutor())
         .thenApplyAsync(_ -> scanChunks(query), leadership.getEnvironment().getBulkPool());
-  }
-
-  /** Polls, so that the commit path has no waiters to look for. */
-  private void awaitAttempts(
-      Set<AttemptKey> attempts, long waitedMillis, CompletableFuture<Void> ended) {
-    attempts.retainAll(coordinator.getRunningAttempts());
-    if (attempts.isEmpty()) {
-      ended.complete(null);
-    } else if (waitedMillis >= WAIT_TIMEOUT_MILLIS) {
-      ended.completeExceptionally(
-          Futures.createUnavailable(
-              "an earlier commit on shard " + leadership.getShardId() + " is still undecided"));
-    } else {
-      leadership.schedule(
-          () -> awaitAttempts(attempts, waitedMillis + POLL_INTERVAL_MILLIS, ended),
-          POLL_INTERVAL_MILLIS);
-    }
   }
 
   private FeedPage scanChunks(FeedQuery query) {

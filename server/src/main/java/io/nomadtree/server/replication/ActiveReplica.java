@@ -326,6 +326,13 @@ final class ActiveReplica {
     return true;
   }
 
+  boolean isOverriddenWithoutData() {
+    return log.getTerm() >= ReplicatedLog.TERMS_PER_OVERRIDE
+        && log.getLast().getIndex() == 0
+        && rejoin.isCaughtUp()
+        && getLeaderNodeId() == 0;
+  }
+
   /** Stops campaigning, and completes when the attempt to transfer the leadership has ended. */
   CompletableFuture<?> resign() {
     endIdlePeriod();

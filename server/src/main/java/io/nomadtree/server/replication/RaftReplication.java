@@ -77,7 +77,9 @@ public final class RaftReplication implements Replication {
     ReplicaContext context =
         new ReplicaContext(
             groupId, nodeId, options, environment, stamps, snapshotThrottle, this::fork);
-    Replica replica = new Replica(context, placement, scheduler, sharedLog, engine, stateMachine);
+    Replica replica =
+        new Replica(
+            context, placement, scheduler, sharedLog, engine, stateMachine, replicasByGroupId::get);
     if (replicasByGroupId.putIfAbsent(groupId, replica) != null) {
       throw new IllegalArgumentException("groupId=" + groupId + " is already started");
     }

@@ -156,12 +156,15 @@ final class RejoinProtocol {
 
   /** Continues with the answers so far. Entries that only the missing members hold are lost. */
   void override() {
-    forfeitVotesUpTo(
-        Math.multiplyExact(
-            round.getHighestTerm() / ReplicatedLog.TERMS_PER_OVERRIDE + 1,
-            ReplicatedLog.TERMS_PER_OVERRIDE));
+    forfeitVotesUpTo(getOverrideTerm(round.getHighestTerm()));
     log.clearVoteFloor();
     finishRound();
+  }
+
+  /** Returns the term at which an override continues after {@code term}. */
+  static int getOverrideTerm(int term) {
+    return Math.multiplyExact(
+        term / ReplicatedLog.TERMS_PER_OVERRIDE + 1, ReplicatedLog.TERMS_PER_OVERRIDE);
   }
 
   private void finishRoundIfComplete() {

@@ -13,6 +13,7 @@ import io.nomadtree.server.storage.StorageEngine;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class Replica implements ReplicatedLog {
   private final ReplicaContext context;
   private final Scheduler scheduler;
   private final ReplicatedStateMachine stateMachine;
+  private final IntFunction<@Nullable Replica> replicaLookup;
   private final ReplicaLog log;
   private final StateStoreFactory stores;
   private final BackgroundQueue background;
@@ -43,6 +45,7 @@ final class Replica implements ReplicatedLog {
   private @Nullable ActiveReplica active;
   private GroupPlacement placement;
   private boolean isStopping;
+  private boolean isCopyingSource;
   private volatile boolean isTickPending;
   private volatile @Nullable IdlePeriod idlePeriod;
   private volatile LogStatus status = new LogStatus(0, 0, 0, 0, "the recovery of its store", null);
@@ -53,11 +56,13 @@ final class Replica implements ReplicatedLog {
       Scheduler groupScheduler,
       SharedLog sharedLog,
       StorageEngine engine,
-      ReplicatedStateMachine stateMachine) {
+      ReplicatedStateMachine stateMachine,
+      IntFunction<@Nullable Replica> replicaLookup) {
     this.context = context;
     this.placement = placement;
 
     this.stateMachine = stateMachine;
+    this.replicaLookup = replicaLookup;
     scheduler = new AdvancingScheduler(groupScheduler);
     log = new ReplicaLog(context.groupId(), sharedLog, scheduler);
     stores = new StateStoreFactory(engine, context.environment(), context.groupId());
@@ -257,7 +262,59 @@ final class Replica implements ReplicatedLog {
     } else if (active != null) {
       active.tick();
       snapshotReceiver.tick();
+      requestSourceState();
     }
+  }
+
+  /**
+   * If an override has left the group without data, it continues from the group that it was forked
+   * from, provided that one has lost the fork.
+   */
+  private void requestSourceState() {
+    if (isCopyingSource || placement.getSourceGroupId() == 0 || !isOverriddenWithoutData()) {
+      return;
+    }
+    Replica source = replicaLookup.apply(placement.getSourceGroupId());
+    if (source != null) {
+      isCopyingSource = true;
+      source.scheduler.execute(
+          () -> {
+            StateStore original = source.findStateBeforeLostFork(context.groupId());
+            StateStore copy = original == null ? null : stores.openCopy(original);
+            scheduler.execute(() -> installSourceState(copy));
+          });
+    }
+  }
+
+  private boolean isOverriddenWithoutData() {
+    return active != null && active.isOverriddenWithoutData();
+  }
+
+  /** A store with an entry of the current term includes every entry that has survived. */
+  private @Nullable StateStore findStateBeforeLostFork(int newGroupId) {
+    return state != null
+            && log.getTerm() >= TERMS_PER_OVERRIDE
+            && state.getAppliedPosition().getTerm() == log.getTerm()
+            && stateMachine.precedesFork(newGroupId)
+        ? state
+        : null;
+  }
+
+  private void installSourceState(@Nullable StateStore copy) {
+    isCopyingSource = false;
+    if (copy == null) {
+      return;
+    }
+    if (!isOverriddenWithoutData()) {
+      background.run(copy::delete);
+      return;
+    }
+    // The source's terms include its own override, which would hide that of this group.
+    int term = RejoinProtocol.getOverrideTerm(copy.getAppliedPosition().getTerm());
+    if (term > log.getTerm()) {
+      log.setTerm(term, context.nodeId());
+    }
+    installSnapshot(copy);
   }
 
   private void installSnapshot(StateStore snapshot) {

@@ -10,6 +10,8 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.proto.BackupUpdate;
 import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,11 @@ public final class Epochs {
       sharedThrough = Math.min(sharedThrough, origin.getTimestamp());
       sharedThroughByEpoch.put(origin.getParentEpoch(), sharedThrough);
     }
+  }
+
+  public static Epochs load(KeyValueStore store) {
+    EpochState stored = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
+    return stored == null ? INITIAL : new Epochs(stored);
   }
 
   public EpochState getState() {

@@ -52,8 +52,7 @@ public final class ShardState {
     homeCache = new HomeCache(store, caches);
     tokenEndings = new TokenEndings(store);
     rules = InstalledRules.load(store);
-    EpochState epochState = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
-    epochs = epochState == null ? Epochs.INITIAL : new Epochs(epochState);
+    epochs = Epochs.load(store);
     ShardCounters stored = Messages.load(ShardCounters.parser(), store, ShardKeys.getCountersKey());
     counters = stored == null ? ShardCounters.getDefaultInstance() : stored;
     tree = new TreeStore(store, counters.getClock(), caches);

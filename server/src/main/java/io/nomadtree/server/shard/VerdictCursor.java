@@ -1,12 +1,13 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Timestamps;
-import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -35,6 +36,10 @@ public final class VerdictCursor implements AutoCloseable {
   private final boolean holdsChunks;
   private final long afterTimestamp;
   private final long restoredThrough;
+
+  /** A forced rejoin can have replaced the verdict of a commit above it. */
+  private final long completeThrough;
+
   private final RangeCursor cursor;
 
   /** Opens a cursor on the verdicts above {@code afterTimestamp} in the index at {@code prefix}. */
@@ -43,11 +48,13 @@ public final class VerdictCursor implements AutoCloseable {
     this.afterTimestamp = afterTimestamp;
     transactions = new TransactionStore(store);
     holdsChunks = Arrays.equals(prefix, ShardKeys.TransactionIndex.ALL.getPrefix(""));
-    EpochState epochState = Messages.load(EpochState.parser(), store, ShardKeys.getEpochKey());
-    restoredThrough =
-        epochState == null || epochState.getOriginsCount() == 0
-            ? 0
-            : epochState.getOriginsList().getLast().getTimestamp();
+    List<EpochOrigin> origins = Epochs.load(store).getState().getOriginsList();
+    restoredThrough = origins.isEmpty() ? 0 : origins.getLast().getTimestamp();
+    completeThrough =
+        origins.stream()
+            .filter(EpochOrigin::getIsForcedRejoin)
+            .mapToLong(EpochOrigin::getTimestamp)
+            .reduce(Long.MAX_VALUE, Math::min);
     cursor = new RangeCursor(store);
     cursor.seek(new KeyBuilder(prefix).addLong(afterTimestamp).build());
   }
@@ -56,7 +63,8 @@ public final class VerdictCursor implements AutoCloseable {
   public @Nullable StoredTransaction readNext() {
     for (; cursor.isWithin(prefix) && canEntryComeFirst(); cursor.next()) {
       loadEntry().stream()
-          .filter(stored -> getTimestamp(stored) > afterTimestamp)
+          .filter(
+              stored -> getTimestamp(stored) > afterTimestamp && !isReplaced(stored.getVerdict()))
           .forEach(pending::add);
     }
     return pending.poll();
@@ -73,6 +81,15 @@ public final class VerdictCursor implements AutoCloseable {
     return pending.isEmpty()
         || (entryTimestamp <= restoredThrough
             && entryTimestamp - MAX_RESTORED_SPAN < getTimestamp(pending.element()));
+  }
+
+  private boolean isReplaced(Verdict verdict) {
+    if (verdict.getTimestamp() <= completeThrough
+        || verdict.getStatus() != VerdictStatus.COMMITTED) {
+      return false;
+    }
+    TransactionLocation location = transactions.loadLocation(verdict.getTransaction());
+    return location != null && location.getFailureTimestamp() != 0;
   }
 
   private List<StoredTransaction> loadEntry() {

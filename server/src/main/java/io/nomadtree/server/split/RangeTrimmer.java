@@ -49,7 +49,7 @@ final class RangeTrimmer {
 
   /** Does nothing if the last split has been trimmed. */
   void start() {
-    SplitRecord split = ShardRanges.readSplit(store);
+    SplitRecord split = ShardRanges.readSplit(leadership.getShardId(), store);
     if (isRunning
         || split == null
         || Objects.equals(

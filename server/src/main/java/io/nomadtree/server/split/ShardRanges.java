@@ -2,6 +2,7 @@ package io.nomadtree.server.split;
 
 import io.nomadtree.server.proto.SplitRecord;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.KeyBuilder;
@@ -18,15 +19,29 @@ public final class ShardRanges {
 
   /** Returns the range of a leader whose term begins with {@code store}. */
   public static KeyRange readRange(int shardId, KeyValueStore store, ShardRouter router) {
-    SplitRecord split = readSplit(store);
-    // Without a split, every map gives the shard its founding range.
+    SplitRecord split = readSplit(shardId, store);
+    // Without a split, every map gives the shard its founding range, or what lost splits have left.
     return split == null
         ? router.getShardMap().getShard(shardId).range()
         : getRange(shardId, split);
   }
 
-  static @Nullable SplitRecord readSplit(KeyValueStore store) {
-    return Messages.load(SplitRecord.parser(), store, ShardKeys.getSplitKey());
+  /** Returns whether {@code store} still has the keys that the map gives {@code newShardId}. */
+  public static boolean precedesSplit(
+      int shardId, KeyValueStore store, int newShardId, ShardMap map) {
+    SplitRecord split = readSplit(shardId, store);
+    return map.containsShard(newShardId)
+        && (split == null
+            || getRange(shardId, split).contains(map.getShard(newShardId).range().firstKey()));
+  }
+
+  /** After a forced rejoin, the store can be a copy of an ancestor's, with that one's record. */
+  static @Nullable SplitRecord readSplit(int shardId, KeyValueStore store) {
+    SplitRecord split = Messages.load(SplitRecord.parser(), store, ShardKeys.getSplitKey());
+    return split != null
+            && (split.getParentShardId() == shardId || split.getNewShardId() == shardId)
+        ? split
+        : null;
   }
 
   static KeyRange getRange(int shardId, SplitRecord split) {

@@ -81,7 +81,7 @@ final class ShardLeader {
     devices = new DeviceRegistry(leadership, gate);
     pruner = new Pruner(leadership);
     logMaintainer = new LogMaintainer(leadership, gate);
-    lossRecovery = new LossRecovery(leadership, router);
+    lossRecovery = new LossRecovery(leadership, router, coordinator, participant);
     backups = new BackupService(leadership, gate, shared.isRestoreTarget);
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
@@ -129,6 +129,7 @@ final class ShardLeader {
   void followMap() {
     leadership.execute(
         () -> {
+          splitter.adoptLostSplits();
           meter.update();
           if (!backups.awaitsRestore() && !lossRecovery.isPending()) {
             splitter.followMap();
@@ -182,8 +183,7 @@ final class ShardLeader {
     if (lossRecovery.isPending()
         && !request.hasLoss()
         && !request.hasFinish()
-        && !request.hasResolve()
-        && !request.getInspection().hasTokenEndings()) {
+        && !request.hasResolve()) {
       return CompletableFuture.failedFuture(
           Futures.createUnavailable(
               "the shard serves once all others have learned of its override"));

@@ -42,6 +42,15 @@ final class ShardReplica extends GroupReplica {
   }
 
   @Override
+  public boolean precedesFork(int newGroupId) {
+    return ShardRanges.precedesSplit(
+        getContext().groupId(),
+        Objects.requireNonNull(state).getStore(),
+        newGroupId,
+        shared.router().getShardMap());
+  }
+
+  @Override
   protected void beginTerm(long term) {
     ShardState current = Objects.requireNonNull(state);
     int shardId = getContext().groupId();

@@ -47,6 +47,13 @@ public final class ChangeLog {
     return value == null ? null : new EncodedWrite(UnsafeByteOperations.unsafeWrap(value));
   }
 
+  /** Returns whether the partition has a record of the commit at {@code timestamp}. It blocks. */
+  public static boolean hasRecord(RangeCursor cursor, long placementKey, long timestamp) {
+    byte[] prefix = TreeKeys.createChangePrefix().addLong(placementKey).addLong(timestamp).build();
+    cursor.seek(prefix);
+    return cursor.isWithin(prefix);
+  }
+
   static byte[] createKey(long placementKey, long timestamp, int partIndex) {
     return TreeKeys.createChangePrefix()
         .addLong(placementKey)

@@ -150,7 +150,7 @@ public final class EncodedWrite {
   }
 
   /** Returns whether it writes more than references and forwardings, which no device sees. */
-  boolean changesTree() {
+  public boolean changesTree() {
     return changesStructure() || has(PartitionWrite.FIELDS_FIELD_NUMBER);
   }
 

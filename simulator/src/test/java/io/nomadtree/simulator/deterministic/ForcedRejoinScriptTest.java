@@ -2,21 +2,39 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.proto.StoredRules;
+import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
+import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.topology.ClusterMaps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -146,27 +164,166 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void servesAfterAnOverrideThatLostASplit() {
-    simulation.runFor(1000);
-    List<Integer> lostShardIds = List.of(LOST_SHARD_ID, cluster.getMap().getShardsCount());
-    cluster.setRaftFilter(
-        (targetNodeId, message) ->
-            targetNodeId != 1 || !lostShardIds.contains(message.getGroupId()));
-    cluster.change(
-        ClusterChange.newBuilder()
-            .setSplitShard(
-                SplitShardRequest.newBuilder()
-                    .setShardId(LOST_SHARD_ID)
-                    .setSplitKey(createKey(LOST_SHARD_ID))));
+  void reportsTheCommitsOfASurvivingHomeThatHaveLostAPart() {
+    NodeId stock = insertNamed(1, "stock");
+    NodeId orders = insertNamed(LOST_SHARD_ID, "orders");
+    share(tx -> tx.set(stock, "available", 5000));
+    SimulatedDevice seller = addSeller(3);
+    Consumer<TransactionBuilder> order =
+        tx -> {
+          tx.insert(orders, "", Map.of(), Placement.INHERIT);
+          tx.add(stock, "available", -1);
+        };
+    TransactionId completeId = commit(seller, order);
+    stopReplication();
+    // More than one page of the home's commits.
+    List<TransactionId> lostIds =
+        Stream.generate(() -> seller.getDevice().transact(order).id()).limit(600).toList();
+    TransactionId unaffectedId = commit(seller, tx -> tx.add(stock, "available", -7));
 
     loseMajorityAndOverride();
-    List.of(1, 3).forEach(cluster::forceRejoin);
+
+    sync(seller);
+    sync(rep);
+    assertThat(lostIds)
+        .extracting(id -> seller.getDevice().findVerdict(id).getError().getCode())
+        .containsOnly(ErrorCode.PARTLY_LOST);
+    assertThat(List.of(completeId, unaffectedId))
+        .extracting(id -> seller.getDevice().findVerdict(id).getStatus())
+        .containsOnly(VerdictStatus.COMMITTED);
+    assertThat(getNumber("/stock", "available")).isEqualTo(5000 - 601 - 7);
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true))
+        .allMatch(entry -> entry.getTransaction().getOperationsCount() == 2)
+        .extracting(entry -> entry.getTransaction().getId())
+        .containsExactlyInAnyOrderElementsOf(lostIds);
+    assertThat(listTransactions(/* isUnresolvedOnly= */ false))
+        .filteredOn(record -> lostIds.contains(record.getTransaction().getId()))
+        .extracting(record -> record.getVerdict().getStatus())
+        .containsOnly(VerdictStatus.INVALID);
+
+    restoreBackup(createBackup());
+    assertThat(listTransactions(/* isUnresolvedOnly= */ false))
+        .filteredOn(record -> lostIds.contains(record.getTransaction().getId()))
+        .hasSameSizeAs(lostIds);
+  }
+
+  @Test
+  void reportsARetryThatHasLostAPart() {
+    NodeId stock = insertNamed(1, "stock");
+    NodeId orders = insertNamed(LOST_SHARD_ID, "orders");
+    rep = addSeller(3);
+    commit(office, tx -> tx.insert(orders, "order", Map.of(), Placement.INHERIT));
+    TransactionId firstId =
+        queue(
+            tx -> {
+              tx.insert(orders, "order", Map.of(), Placement.INHERIT);
+              tx.add(stock, "sold", 1);
+            });
+    sync(rep);
+    share(tx -> tx.delete(findId("/orders/order")));
+    stopReplication();
+    TransactionId retryId = queueRetry(createRetry(firstId));
+    assertCommitted(retryId);
+
+    loseMajorityAndOverride();
+
+    assertInvalid(retryId, ErrorCode.PARTLY_LOST);
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true))
+        .extracting(entry -> entry.getTransaction().getId())
+        .containsExactly(retryId);
+  }
+
+  @Test
+  void retriesACommitOfASurvivingHomeThatHasLostAllEffects() {
+    NodeId stock = insertNamed(LOST_SHARD_ID, "stock");
+    share(tx -> tx.set(stock, "available", 100));
+    SimulatedDevice seller = addSeller(3);
+    stopReplication();
+    commit(seller, tx -> tx.add(stock, "available", -5));
+
+    loseMajorityAndOverride();
+
+    sync(seller);
+    sync(seller);
+    sync(rep);
+    assertThat(getNumber("/stock", "available")).isEqualTo(95);
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void servesAfterAnOverrideThatLostASplit(boolean hasEarlierSplit, boolean isNewShardFirst) {
+    NodeId lower = insertNamed(LOST_SHARD_ID, "lower");
+    long splitKey = createKey(LOST_SHARD_ID);
+    NodeId middle = insertNamed(LOST_SHARD_ID, "middle");
+    long secondSplitKey = createKey(LOST_SHARD_ID);
+    NodeId upper = insertNamed(LOST_SHARD_ID, "upper");
+    List<NodeId> nodes = List.of(lower, middle, upper);
+    share(tx -> nodes.forEach(node -> tx.set(node, "count", 10)));
+    if (hasEarlierSplit) {
+      splitShard(LOST_SHARD_ID, createKey(LOST_SHARD_ID));
+    }
+    SimulatedDevice seller = addSeller(3);
+    simulation.runFor(1000);
+    int newShardId = cluster.getMap().getShardsCount();
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            targetNodeId != 1
+                || (message.getGroupId() != LOST_SHARD_ID && message.getGroupId() < newShardId));
+    splitShard(LOST_SHARD_ID, splitKey);
+    splitShard(newShardId, secondSplitKey);
+    commit(seller, tx -> tx.add(upper, "count", 100));
+
+    loseMajority();
+    if (isNewShardFirst) {
+      List.of(1, 2, 3).forEach(nodeId -> cluster.forceRejoin(nodeId, newShardId));
+    }
+    List.of(1, 2, 3).forEach(cluster::forceRejoin);
     simulation.runFor(20_000);
+    fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
 
     isStuck =
         cluster.getReplicas().stream().anyMatch(replica -> !replica.getWaitingFor().isEmpty());
     assertThat(isStuck).as(() -> cluster.getReplicas().toString()).isFalse();
+    sync(seller);
+    commit(seller, tx -> nodes.forEach(node -> tx.add(node, "count", 1)));
+    splitShard(newShardId + 1, upper.placementKey());
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    rep = addSeller(1);
+    assertThat(List.of("/lower", "/middle", "/upper"))
+        .extracting(path -> getNumber(path, "count"))
+        .containsExactly(11, 11, 111);
+  }
+
+  @Test
+  void adoptsTheRevocationsTokenEndingsAndRulesOfTheOtherShards() {
+    updateDevice("reinstated", UpdateDeviceRequest.Action.REVOKE);
+    stopReplication();
+    updateDevice("reinstated", UpdateDeviceRequest.Action.REINSTATE);
+    updateDevice("revoked", UpdateDeviceRequest.Action.REVOKE);
+    TokenEnding ending =
+        TokenEnding.newBuilder().setSubject("ended").setIssuedBeforeMillis(1).build();
+    inspectAll(InspectionRequest.newBuilder().setEndTokens(ending));
+    inspectAll(
+        InspectionRequest.newBuilder()
+            .setInstallRules(
+                StoredRules.newBuilder().setRules(RuleSet.newBuilder().setVersion(7))));
+
+    loseMajorityAndOverride();
+
+    assertThat(inspectAll(InspectionRequest.newBuilder().setTokenEndings(0)))
+        .extracting(InspectionResponse::getTokenEndings)
+        .allSatisfy(
+            list -> {
+              // All shards were overridden, so none can prove the reinstatement to be later.
+              assertThat(list.getRevokedSubjectsList())
+                  .containsExactlyInAnyOrder("reinstated", "revoked");
+              assertThat(list.getEndingsList()).containsExactly(ending);
+            });
+    assertThat(inspectAll(InspectionRequest.newBuilder().setRules(true)))
+        .extracting(response -> response.getRules().getRules().getVersion())
+        .containsOnly(7);
   }
 
   @Test
@@ -180,8 +337,53 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     return cluster.call((node, _) -> node.getReadServices().clock().getEpochs()).getCurrent();
   }
 
+  private List<TransactionRecord> listTransactions(boolean isUnresolvedOnly) {
+    List<TransactionRecord> records = new ArrayList<>();
+    FindTransactionsRequest.Builder request =
+        FindTransactionsRequest.newBuilder()
+            .setUnresolvedOnly(isUnresolvedOnly)
+            .setMaxRecordCount(500);
+    while (true) {
+      FindTransactionsResponse page =
+          cluster.call((node, operator) -> node.findTransactions(operator, request.build()));
+      records.addAll(page.getRecordsList());
+      if (!page.getHasMore()) {
+        return records;
+      }
+      request.setAfterTimestamp(records.getLast().getVerdict().getTimestamp());
+    }
+  }
+
+  private List<InspectionResponse> inspectAll(InspectionRequest.Builder request) {
+    ShardRequest.Builder wrapped = ShardRequest.newBuilder().setInspection(request);
+    return cluster.call((node, _) -> node.getReadServices().router().callAll(wrapped)).stream()
+        .map(ShardResponse::getInspection)
+        .toList();
+  }
+
+  private void updateDevice(String subject, UpdateDeviceRequest.Action action) {
+    UpdateDeviceRequest request =
+        UpdateDeviceRequest.newBuilder().setSubject(subject).setAction(action).build();
+    cluster.call((node, operator) -> node.updateDevice(operator, request));
+  }
+
+  private void splitShard(int shardId, long splitKey) {
+    cluster.change(
+        ClusterChange.newBuilder()
+            .setSplitShard(
+                SplitShardRequest.newBuilder().setShardId(shardId).setSplitKey(splitKey)));
+    simulation.runUntil(
+        "the end of the split",
+        60_000,
+        () -> ClusterMaps.listSplittingShardIds(cluster.getMap()).isEmpty());
+  }
+
   private SimulatedDevice addSeller() {
-    SimulatedDevice seller = addDeviceOnShard(LOST_SHARD_ID);
+    return addSeller(LOST_SHARD_ID);
+  }
+
+  private SimulatedDevice addSeller(int homeShardId) {
+    SimulatedDevice seller = addDeviceOnShard(homeShardId);
     seller.getDevice().subscribe("/");
     sync(seller);
     return seller;
@@ -210,13 +412,17 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
         (targetNodeId, message) -> targetNodeId != 1 || message.getGroupId() != LOST_SHARD_ID);
   }
 
-  private void loseMajorityAndOverride() {
+  private void loseMajority() {
     simulation.runFor(3000);
     List.of(2, 3)
         .forEach(nodeId -> simulation.getNode(nodeId).replaceDisk(new MemoryStorageEngine()));
     cluster.setRaftFilter((_, _) -> true);
     List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
     simulation.runFor(5000);
+  }
+
+  private void loseMajorityAndOverride() {
+    loseMajority();
     cluster.forceRejoin(2);
     simulation.runFor(20_000);
     fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());

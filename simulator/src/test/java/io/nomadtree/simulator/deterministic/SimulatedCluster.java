@@ -172,9 +172,11 @@ final class SimulatedCluster {
 
   /** Overrides the rejoin rule in each group whose replica on the node waits. */
   void forceRejoin(int nodeId) {
-    for (ClusterShard shard : getMap().getShardsList()) {
-      simulation.await(programsByNodeId.get(nodeId).replication.forceRejoin(shard.getId()), 1000);
-    }
+    getMap().getShardsList().forEach(shard -> forceRejoin(nodeId, shard.getId()));
+  }
+
+  void forceRejoin(int nodeId, int groupId) {
+    simulation.await(programsByNodeId.get(nodeId).replication.forceRejoin(groupId), 1000);
   }
 
   /** Starts a machine with the next ID, which the map need not have yet. */

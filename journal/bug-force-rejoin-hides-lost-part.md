@@ -1,0 +1,45 @@
+# A commit that a forced rejoin had partly lost still showed as committed
+
+Found by a model's testing of the recovery fixes.
+
+## How it showed
+
+After `force-rejoin`, about 6% of the orders of one run were applied on some shards only. Their verdicts said
+`committed`, and the inbox did not have them.
+
+## Cause
+
+The [recovery](bug-force-rejoin-applies-twice.md) compared the other shards' effects with the overridden shard's
+verdicts, but not their verdicts with its effects.
+
+## Fix
+
+A commit now stores the partitions that it changed. Before it begins the epoch, the overridden shard lists the recent
+commits of every home, and reports those of which its change log has no record. The home replaces their verdicts.
+
+| What is lost | New verdict |
+|---|---|
+| All effects | `BASE_LOST`, which the device retries by itself |
+| Some effects, or those of a retry | `PARTLY_LOST`, in the inbox with the operations |
+
+## What remains
+
+A `PARTLY_LOST` transaction stays applied in part until a person enters the rest. These options were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Undo the surviving effects | Later commits on sound shards have read them, and would have to be undone too |
+| Evaluate the lost part again | Its guards would see the surviving part, and could choose another branch |
+| Store each commit's effects on all of its shards | It doubles the writes, and the effects can rest on commits that only the lost shard had |
+
+Commits from before the upgrade to 0.3.0 have no list of partitions, and are not checked.
+
+## Cost
+
+Eight bytes for each changed partition in each stored commit. After an override, listings of verdicts look up each
+later commit once more. Speed was not measured.
+
+## Test
+
+`ForcedRejoinScriptTest.reportsTheCommitsOfASurvivingHomeThatHaveLostAPart`, `reportsARetryThatHasLostAPart` and
+`retriesACommitOfASurvivingHomeThatHasLostAllEffects`.

@@ -1,0 +1,25 @@
+# Shards disagreed on revocations and rules after a forced rejoin
+
+Found by a model's reading of the recovery fixes.
+
+## How it showed
+
+In the simulation, an overridden shard lacked a revocation, a token ending and the rules that the other shards had.
+
+## Cause
+
+Each shard logs its own copy of these, and the override rolled one copy back.
+
+## Fix
+
+Before it serves, the shard adopts all token endings, the newest rules, and the revocations of the shards that are not
+recovering. A reinstatement leaves no record, so if all shards are recovering, a subject that any of them has revoked
+stays revoked.
+
+## Cost
+
+One more request to every shard after an override. Speed was not measured.
+
+## Test
+
+`ForcedRejoinScriptTest.adoptsTheRevocationsTokenEndingsAndRulesOfTheOtherShards`.
