@@ -23,7 +23,13 @@ import org.jspecify.annotations.Nullable;
  * body is no bound: two bytes encode an empty message, which can take 76 bytes of heap.
  */
 final class ObjectCounter {
-  static final int BYTES_PER_OBJECT = 56;
+  record Estimate(long objectCount, long heapBytes) {}
+
+  /** The least that an object counts. A message with many fields counts more. */
+  private static final int BYTES_PER_OBJECT = 56;
+
+  /** A message's header, cached values and presence bits, its padding, and its slot in a list. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 40;
 
   /** A parser keeps an unknown field in a map entry with five lists. */
   private static final int OBJECTS_PER_UNKNOWN_FIELD = 8;
@@ -46,11 +52,15 @@ final class ObjectCounter {
 
   private ObjectCounter() {}
 
-  static long countObjects(BodyFormat format, ByteString body, Descriptor type) throws IOException {
+  static Estimate countObjects(BodyFormat format, ByteString body, Descriptor type)
+      throws IOException {
     return switch (format) {
       case BINARY ->
           new BinaryWalk(body).countBody(TABLES_BY_TYPE.computeIfAbsent(type, TagTable::new));
-      case JSON -> OBJECTS_PER_JSON_TOKEN * countJsonTokens(body);
+      case JSON -> {
+        long objectCount = OBJECTS_PER_JSON_TOKEN * countJsonTokens(body);
+        yield new Estimate(objectCount, objectCount * BYTES_PER_OBJECT);
+      }
     };
   }
 
@@ -74,6 +84,18 @@ final class ObjectCounter {
     }
   }
 
+  /** The fields of a oneof share one reference and one case number. */
+  private static int estimateInstanceBytes(Descriptor type) {
+    int byteCount = MESSAGE_OVERHEAD_BYTES + 2 * Integer.BYTES * type.getRealOneofs().size();
+    for (FieldDescriptor field : type.getFields()) {
+      if (field.getRealContainingOneof() == null) {
+        boolean isWide = field.getJavaType() == FieldDescriptor.JavaType.LONG || field.isPackable();
+        byteCount += isWide ? Long.BYTES : Integer.BYTES;
+      }
+    }
+    return byteCount;
+  }
+
   /**
    * What each tag of a message type allocates. Asking the descriptor for each field instead took a
    * third of the decoding time. No request type may contain itself.
@@ -83,7 +105,11 @@ final class ObjectCounter {
     private final int[] objectCountsByTag;
     private final @Nullable TagTable[] nestedTablesByTag;
 
+    /** By how much an instance of the type exceeds {@link #BYTES_PER_OBJECT}. */
+    private final int excessBytes;
+
     TagTable(Descriptor type) {
+      excessBytes = Math.max(0, estimateInstanceBytes(type) - BYTES_PER_OBJECT);
       int maxNumber =
           type.getFields().stream().mapToInt(FieldDescriptor::getNumber).max().orElse(0);
       objectCountsByTag = new int[(maxNumber + 1) << WIRE_TYPE_BITS];
@@ -108,6 +134,7 @@ final class ObjectCounter {
     private final byte[] bytes;
     private final int bodyEnd;
     private int position;
+    private long excessBytes;
 
     BinaryWalk(ByteString body) {
       BackingArray array = BackingArray.of(body);
@@ -116,8 +143,9 @@ final class ObjectCounter {
       bodyEnd = position + body.size();
     }
 
-    long countBody(TagTable table) throws IOException {
-      return countMessage(table, bodyEnd);
+    Estimate countBody(TagTable table) throws IOException {
+      long objectCount = countMessage(table, bodyEnd);
+      return new Estimate(objectCount, objectCount * BYTES_PER_OBJECT + excessBytes);
     }
 
     private long countMessage(TagTable table, int end) throws IOException {
@@ -132,6 +160,7 @@ final class ObjectCounter {
         }
         TagTable nestedTable = isInTable ? table.nestedTablesByTag[tag] : null;
         if (nestedTable != null) {
+          excessBytes += nestedTable.excessBytes;
           objectCount += countMessage(nestedTable, position + length);
         } else {
           position += length;

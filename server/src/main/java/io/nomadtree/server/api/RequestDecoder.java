@@ -87,15 +87,15 @@ record RequestDecoder(BodyFormat format, boolean isCompressed) {
     ByteString content =
         isCompressed ? decompressBody(body, memoryReserver) : UnsafeByteOperations.unsafeWrap(body);
     try {
-      long objectCount =
+      ObjectCounter.Estimate estimate =
           ObjectCounter.countObjects(format, content, prototype.getDescriptorForType());
-      if (objectCount > MAX_OBJECT_COUNT) {
+      if (estimate.objectCount() > MAX_OBJECT_COUNT) {
         throw new NomadtreeException(
             ErrorCode.LIMIT_EXCEEDED,
             "the body has about %d elements; the limit is %d"
-                .formatted(objectCount, MAX_OBJECT_COUNT));
+                .formatted(estimate.objectCount(), MAX_OBJECT_COUNT));
       }
-      memoryReserver.accept(content.size() + objectCount * ObjectCounter.BYTES_PER_OBJECT);
+      memoryReserver.accept(content.size() + estimate.heapBytes());
       return parser.parse(format.convertToBinary(content, prototype));
     } catch (IOException e) {
       throw new NomadtreeException(

@@ -25,9 +25,11 @@ import io.nomadtree.protocol.Value;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -88,9 +90,38 @@ class RequestDecoderTest {
     ByteString operation = Operation.newBuilder().setExpect(expect).build().toByteString();
 
     long objectsPerOperation =
-        1 + ObjectCounter.countObjects(BodyFormat.BINARY, operation, Operation.getDescriptor());
+        1
+            + ObjectCounter.countObjects(BodyFormat.BINARY, operation, Operation.getDescriptor())
+                .objectCount();
 
     assertThat(objectsPerOperation * operationCount).isLessThan(RequestDecoder.MAX_OBJECT_COUNT);
+  }
+
+  @Test
+  void reservesTheHeapOfEmptyTransactions() {
+    int count = 1000;
+    SyncRequest request =
+        SyncRequest.newBuilder()
+            .addAllTransactions(Collections.nCopies(count, Transaction.getDefaultInstance()))
+            .build();
+
+    decodeBody(BINARY, request.toByteArray());
+
+    assertThat(reservedBytes.get() / count)
+        .isGreaterThanOrEqualTo(computeInstanceBytes(Transaction.class) + Integer.BYTES);
+  }
+
+  /** Assumes a header of 12 bytes and compressed references. */
+  private static int computeInstanceBytes(Class<?> type) {
+    if (type == Object.class) {
+      return 12;
+    }
+    Map<Class<?>, Integer> bytesByType = Map.of(long.class, 8, boolean.class, 1, byte.class, 1);
+    return computeInstanceBytes(type.getSuperclass())
+        + Arrays.stream(type.getDeclaredFields())
+            .filter(field -> !Modifier.isStatic(field.getModifiers()))
+            .mapToInt(field -> bytesByType.getOrDefault(field.getType(), 4))
+            .sum();
   }
 
   @Test
