@@ -35,7 +35,7 @@ final class SyncPermits {
   private static final long MIN_REMAINING_MILLIS = 2000;
 
   /** The download permit covers one usual page. */
-  private static final int MAX_UNCOUNTED_BUFFER_BYTES = 256 << 10;
+  static final int MAX_UNCOUNTED_BUFFER_BYTES = 256 << 10;
 
   private final Admission admission;
   private final Admission.Ticket ticket;

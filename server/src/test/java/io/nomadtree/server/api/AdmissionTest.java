@@ -10,6 +10,7 @@ import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final Principal REP = new Principal("a", false, List.of(), List.of(), List.of());
@@ -19,6 +20,21 @@ class AdmissionTest {
   private long nowMillis;
   private final Admission admission =
       new Admission(new ApiLimits(1, 2, 3_600_000, 16, 10, 3, 0, 0), () -> nowMillis);
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void smallBuffersStayWithinTheMemoryOfDownloads() {
+    ApiLimits limits = new ApiLimits(0, 0, 0, 0, 0, 0, 0, 0);
+    Admission defaultAdmission = new Admission(limits, () -> nowMillis);
+    int bufferBytes = SyncPermits.MAX_UNCOUNTED_BUFFER_BYTES;
+    long totalBytes = 0;
+    for (int index = 0; index < limits.maxConcurrentSyncs(); index++) {
+      Ticket ticket = defaultAdmission.admitRequest(ADMINISTRATOR);
+      totalBytes += ticket.tryReserveBuffer(bufferBytes, bufferBytes) ? bufferBytes : 0;
+    }
+
+    assertThat(totalBytes >> 20).isLessThanOrEqualTo(limits.maxRequestMemoryMegabytes() / 2);
+  }
 
   @Test
   void admitsTheLargestReplyBesideSmallOnesButNoSecondOne() {

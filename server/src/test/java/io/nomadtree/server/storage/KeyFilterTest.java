@@ -14,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A loaded filter never hides a key, however that key entered the store. */
 class KeyFilterTest {
@@ -45,6 +46,27 @@ class KeyFilterTest {
     }
     try (FileStorageEngine engine = openEngine(directory.resolve("crashed"))) {
       assertKeys((BufferedStore) engine.openStore("state"), 1000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void freesTheHashesOfDeletedKeys() {
+    int keyCount = 10_000;
+    try (FileStorageEngine engine = openEngine(directory)) {
+      KeyValueStore store = engine.openStore("state");
+      putKeys(store, 0, keyCount);
+      store.deleteRange(new byte[] {0}, KeyFilter.RESERVED_PREFIX);
+      engine.copyStore("state", "copy");
+
+      long hashBytes = 0;
+      try (RangeCursor cursor = RangeCursor.openWithinPrefix(engine.openStore("copy"))) {
+        byte[] prefix = KeyFilter.RESERVED_PREFIX;
+        for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+          hashBytes += cursor.getValue().length;
+        }
+      }
+      assertThat(hashBytes).isLessThan(keyCount);
     }
   }
 

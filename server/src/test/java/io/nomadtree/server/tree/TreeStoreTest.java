@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TreeStoreTest {
   private static final Cell BALANCE = new Cell(NodeId.ROOT, "balance");
@@ -102,6 +103,35 @@ class TreeStoreTest {
 
     try (TreeReader reader = tree.openReader()) {
       assertThat(reader.loadNetChanges(0, 0, 40, false)).isNull();
+    }
+  }
+
+  @Test
+  void secondDownloadRereadsNoChangesOfACachedSummary() {
+    assertThat(countStepsOfSecondSummaryLoad(64 << 20)).isLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void secondDownloadRereadsNoChangesOfASummaryAboveATenthOfTheCache() {
+    assertThat(countStepsOfSecondSummaryLoad(2 << 20)).isLessThan(100);
+  }
+
+  private long countStepsOfSecondSummaryLoad(int cacheBytes) {
+    int changeCount = 5000;
+    TreeFixture busyTree = new TreeFixture(store, cacheBytes);
+    busyTree.storeIndex(0);
+    for (long timestamp = 1; timestamp <= changeCount; timestamp++) {
+      PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
+      TreeFixture.addField(
+          record, new Cell(NodeId.ROOT, "price" + timestamp), OperationKind.SET, 1);
+      busyTree.apply(record);
+    }
+    try (TreeReader reader = busyTree.openReader()) {
+      reader.loadNetChanges(0, 0, changeCount, false);
+      long stepCount = store.getCursorStepCount();
+      reader.loadNetChanges(0, 0, changeCount, false);
+      return store.getCursorStepCount() - stepCount;
     }
   }
 
