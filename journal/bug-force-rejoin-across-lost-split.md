@@ -19,8 +19,15 @@ shard has applied an entry of its overridden term and still has the new shard's 
 terms, so it recovers like any overridden shard. Both leaders take their ranges from the map, and delete the other
 keys only after their recovery, when every shard has a leader. A chain of lost splits is copied link by link.
 
+A survivor can also have logged the fork without learning of its commit. It then applies it after the override, when
+the new shard's replica has already started empty, so that replica now takes the fork's state.
+
 The first version copied the store when the operator overrode the old shard. That failed because a survivor that never
 stopped does not wait, and so takes no part in the override. It also depended on the order of the commands.
+
+## What remains
+
+The copy is local, so some node must have replicas of both shards.
 
 ## Cost
 
@@ -28,4 +35,4 @@ One checkpoint for each lost split, and a field in `GroupPlacement`. Speed was n
 
 ## Test
 
-`ForcedRejoinScriptTest.servesAfterAnOverrideThatLostASplit`.
+`ForcedRejoinScriptTest.servesAfterAnOverrideThatLostASplit` and `servesAfterAnOverrideThatCommitsASplit`.

@@ -126,9 +126,13 @@ public final class RaftReplication implements Replication {
   }
 
   private synchronized void fork(StateStore source, int groupId) {
+    Replica running = replicasByGroupId.get(groupId);
+    if (running != null) {
+      running.offerFork(source);
+      return;
+    }
     boolean hasHadReplica =
-        replicasByGroupId.containsKey(groupId)
-            || listStoredGroupIds().contains(groupId)
+        listStoredGroupIds().contains(groupId)
             || new ReplicaLog(groupId, sharedLog, Runnable::run).getTerm() > 0;
     if (!hasHadReplica) {
       new StateStoreFactory(engine, environment, groupId).copyStore(source);

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica implements ReplicatedLog {
   private static final int MAX_ENTRY_BYTES = 48 << 20;
-  private static final long DELETE_RETRY_MILLIS = 100;
+  private static final long ACTIVATION_POLL_MILLIS = 100;
   private static final long RESIGNATION_TIMEOUT_MILLIS = 500;
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
@@ -43,7 +43,7 @@ final class Replica implements ReplicatedLog {
   private @Nullable StateStore state;
 
   private @Nullable ActiveReplica active;
-  private GroupPlacement placement;
+  private volatile GroupPlacement placement;
   private boolean isStopping;
   private boolean isCopyingSource;
   private volatile boolean isTickPending;
@@ -221,7 +221,7 @@ final class Replica implements ReplicatedLog {
   private void deleteOnceActive(CompletableFuture<Void> deleted) {
     StateStore current = state;
     if (current == null) {
-      scheduler.schedule(() -> deleteOnceActive(deleted), DELETE_RETRY_MILLIS);
+      scheduler.schedule(() -> deleteOnceActive(deleted), ACTIVATION_POLL_MILLIS);
       return;
     }
     isStopping = true;
@@ -281,7 +281,13 @@ final class Replica implements ReplicatedLog {
           () -> {
             StateStore original = source.findStateBeforeLostFork(context.groupId());
             StateStore copy = original == null ? null : stores.openCopy(original);
-            scheduler.execute(() -> installSourceState(copy));
+            scheduler.execute(
+                () -> {
+                  isCopyingSource = false;
+                  if (copy != null) {
+                    installSourceState(copy);
+                  }
+                });
           });
     }
   }
@@ -300,18 +306,33 @@ final class Replica implements ReplicatedLog {
         : null;
   }
 
-  private void installSourceState(@Nullable StateStore copy) {
-    isCopyingSource = false;
-    if (copy == null) {
+  /**
+   * Takes the state of a fork that the source group applies only after an override, when no other
+   * member need have it. Call it while that group applies the fork entry.
+   */
+  void offerFork(StateStore original) {
+    Replica source = replicaLookup.apply(placement.getSourceGroupId());
+    if (source != null
+        && status.appliedIndex() == 0
+        && source.status.term()
+            >= RejoinProtocol.getOverrideTerm(original.getAppliedPosition().getTerm())) {
+      StateStore copy = stores.openCopy(original);
+      scheduler.execute(() -> installSourceState(copy));
+    }
+  }
+
+  private void installSourceState(StateStore copy) {
+    if (active == null && !isStopping) {
+      scheduler.schedule(() -> installSourceState(copy), ACTIVATION_POLL_MILLIS);
       return;
     }
-    if (!isOverriddenWithoutData()) {
+    if (log.getLast().getIndex() > 0 || status.leaderNodeId() != 0) {
       background.run(copy::delete);
       return;
     }
-    // The source's terms include its own override, which would hide that of this group.
+    // The source's terms can include its own overrides, which would hide that of this group.
     int term = RejoinProtocol.getOverrideTerm(copy.getAppliedPosition().getTerm());
-    if (term > log.getTerm()) {
+    if (isOverriddenWithoutData() && term > log.getTerm()) {
       log.setTerm(term, context.nodeId());
     }
     installSnapshot(copy);

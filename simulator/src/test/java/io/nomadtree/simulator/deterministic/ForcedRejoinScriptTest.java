@@ -29,6 +29,7 @@ import io.nomadtree.server.topology.ClusterMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -294,6 +295,41 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     assertThat(List.of("/lower", "/middle", "/upper"))
         .extracting(path -> getNumber(path, "count"))
         .containsExactly(11, 11, 111);
+  }
+
+  @Test
+  void servesAfterAnOverrideThatCommitsASplit() {
+    long splitKey = createKey(LOST_SHARD_ID);
+    NodeId upper = insertNamed(LOST_SHARD_ID, "upper");
+    share(tx -> tx.set(upper, "count", 10));
+    int newShardId = cluster.getMap().getShardsCount();
+    // Node 1 logs the fork entry, but does not learn that it has committed.
+    AtomicBoolean hasForkEntry = new AtomicBoolean();
+    cluster.setRaftFilter(
+        (targetNodeId, message) -> {
+          if (targetNodeId != 1 || message.getGroupId() != LOST_SHARD_ID) {
+            return targetNodeId == 1
+                ? message.getGroupId() != newShardId
+                : targetNodeId == 2 || message.getGroupId() != LOST_SHARD_ID || hasForkEntry.get();
+          }
+          return hasForkEntry.compareAndSet(
+              false,
+              message.getAppend().getEntriesList().stream()
+                  .anyMatch(entry -> entry.getForkGroupId() != 0));
+        });
+    splitShard(LOST_SHARD_ID, splitKey);
+
+    loseMajority();
+    List.of(1, 2, 3).forEach(cluster::forceRejoin);
+    simulation.runFor(20_000);
+    fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
+
+    isStuck =
+        cluster.getReplicas().stream().anyMatch(replica -> !replica.getWaitingFor().isEmpty());
+    assertThat(isStuck).as(() -> cluster.getReplicas().toString()).isFalse();
+    assertThat(hasForkEntry).isTrue();
+    rep = addSeller(1);
+    assertThat(getNumber("/upper", "count")).isEqualTo(10);
   }
 
   @Test
