@@ -36,6 +36,10 @@ It depends on timing, and slows each new cluster.
 All founders with empty disks and unused copies of their configuration directories have exactly the input of a
 first start. So have old disks whose map names none of the current nodes.
 
+So no rule on the founders can refuse the second founding and allow the first. The current nodes could keep calling the
+removed addresses, but a founding during a partition would still succeed. Only a founding command, given once by the operator,
+would separate the two. That changes how every cluster is installed, and was not built.
+
 ## Cost
 
 After a power loss, a shard of three replicas waits while two or more other nodes are down. With one or two

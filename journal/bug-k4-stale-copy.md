@@ -30,6 +30,15 @@ A quarantined store now raises the alert `StoreQuarantined`.
 If no running peer has heard from the node since the copy was made, the running nodes have exactly the state
 of a correct history. No protocol can tell the two apart without waiting for all members after every restart.
 
+In the expected failure of `RejoinTest`, node 3 is down while nodes 1 and 2 commit. Node 1 stops, and node 2 returns to
+the disk and memory that it had before those commits. Compare a run in which nodes 1 and 2 were only killed at the time of
+the copy. Nodes 2 and 3 have the same bytes in both runs, and exchange the same messages. The second run must serve,
+because a majority runs and has lost nothing, so the first does too. Only a counter outside the machine would differ.
+
+A model's reading found two narrower gaps that this argument does not cover, and neither is closed. Followers could
+exchange stamps periodically. And once a node has started with an empty disk after a reboot, it takes any disk that
+returns for its late volume, so a peer's proof makes an old copy rejoin, but not count as incomplete.
+
 ## Cost
 
 Two stamps in each Raft message, and one more fsync on each peer when a node starts. Speed was not measured.

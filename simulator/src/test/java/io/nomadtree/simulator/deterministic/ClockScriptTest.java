@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks. Node {@code i} is the preferred leader of shard {@code i}. */
 class ClockScriptTest extends ScriptedTestBase {
@@ -185,6 +186,18 @@ class ClockScriptTest extends ScriptedTestBase {
     setClockOffsets(0);
     commitStock();
     assertAllDated(commits);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void datesTheFirstCommitOfANewLeaderBeforeItsAcknowledgement() {
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      commit(rep, tx -> tx.add(bolt, "stock", 1));
+      simulation.getNode(nodeId).kill();
+      simulation.getNode(nodeId).start();
+      long timestamp = getVerdict(queue(tx -> tx.add(bolt, "stock", 1))).getTimestamp();
+      assertThat(Timestamps.toUnixMillis(timestamp)).isLessThanOrEqualTo(getTrueMillis() + 50);
+    }
   }
 
   @Test
