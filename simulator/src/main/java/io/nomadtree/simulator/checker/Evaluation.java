@@ -171,7 +171,7 @@ final class Evaluation {
     if (operation.hasEnsure()) {
       findGranted(
           operation.getEnsure().getParent(), operation.getEnsure().getName(), Permission.WRITE);
-      return rules.isDeletedLater(id);
+      return rules.hasLaterEnding(id) && !rules.wasForwarded(id);
     }
     ModelNode node = findGranted(id, null, getPermission());
     return switch (operation.getKindCase()) {
@@ -189,11 +189,11 @@ final class Evaluation {
       case EXPECT ->
           rules.isSigned()
               && (rules.hasRunFallback()
-                  || rules.isDeletedLater(id)
+                  || rules.areFieldsDiscardedLater(id)
                   || (node.isLive()
                       ? rules.keepsGuard(FieldOperation.of(operation).getFact())
                       : rules.isEndedLater(node)));
-      default -> rules.hasRunFallback() || rules.isDeletedLater(id);
+      default -> rules.hasRunFallback() || rules.areFieldsDiscardedLater(id);
     };
   }
 
@@ -258,6 +258,9 @@ final class Evaluation {
         holder == null
             ? Identifiers.getEnsuredId(parent.getId(), ensure.getName())
             : holder.getId();
+    if (resend != null && resend.missesEnsuredTarget(ensure, parent, nodeId)) {
+      throw abort(FailedGuard.of(GuardFailure.NODE_ENDED, List.of()));
+    }
     addRedirect(requestedId, nodeId);
     return operation.toBuilder().setEnsure(ensure.toBuilder().setParent(parent.getId())).build();
   }
@@ -281,16 +284,24 @@ final class Evaluation {
     }
     Value newValue = resolveValue(set.getValue());
     Value value = node.getField(set.getField()).getValue();
-    if (resend != null && !ModelValues.areEqual(value, newValue) && resend.hasSuccessor(fact)) {
-      addFailure(FailedGuard.of(GuardFailure.VALUE_CHANGED, List.of(fact)));
-    }
     boolean isObserved =
         set.hasObserved()
             ? ModelValues.areEqual(value, set.getObserved())
             : set.hasObservedHash() && set.getObservedHash().equals(ModelHashes.hashValue(value));
     checkOverwrite(
         GuardFailure.VALUE_CHANGED, fact, isObserved, ModelValues.areEqual(value, newValue));
+    checkNoSuccessor(GuardFailure.VALUE_CHANGED, fact, !ModelValues.areEqual(value, newValue));
     return replaceValue(set, newValue);
+  }
+
+  /** Fails a resend that would change {@code fact} after pending work that had seen it. */
+  private void checkNoSuccessor(GuardFailure kind, Fact fact, boolean isChange) {
+    if (resend != null
+        && isChange
+        && resend.hasSuccessor(
+            fact, OperationKind.forNumber(operation.getKindCase().getNumber()))) {
+      addFailure(FailedGuard.of(kind, List.of(fact)));
+    }
   }
 
   private Operation replaceValue(SetField set, Value newValue) {
@@ -320,6 +331,11 @@ final class Evaluation {
     if (!runsFallback && kind != null) {
       addFailure(FailedGuard.of(kind, List.of(fact)));
     }
+    if (resend != null && kind == null && !isSuperseded && !operation.hasExpect()) {
+      Value value = node.getField(field.field()).getValue();
+      checkNoSuccessor(
+          GuardFailure.VALUE_CHANGED, fact, !ModelValues.areEqual(value, field.applyTo(value)));
+    }
     if (node.equals(named)) {
       return operation;
     }
@@ -342,6 +358,10 @@ final class Evaluation {
         Fact.of(node.getId(), Aspect.PARENT),
         oldParent.getId().equals(move.getObservedParent()),
         oldParent.equals(parent));
+    checkNoSuccessor(
+        GuardFailure.POSITION_CHANGED,
+        Fact.of(node.getId(), Aspect.PARENT),
+        !oldParent.equals(parent));
     requireOutside(parent, node);
     requireFreeName(parent, node.getName(), node.getId());
     return operation.toBuilder().setMove(move.toBuilder().setParent(parent.getId())).build();
@@ -359,6 +379,10 @@ final class Evaluation {
         Fact.of(node.getId(), Aspect.NAME),
         rename.hasObservedName() && node.getName().equals(rename.getObservedName()),
         node.getName().equals(rename.getName()));
+    checkNoSuccessor(
+        GuardFailure.POSITION_CHANGED,
+        Fact.of(node.getId(), Aspect.NAME),
+        !node.getName().equals(rename.getName()));
     requireFreeName(parent, rename.getName(), node.getId());
     return operation;
   }
@@ -409,6 +433,12 @@ final class Evaluation {
       addFailure(FailedGuard.of(GuardFailure.UNSEEN_CHANGE, List.of()));
     }
     checkDiscarded(new DiscardGuard(tree, chain, node, expansion));
+    if (expansion != null
+        && resend != null
+        && expansion.pairs().stream()
+            .anyMatch(pair -> pair.isCopy() && resend.hasLaterEnding(pair.destinationId()))) {
+      addFailure(FailedGuard.of(GuardFailure.NODE_ENDED, List.of()));
+    }
     if (expansion != null && failure == null) {
       chain.getExpansionFacts().addAll(expansion.listReadFacts(tree));
     }
@@ -483,10 +513,7 @@ final class Evaluation {
             && ending != null
             && (ending.write().getTimestamp() <= chain.getBase() || chain.isOwn(ending.write()));
     boolean isEndedLater =
-        resend != null
-            && ending != null
-            && named.getLatestVersion().kind() != PositionVersion.Kind.FORWARD
-            && resend.isLater(ending.write());
+        resend != null && resend.isEndedLater(named) && !resend.wasForwarded(named.getId());
     ModelNode target =
         isSeenCopy || isEndedLater ? named : resolveNode(named, null, Permission.READ);
     return value.toBuilder()
@@ -505,6 +532,7 @@ final class Evaluation {
       throws InapplicableException {
     Position.Ending ending = node.getPosition().ending();
     if (ending == null) {
+      requireOriginalTarget(node, List.of(), node, permission);
       return node;
     }
     Forwarding forwarding = Forwarding.follow(node);
@@ -513,6 +541,7 @@ final class Evaluation {
     if (target == null) {
       throw abort(createEndedFailure(forwarding.blocker()));
     }
+    requireOriginalTarget(node, List.copyOf(forwarding.passedNodes()), target, permission);
     if (failure == null) {
       Requirement alternative =
           forwarding.passedNodes().stream()
@@ -528,6 +557,14 @@ final class Evaluation {
     merges.add(ending.write());
     addRedirect(node.getId(), target.getId());
     return target;
+  }
+
+  private void requireOriginalTarget(
+      ModelNode named, List<ModelNode> path, ModelNode target, Permission permission)
+      throws InapplicableException {
+    if (resend != null && resend.missesTarget(named, path, target, permission)) {
+      throw abort(createEndedFailure(named));
+    }
   }
 
   private void addRedirect(ByteString from, ByteString to) {

@@ -2,12 +2,17 @@ package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Discard;
+import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.simulator.checker.Fact.Aspect;
+import io.nomadtree.simulator.checker.Grants.Permission;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,21 +52,108 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
                         || (node.isLive() && isEarlier(node.getCreation())));
   }
 
-  /** Returns whether a merge combines its ensured nodes with other inserted ones than at first. */
+  /** Returns whether a merge lacks a namesake of its first commit, or has a new inserted one. */
   boolean hasOtherNamesakes(Expansion expansion) {
     Set<List<ByteString>> expected =
         receipt.getNamesakesList().stream()
             .filter(namesake -> namesake.getOperationIndex() == getReceiptIndex())
             .map(namesake -> List.of(namesake.getFrom(), namesake.getTo()))
             .collect(Collectors.toSet());
+    Set<List<ByteString>> found =
+        expansion.pairs().stream()
+            .filter(pair -> pair.parent() != null && !pair.isCopy())
+            .map(pair -> List.of(pair.source().getId(), pair.destinationId()))
+            .collect(Collectors.toSet());
     return isSigned()
-        && !expected.equals(
-            expansion.pairs().stream()
-                .filter(
-                    pair ->
-                        pair.source().isEnsured() && !Identifiers.isEnsured(pair.destinationId()))
-                .map(pair -> List.of(pair.source().getId(), pair.destinationId()))
-                .collect(Collectors.toSet()));
+        && !(found.containsAll(expected)
+            && found.stream()
+                .allMatch(
+                    pair -> expected.contains(pair) || Identifiers.isEnsured(pair.getLast())));
+  }
+
+  /** Returns what the first commit used for {@code nodeId}. It is empty if that cannot return. */
+  private ByteString getOriginalTarget(ByteString nodeId) {
+    return receipt.getRedirectsList().stream()
+        .filter(redirect -> redirect.getOperationIndex() == getReceiptIndex())
+        .filter(redirect -> redirect.getFrom().equals(nodeId))
+        .map(Redirect::getTo)
+        .findFirst()
+        .orElse(nodeId);
+  }
+
+  boolean wasForwarded(ByteString nodeId) {
+    return !getOriginalTarget(nodeId).equals(nodeId);
+  }
+
+  /**
+   * Returns whether an operation that aims at {@code named} misses its original target.
+   *
+   * @param permission {@code WRITE} for a parent, and else that of a field operation or reference
+   */
+  boolean missesTarget(
+      ModelNode named, List<ModelNode> passedNodes, ModelNode target, Permission permission) {
+    ByteString original = getOriginalTarget(named.getId());
+    if (!isSigned()
+        || original.isEmpty()
+        || !passedNodes.stream().allMatch(this::hasOrderedEndings)) {
+      return false;
+    }
+    if (permission == Permission.READ && !chain.getOperation().hasExpect()) {
+      return !target.getId().equals(original);
+    }
+    List<ModelNode> rest =
+        passedNodes.stream().dropWhile(node -> !node.getId().equals(original)).toList();
+    return hasLaterEnding(target.getId())
+        || !(target.getId().equals(original)
+            || (!rest.isEmpty()
+                && rest.stream()
+                    .allMatch(node -> isPassedOn(node, permission == Permission.WRITE))));
+  }
+
+  /** Returns whether a forwarded {@code ensure} takes another node than its effect had reached. */
+  boolean missesEnsuredTarget(Ensure ensure, ModelNode parent, ByteString nodeId) {
+    ByteString original =
+        getOriginalTarget(Identifiers.getEnsuredId(ensure.getParent(), ensure.getName()));
+    if (!isSigned() || original.isEmpty() || !hasOrderedEndings(tree.getNode(ensure.getParent()))) {
+      return false;
+    }
+    return hasLaterEnding(nodeId)
+        || !(nodeId.equals(original)
+            || (Identifiers.isEnsured(original)
+                && Identifiers.isEnsured(nodeId)
+                && !parent.getId().equals(getOriginalTarget(ensure.getParent()))));
+  }
+
+  private boolean isPassedOn(ModelNode node, boolean isParent) {
+    Position.Ending ending = Objects.requireNonNull(node.getPosition().ending());
+    return streamEndings(node.getId()).filter(this::isLater).distinct().count() == 1
+        && (node.getLatestVersion().kind() == PositionVersion.Kind.FORWARD
+            || (ending.write().isExpansion()
+                && (isParent
+                    || Objects.requireNonNull(ending.into())
+                        .getCreation()
+                        .equals(ending.write()))));
+  }
+
+  private boolean hasOrderedEndings(ModelNode node) {
+    return streamEndings(node.getId()).allMatch(write -> isEarlier(write) || isLater(write));
+  }
+
+  /** Returns whether a later write has ended the node, which can be live again. */
+  boolean hasLaterEnding(ByteString nodeId) {
+    return tree.findNode(nodeId) != null && streamEndings(nodeId).anyMatch(this::isLater);
+  }
+
+  /** Returns whether the first later write that ended the node kept its fields nowhere. */
+  boolean areFieldsDiscardedLater(ByteString nodeId) {
+    return !wasForwarded(nodeId)
+        && streamEndings(nodeId)
+            .filter(this::isLater)
+            .min(
+                Comparator.comparingLong(
+                    write -> write.transaction().getVerdict().getReceipt().getTimestamp()))
+            .filter(write -> !write.isExpansion() || !Identifiers.isEnsured(nodeId))
+            .isPresent();
   }
 
   boolean isEarlier(Write write) {
@@ -119,16 +211,29 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
   }
 
   /**
-   * Returns whether work without a receipt, whose view showed the first commit, wrote {@code fact}.
+   * Returns whether a successor has a write of {@code fact} that does not commute with {@code
+   * kind}.
    */
-  boolean hasSuccessor(Fact fact) {
+  boolean hasSuccessor(Fact fact, OperationKind kind) {
     return streamWrites(fact)
-        .filter(write -> write.transaction().getReceipt() == null)
-        .map(write -> write.transaction().decodeContent())
-        .anyMatch(
-            other ->
-                other.getEpoch() == receipt.getEpoch()
-                    && other.getBase() >= receipt.getTimestamp());
+        .anyMatch(write -> isSuccessor(write) && !(write.isRelative() && write.kind() == kind));
+  }
+
+  /** Returns whether its work was pending at a restore, on a view that showed the first commit. */
+  private boolean isSuccessor(Write write) {
+    TransactionEntry entry = write.transaction();
+    if (write.getTimestamp() <= backupTimestamp || entry.getReceipt() != null) {
+      return false;
+    }
+    Transaction other = entry.decodeContent();
+    boolean isOfLostEpoch =
+        other.getEpoch() != 0 && other.getEpoch() != entry.getVerdict().getEpoch();
+    long base =
+        entry.listPresentedReceipts().stream()
+            .mapToLong(Receipt::getPendingBase)
+            .reduce(isOfLostEpoch ? other.getBase() : 0, Math::max);
+    return base >= receipt.getTimestamp()
+        || (base != 0 && other.getId().getHomeKey() == chain.getTransaction().getId().getHomeKey());
   }
 
   /** Returns {@code value} after the later resends' writes, or null unless all are relative. */
@@ -153,18 +258,17 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
     return result;
   }
 
-  /** Returns whether a resend that can be later has written the subtree of an ensured node. */
+  /** Returns whether a successor, or a resend that can be later, has written an ensured subtree. */
   boolean isReopened(ModelNode top) {
     return top.isEnsured()
         && top.listSubtree().stream()
-            .anyMatch(
+            .flatMap(
                 node ->
-                    canBeLater(node.getCreation())
-                        || node.getFields().keySet().stream()
-                            .anyMatch(
-                                field ->
-                                    isOvertaken(
-                                        Fact.ofField(node.getId(), field), OperationKind.SET)));
+                    Stream.concat(
+                        Stream.of(node.getCreation()),
+                        node.getFields().keySet().stream()
+                            .flatMap(field -> streamWrites(Fact.ofField(node.getId(), field)))))
+            .anyMatch(write -> canBeLater(write) || isSuccessor(write));
   }
 
   /** The end of a node is no write of its fields. */
