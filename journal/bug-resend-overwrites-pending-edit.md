@@ -14,21 +14,22 @@ that it had observed, and overwrites it.
 
 ## Fix
 
-The versions of work with a lost base store that base. A resent `set` or `repoint` at or below it fails if it would change
-the value. The value stays right, but that resend needs a person. Moves and renames have no such check.
+The versions of work that was pending at a restore store its base. A resend at or below that base, or from the same store, fails if it
+would change such a field, parent or name, or end such an ensured subtree. The value stays right, but that resend needs a person.
+
+The first fix covered only a `set` that committed in its first attempt. A model's second reading showed on real processes that an automatic
+retry was still overwritten, because a retry has a new base, and the simulation lost moves and renames. A failed attempt now gets a receipt with
+`pending_base`, which its retries present. A packed writer with an original commit stores one more number.
+
+Counting every write of the resend's own store failed 13 of 400 seeds of `RestoreScenario`: a write that the backup holds can have been pending at an earlier restore.
 
 Counting the pending write as possibly later would send acknowledged orders to the inbox whenever both set a field to the
 same value. Counting it as later needs no person, but lets an unsigned base supersede another's resend.
 
 ## Test
 
-`RestoreScriptTest.resendDoesNotOverwriteAPendingEditThatHadSeenIt`
+`RestoreScriptTest.resendDoesNotOverwriteAPendingEditThatHadSeenIt`, and the tests with pending work in `ResendOrderScriptTest`.
 
 ## Open
 
-The same history with moves or renames still loses the pending one in the simulation; no fix has been tried. Three tests in
-`RestoreGapScriptTest` are expected to fail: for the move, for the rename, and for the resend that needs a person.
-
-A model's second reading found that a pending `set` is still lost if it commits as an automatic retry, and showed that on real processes in 3 of 3 runs.
-`Resend.findOriginalCommit` takes the lost base from the committing attempt, and a retry has a new base. The checker's `hasSuccessor` has the same gap.
-`resendDoesNotOverwriteTheRetryOfAPendingEditThatHadSeenIt` is expected to fail.
+`RestoreGapScriptTest.resendCommitsBehindAPendingEditThatHadSeenIt` is expected to fail, because the resend needs a person.

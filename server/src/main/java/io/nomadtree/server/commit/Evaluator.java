@@ -148,7 +148,7 @@ final class Evaluator {
             0,
             OperationKind.OPERATION_KIND_UNSPECIFIED,
             findAuthor(transaction),
-            resend.findOriginalCommit(queued.transaction()));
+            resend.findOriginalCommit(queued.transaction(), queued.pendingBase()));
     Chain.Link link =
         chain.begin(
             queued.transaction(), timestamp, upload.request().getSubject(), writer.author());
@@ -227,13 +227,14 @@ final class Evaluator {
       Receipt created = resend.createReceipt(verdict, upload.listMissingOrigins());
       verdict.setReceipt(signer.signCommit(created, queued.transaction()));
     } else if (!isCommitted && awaitsOtherResends(queued, verdict.getError().getCode())) {
-      verdict.setReceipt(Receipt.getDefaultInstance());
+      verdict.setReceipt(Receipt.newBuilder().setPendingBase(queued.pendingBase()));
     }
   }
 
-  /** Returns whether work that has never committed is retried as if it had {@code BASE_LOST}. */
+  /** Returns whether work that has never committed is retried automatically. */
   private boolean awaitsOtherResends(QueuedTransaction queued, ErrorCode code) {
     return switch (code) {
+      case BASE_LOST -> true;
       case RULE_VIOLATED, NOT_FOUND -> chain.hasLostView();
       case FAILED_BEFORE_RESTORE ->
           upload.request().containsReceipts(queued.getEnvelope().getId().getNonce());

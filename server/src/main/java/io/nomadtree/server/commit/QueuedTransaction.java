@@ -11,6 +11,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.validation.Failure;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param operations empty if it is rejected
  * @param rejection why it is invalid whatever the tree holds, or null
  * @param receipt the verified receipt of a commit that a restore has lost, or null
+ * @param pendingBase as in {@link Receipt}, or 0 unless the work was pending at a restore
  * @param omitsOptionalFacts whether an attempt that could read optional facts has passed a limit
  */
 record QueuedTransaction(
@@ -31,6 +33,7 @@ record QueuedTransaction(
     List<DecodedOperation> operations,
     @Nullable Failure rejection,
     @Nullable Receipt receipt,
+    long pendingBase,
     boolean omitsOptionalFacts) {
 
   /** Throws {@code MALFORMED} if {@code serialized} is no transaction. */
@@ -39,16 +42,19 @@ record QueuedTransaction(
     DecodedTransaction transaction = reader.read(serialized);
     long base = context.epochs().getBase(transaction.envelope());
     Failure rejection = findRejection(transaction, base, context);
+    Transaction envelope = transaction.envelope();
+    Receipt presented = context.request().getReceiptsMap().get(envelope.getId().getNonce());
+    boolean isOfLostEpoch =
+        context.epochs().getSharedThrough(envelope.getEpoch()) != Epochs.UNLIMITED;
     return new QueuedTransaction(
         transaction,
         base,
         rejection == null ? transaction.operations() : List.of(),
         rejection,
-        context
-            .receipts()
-            .verifyReceipt(
-                context.request().getReceiptsMap().get(transaction.envelope().getId().getNonce()),
-                transaction),
+        context.receipts().verifyReceipt(presented, transaction),
+        Math.max(
+            isOfLostEpoch ? envelope.getBase() : 0,
+            presented == null ? 0 : presented.getPendingBase()),
         /* omitsOptionalFacts= */ false);
   }
 
@@ -67,11 +73,12 @@ record QueuedTransaction(
 
   QueuedTransaction reject(Failure failure) {
     return new QueuedTransaction(
-        transaction, base, List.of(), failure, receipt, omitsOptionalFacts);
+        transaction, base, List.of(), failure, receipt, pendingBase, omitsOptionalFacts);
   }
 
   QueuedTransaction withoutOptionalFacts() {
-    return new QueuedTransaction(transaction, base, operations, rejection, receipt, true);
+    return new QueuedTransaction(
+        transaction, base, operations, rejection, receipt, pendingBase, true);
   }
 
   /** Its author may have repeated the work since it failed, so it must not commit now. */

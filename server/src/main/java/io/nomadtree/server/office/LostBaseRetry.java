@@ -84,7 +84,7 @@ final class LostBaseRetry {
     Principal author = findPrincipal(entry);
     TransactionRecord latest = Resolutions.getLatestAttempt(entry);
     Transaction original = latest.getTransaction();
-    Receipt receipt = latest.getVerdict().getReceipt();
+    Receipt receipt = (latest.getVerdict().hasReceipt() ? latest : entry).getVerdict().getReceipt();
     // The grants of the first attempt do not cover operations that a later attempt has added.
     if (author == null
         || !(Receipts.isSigned(receipt)

@@ -81,6 +81,7 @@ public final class PackedReader {
             .setEpoch(readInt())
             .setTimestamp(readLong())
             .setIsSigned(readBoolean())
+            .setBase(readLong())
             .build()
         : null;
   }

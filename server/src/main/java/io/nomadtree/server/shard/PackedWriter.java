@@ -105,6 +105,7 @@ public final class PackedWriter {
         writeInt(original.getEpoch());
         writeLong(original.getTimestamp());
         writeBoolean(original.getIsSigned());
+        writeLong(original.getBase());
       }
       previousTimestamp = writer.timestamp();
     }

@@ -84,7 +84,7 @@ final class EndingGuards {
       endSubtree(
           node, null, getObserved(delete.getObservedHash(), delete.getObservedNodesList()), writer);
     } else {
-      acceptRepetition(node);
+      acceptRepetition(node, end);
     }
   }
 
@@ -94,11 +94,15 @@ final class EndingGuards {
   }
 
   /** A later merge has kept data elsewhere that a resend was to discard. */
-  private void acceptRepetition(NodeId node) {
+  private void acceptRepetition(NodeId node, Header end) {
     if (chain.isReplayed() || order.isEndedLater(node)) {
       throw FailedGuard.ofEndedNode(node);
     }
-    order.resend.recordDiscardedHash(ByteString.EMPTY);
+    // If a restore loses that tombstone for good, the resend has to end the node itself.
+    if (Resend.isRetained(end)) {
+      order.resend.recordEndedNode(node, end);
+      order.resend.recordDiscardedHash(ByteString.EMPTY);
+    }
   }
 
   private DiscardGuard.Observed getObserved(ByteString hash, List<ByteString> nodes) {
@@ -124,7 +128,7 @@ final class EndingGuards {
       if (!isRepetition) {
         throw FailedGuard.ofEndedNode(node);
       }
-      acceptRepetition(node);
+      acceptRepetition(node, end);
       expansions.add(new Expansion(writer, node, List.of()));
       return;
     }
@@ -261,10 +265,18 @@ final class EndingGuards {
       NodeId parent = pair.destinationParent();
       String name = tree.getHeader(pair.source()).name();
       positions.checkDepth(parent);
-      effects.open(
-          copy,
-          positions.getEnsuredHistory(parent, name, copy),
-          Header.createLive(writer, parent, name));
+      NodeHistory history = positions.getEnsuredHistory(parent, name, copy);
+      Header end =
+          order.resend.isRecording() && !history.isEmpty()
+              ? tree.findEnd(copy, NodeHistory.LATEST)
+              : null;
+      if (end != null) {
+        order.resend.recordEndedNode(copy, end);
+      }
+      if (order.isEndedLater(copy)) {
+        throw FailedGuard.ofEndedNode(copy);
+      }
+      effects.open(copy, history, Header.createLive(writer, parent, name));
       Objects.requireNonNull(fieldsBySource.get(pair.source()))
           .forEach(
               (field, value) -> {

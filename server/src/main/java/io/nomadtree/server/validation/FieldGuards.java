@@ -63,9 +63,6 @@ record FieldGuards(
             hasObserved(field, current),
             TextDigests.areEqual(current, operand),
             GuardFailure.VALUE_CHANGED);
-        if (order.resend.hasReceipt() && !TextDigests.areEqual(current, operand)) {
-          order.requireNoSuccessor(cell);
-        }
       }
       if (access.isLimitedToOwnWrites()) {
         author.requireOwnWrites(List.of(fact));
@@ -75,6 +72,9 @@ record FieldGuards(
     GuardFailure failure = checkGuard(field, current);
     if (failure == null) {
       if (field.kind() != OperationKind.EXPECT) {
+        if (order.resend.hasReceipt() && changesValue(field, current, operand)) {
+          order.requireNoSuccessor(cell, field.kind());
+        }
         effects.writeField(cell, writer, operand);
       }
       if (Values.isLiveReference(operand)) {
@@ -90,6 +90,12 @@ record FieldGuards(
           Fact.ofField(cell.node(), cell.name()),
           createAdverseTest(field, failure, current));
     }
+  }
+
+  private static boolean changesValue(
+      DecodedOperation.FieldAccess write, Value current, Value operand) {
+    return !TextDigests.areEqual(
+        current, write.isOverwrite() ? operand : FieldRules.apply(write.kind(), current, operand));
   }
 
   /** Returns whether {@code current} is what a set observed, or what an expect must equal. */
@@ -116,7 +122,7 @@ record FieldGuards(
    */
   private boolean isSettled(DecodedOperation.FieldAccess field) {
     boolean isLive = resolver.findEnd(field.node(), getRight(field), "") == null;
-    if (order.isDeletedLater(field.node())) {
+    if (order.areFieldsDiscardedLater(field.node())) {
       return field.kind() != OperationKind.EXPECT || order.isSigned();
     }
     if (order.resend.hasRunFallback()) {
@@ -161,7 +167,8 @@ record FieldGuards(
   private Cell resolveCell(DecodedOperation.FieldAccess field) {
     Grants.Right right = getRight(field);
     if (field.kind() == OperationKind.ADD || !field.otherwise().isEmpty()) {
-      return new Cell(resolver.forward(field.node(), right, ""), field.field());
+      return new Cell(
+          resolver.forward(field.node(), right, "", ResendForwarding.Effect.FIELD), field.field());
     }
     resolver.requireLive(field.node(), right);
     return new Cell(field.node(), field.field());

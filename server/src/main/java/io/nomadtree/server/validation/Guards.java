@@ -39,7 +39,7 @@ public final class Guards {
     this.chain = chain;
     FactHistory history = new FactHistory(tree);
     AuthorHistory author = new AuthorHistory(tree, history, chain);
-    resolver = new NodeResolver(tree, chain, access, resend);
+    resolver = new NodeResolver(tree, chain, access, order);
     fields = new FieldGuards(tree, effects, chain, author, resolver, access, order);
     positions = new PositionGuards(tree, effects, chain, author, resolver, access, order);
     endings =

@@ -22,13 +22,17 @@ final class NodeResolver {
   private final TreeFacts tree;
   private final Chain chain;
   private final AccessCheck access;
+  private final ResendOrder order;
   private final Resend resend;
+  final ResendForwarding resendForwarding;
 
   /** The ended nodes that forwarding has passed for the current operation. */
   private final List<NodeId> passedNodes = new ArrayList<>(0);
 
-  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, Resend resend) {
-    this.resend = resend;
+  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, ResendOrder order) {
+    this.order = order;
+    resend = order.resend;
+    resendForwarding = new ResendForwarding(tree, order);
     this.tree = tree;
     this.chain = chain;
     this.access = access;
@@ -87,8 +91,10 @@ final class NodeResolver {
   }
 
   /** Returns the live node that an operation on {@code node} goes to, and records a redirect. */
-  NodeId forward(NodeId node, Grants.Right right, String childName) {
+  NodeId forward(
+      NodeId node, Grants.Right right, String childName, ResendForwarding.Effect effect) {
     if (findEnd(node, right, childName) == null) {
+      resendForwarding.checkTarget(node, List.of(), node, effect);
       return node;
     }
     int firstPassedIndex = passedNodes.size();
@@ -96,7 +102,9 @@ final class NodeResolver {
     if (target == null) {
       throw FailedGuard.ofEndedNode(node);
     }
-    NodeId unseen = findFirstUnseenMerge(passedNodes.subList(firstPassedIndex, passedNodes.size()));
+    List<NodeId> path = passedNodes.subList(firstPassedIndex, passedNodes.size());
+    resendForwarding.checkTarget(node, path, target, effect);
+    NodeId unseen = findFirstUnseenMerge(path);
     if (unseen == null || !access.allowsUnseenMerge(unseen, childName, right)) {
       checkGrant(target, right, childName);
     }
@@ -190,11 +198,14 @@ final class NodeResolver {
     Header end = isCopy || resend.hasReceipt() ? findEnd(target, Grants.Right.READ, "") : null;
     boolean staysDangling =
         end != null
-            && !end.isForwarding()
-            && (resend.isLater(end.writer())
+            && ((order.isEndedLater(target) && !resend.wasForwarded(target))
                 || (isCopy
+                    && !end.isForwarding()
                     && (end.writer().timestamp() <= chain.getBase()
                         || chain.findLink(end.writer()) != null)));
-    return Values.ofLiveReference(staysDangling ? target : forward(target, Grants.Right.READ, ""));
+    return Values.ofLiveReference(
+        staysDangling
+            ? target
+            : forward(target, Grants.Right.READ, "", ResendForwarding.Effect.REFERENCE));
   }
 }

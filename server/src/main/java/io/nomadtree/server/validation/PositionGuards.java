@@ -34,7 +34,7 @@ record PositionGuards(
 
   void insert(DecodedOperation.Insertion insertion, Writer writer) {
     NodeId node = insertion.node();
-    NodeId parent = resolver.forward(insertion.parent(), Grants.Right.WRITE, insertion.name());
+    NodeId parent = forwardParent(insertion.parent(), insertion.name());
     InsertedFields fields = insertion.fields();
     if (fields.hasLiveReference()
         || (fields.hasPinnedReference() && chain.hasFailedPendingPredecessor())) {
@@ -54,6 +54,10 @@ record PositionGuards(
     }
   }
 
+  private NodeId forwardParent(NodeId parent, String childName) {
+    return resolver.forward(parent, Grants.Right.WRITE, childName, ResendForwarding.Effect.CHILD);
+  }
+
   private InsertedFields resolveReferences(InsertedFields requested) {
     List<Field> fields = requested.decode();
     for (int i = 0; i < fields.size(); i++) {
@@ -71,12 +75,12 @@ record PositionGuards(
     if (order.resend.hasReceipt()) {
       resolver.findEnd(requestedParent, Grants.Right.WRITE, name);
       tree.getEnsuredHistory(requestedParent, ensure.node());
-      if (order.isDeletedLater(ensure.node())) {
+      if (order.isEndedLater(ensure.node()) && !order.resend.wasForwarded(ensure.node())) {
         order.resend.recordSuperseded();
         return;
       }
     }
-    NodeId parent = resolver.forward(requestedParent, Grants.Right.WRITE, name);
+    NodeId parent = forwardParent(requestedParent, name);
     boolean isForwarded = !parent.equals(requestedParent);
     NodeId node = isForwarded ? NodeId.ofEnsured(parent, name) : ensure.node();
     NodeHistory history = getEnsuredHistory(parent, name, node);
@@ -95,6 +99,7 @@ record PositionGuards(
       }
     }
     if (isForwarded) {
+      resolver.resendForwarding.checkEnsured(ensure.node(), requestedParent, parent, node);
       forwardEnsuredId(requestedParent, name, node, writer);
     }
   }
@@ -134,8 +139,7 @@ record PositionGuards(
       return;
     }
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
-    NodeId parent =
-        resolver.forward(NodeId.of(move.getParent()), Grants.Right.WRITE, header.name());
+    NodeId parent = forwardParent(NodeId.of(move.getParent()), header.name());
     boolean isInPlace = header.parent().equals(parent);
     author.requireOverwritable(
         Fact.ofParent(node),
@@ -145,6 +149,7 @@ record PositionGuards(
         isInPlace,
         GuardFailure.POSITION_CHANGED);
     if (!isInPlace) {
+      order.requireNoSuccessor(Fact.ofParent(node));
       requireOutside(parent, node);
       checkDepth(parent);
       requireFreeName(parent, header.name(), node);
@@ -174,6 +179,7 @@ record PositionGuards(
         hasName,
         GuardFailure.POSITION_CHANGED);
     if (!hasName) {
+      order.requireNoSuccessor(Fact.ofName(node));
       requireFreeName(header.parent(), rename.getName(), node);
     }
     if (access.isLimitedToOwnWrites()) {

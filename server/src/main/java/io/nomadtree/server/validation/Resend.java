@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,10 @@ public final class Resend {
   private final List<Redirect> namesakes = new ArrayList<>(0);
   private final List<Integer> supersededIndexes = new ArrayList<>(0);
   private final List<Integer> recomputedIndexes = new ArrayList<>(0);
+  private final Set<Integer> unretainedIndexes = new HashSet<>();
   private Set<Integer> fallbackIndexes = Set.of();
+  private Map<Integer, List<Redirect>> redirectsByIndex = Map.of();
+  private Map<Integer, List<Redirect>> namesakesByIndex = Map.of();
   private @Nullable Receipt receipt;
 
   public Resend(Chain chain, Epochs epochs, CommutingRuns runs) {
@@ -80,6 +84,9 @@ public final class Resend {
     namesakes.clear();
     supersededIndexes.clear();
     recomputedIndexes.clear();
+    unretainedIndexes.clear();
+    redirectsByIndex = verified == null ? Map.of() : groupByIndex(verified.getRedirectsList());
+    namesakesByIndex = verified == null ? Map.of() : groupByIndex(verified.getNamesakesList());
     fallbackIndexes =
         verified == null ? Set.of() : new HashSet<>(verified.getFallbackIndexesList());
     if (verified != null) {
@@ -89,14 +96,16 @@ public final class Resend {
     }
   }
 
-  /** Returns what the transaction's versions store of its receipt, or null. */
-  public @Nullable StoredOriginalCommit findOriginalCommit(DecodedTransaction transaction) {
+  /**
+   * Returns what the transaction's versions store of its receipt, or null.
+   *
+   * @param pendingBase as in {@link Receipt}, or 0
+   */
+  public @Nullable StoredOriginalCommit findOriginalCommit(
+      DecodedTransaction transaction, long pendingBase) {
     Transaction envelope = transaction.envelope();
-    if (receipt == null && epochs.getBase(envelope) < envelope.getBase()) {
-      return StoredOriginalCommit.newBuilder()
-          .setEpoch(envelope.getEpoch())
-          .setBase(envelope.getBase())
-          .build();
+    if (receipt == null && pendingBase != 0) {
+      return StoredOriginalCommit.newBuilder().setBase(pendingBase).build();
     }
     if (receipt == null) {
       return envelope.getStoreSecret() == 0 && transaction.hasEnding() ? UNRETAINED : null;
@@ -118,6 +127,14 @@ public final class Resend {
     discardedHashes.forEach(
         (index, hash) ->
             created.addDiscards(Discard.newBuilder().setOperationIndex(index).setHash(hash)));
+    for (Redirect redirect : commit.getRedirectsList()) {
+      int index = redirect.getOperationIndex() - getFirstIndex();
+      Redirect.Builder added = created.addRedirectsBuilder().setOperationIndex(index);
+      added.setFrom(redirect.getFrom());
+      if (!unretainedIndexes.contains(index)) {
+        added.setTo(redirect.getTo());
+      }
+    }
     endedNodes.forEach(node -> created.addEndedNodes(node.toBytes()));
     return created.addAllNamesakes(namesakes).addAllOrigins(origins).build();
   }
@@ -170,13 +187,17 @@ public final class Resend {
     return isSameEpoch ? Relation.EARLIER : Relation.UNRELATED;
   }
 
-  /** Returns whether {@code writer} has no receipt, and a view that showed the first commit. */
+  /**
+   * Returns whether {@code writer} was pending at a restore, on a view that showed the first
+   * commit. A store's view shows its own earlier work at any base.
+   */
   boolean wasSeenBy(Writer writer) {
-    StoredOriginalCommit original = writer.original();
+    long base = writer.original() == null ? 0 : writer.original().getBase();
     return receipt != null
-        && original != null
-        && original.getEpoch() == receipt.getEpoch()
-        && original.getBase() >= receipt.getTimestamp();
+        && base != 0
+        && writer.timestamp() > getBackupTimestamp()
+        && (base >= receipt.getTimestamp()
+            || writer.homeKey() == chain.getCurrent().envelope.getId().getHomeKey());
   }
 
   boolean isLater(Writer writer) {
@@ -204,14 +225,39 @@ public final class Resend {
     }
   }
 
+  /** Returns false if no restore can bring back the tombstone {@code end}. */
+  static boolean isRetained(Header end) {
+    return !Objects.equals(end.writer().original(), UNRETAINED);
+  }
+
   /** Records that the current operation relies on the tombstone {@code end} of {@code node}. */
   void recordEndedNode(NodeId node, Header end) {
-    if (isRecording()
-        && !end.isForwarding()
-        && !Objects.equals(end.writer().original(), UNRETAINED)
-        && end.writer().timestamp() != chain.getCurrent().timestamp) {
+    if (!isRecording()) {
+      return;
+    }
+    if (!isRetained(end)) {
+      unretainedIndexes.add(getReceiptIndex());
+    } else if (!end.isForwarding() && end.writer().timestamp() != chain.getCurrent().timestamp) {
       endedNodes.add(node);
     }
+  }
+
+  /** Returns whether merges forwarded the current operation from {@code node} at first. */
+  boolean wasForwarded(NodeId node) {
+    return !node.equals(findOriginalTarget(node));
+  }
+
+  /**
+   * Returns the node that the current operation used in place of {@code node} at the first commit,
+   * or null if a merge that no device retains had forwarded it.
+   */
+  @Nullable NodeId findOriginalTarget(NodeId node) {
+    for (Redirect redirect : redirectsByIndex.getOrDefault(getReceiptIndex(), List.of())) {
+      if (redirect.getFrom().equals(node.toBytes())) {
+        return redirect.getTo().isEmpty() ? null : NodeId.of(redirect.getTo());
+      }
+    }
+    return node;
   }
 
   /** Returns the nodes that must have ended before the current operation. */
@@ -221,11 +267,15 @@ public final class Resend {
         : receipt.getEndedNodesList().stream().map(NodeId::of).toList();
   }
 
-  /** Records the inserted namesakes of ensured nodes, and throws if a signed receipt has others. */
+  /**
+   * Records the namesakes that {@code plan} combines. A signed resend must combine the same, and
+   * besides them only with ensured nodes, which later work can have created first.
+   */
   void checkNamesakes(MergePlan plan) {
     List<Redirect> found =
         plan.pairs().stream()
-            .filter(pair -> pair.source().isEnsured() && !pair.destination().isEnsured())
+            .skip(1)
+            .filter(pair -> !pair.isCopy())
             .map(
                 pair ->
                     Redirect.newBuilder()
@@ -235,18 +285,25 @@ public final class Resend {
                         .build())
             .toList();
     namesakes.addAll(found);
-    if (receipt != null && isSigned()) {
-      List<Redirect> expected =
-          receipt.getNamesakesList().stream()
-              .filter(namesake -> namesake.getOperationIndex() == getReceiptIndex())
-              .toList();
-      if (!Set.copyOf(found).equals(Set.copyOf(expected))) {
-        throw new FailedGuard(
-            GuardFailure.UNSEEN_CHANGE,
-            "the target has other namesakes than at the first commit",
-            List.of());
-      }
+    if (!isSigned()) {
+      return;
     }
+    Set<Redirect> missing =
+        new HashSet<>(namesakesByIndex.getOrDefault(getReceiptIndex(), List.of()));
+    boolean hasOtherInserted = false;
+    for (Redirect namesake : found) {
+      hasOtherInserted |= !missing.remove(namesake) && !NodeId.of(namesake.getTo()).isEnsured();
+    }
+    if (hasOtherInserted || !missing.isEmpty()) {
+      throw new FailedGuard(
+          GuardFailure.UNSEEN_CHANGE,
+          "the target has other namesakes than at the first commit",
+          List.of());
+    }
+  }
+
+  private static Map<Integer, List<Redirect>> groupByIndex(List<Redirect> redirects) {
+    return redirects.stream().collect(Collectors.groupingBy(Redirect::getOperationIndex));
   }
 
   private int getReceiptIndex() {

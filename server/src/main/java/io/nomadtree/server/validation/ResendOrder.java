@@ -10,6 +10,7 @@ import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
+import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -77,6 +78,34 @@ public final class ResendOrder {
   /** Returns whether a later resend has deleted {@code node}, with whatever was written to it. */
   boolean isDeletedLater(NodeId node) {
     return resend.hasReceipt() && hasLater(listEndings(node), kind -> kind == OperationKind.DELETE);
+  }
+
+  /**
+   * Returns whether a later resend has discarded what the current operation wrote to {@code node}.
+   * Only a merge with children can keep fields, and only those of an ensured node.
+   */
+  boolean areFieldsDiscardedLater(NodeId node) {
+    if (!resend.hasReceipt() || resend.wasForwarded(node)) {
+      return false;
+    }
+    Writer ending = listLaterEndings(node).stream().min(ORIGINAL_ORDER).orElse(null);
+    if (ending == null) {
+      return false;
+    }
+    Header end = tree.findEnd(node, ending.timestamp(), ending.operationIndex());
+    return ending.kind() == OperationKind.DELETE
+        || !node.isEnsured()
+        || (end != null && end.writer().timestamp() == ending.timestamp() && !end.isCombined());
+  }
+
+  /** Returns the deletes and merges of later resends that have ended {@code node}. */
+  List<Writer> listLaterEndings(NodeId node) {
+    return listEndings(node).stream().filter(resend::isLater).distinct().toList();
+  }
+
+  /** Returns whether only earlier and later writes have ended {@code node}. */
+  boolean areEndingsOrdered(NodeId node) {
+    return areOrdered(listEndings(node));
   }
 
   boolean isEndedLater(NodeId node) {
@@ -177,15 +206,26 @@ public final class ResendOrder {
                       listOtherWriters(new Cell(entry.getKey(), field), OperationKind.SET)));
         });
     requireNoLater(writers, GuardFailure.UNSEEN_CHANGE, node);
+    requireNoSuccessor(writers, GuardFailure.UNSEEN_CHANGE, node);
   }
 
-  /** Throws if work whose view showed the first commit has written {@code cell}. */
-  void requireNoSuccessor(Cell cell) {
-    if (listOtherWriters(cell, OperationKind.SET).stream().anyMatch(resend::wasSeenBy)) {
+  /** Throws if a successor's write of {@code cell} does not commute with {@code kind}. */
+  void requireNoSuccessor(Cell cell, OperationKind kind) {
+    requireNoSuccessor(listOtherWriters(cell, kind), GuardFailure.VALUE_CHANGED, cell.node());
+  }
+
+  /** Throws if a successor has written {@code position}, which is a parent or a name. */
+  void requireNoSuccessor(Fact position) {
+    if (resend.hasReceipt()) {
+      requireNoSuccessor(
+          listWriters(position, _ -> true), GuardFailure.POSITION_CHANGED, position.node());
+    }
+  }
+
+  private void requireNoSuccessor(List<Writer> writers, GuardFailure guard, NodeId node) {
+    if (writers.stream().anyMatch(resend::wasSeenBy)) {
       throw new FailedGuard(
-          GuardFailure.VALUE_CHANGED,
-          "work that had seen this commit has already written to node " + cell.node(),
-          List.of());
+          guard, "work that had seen this commit has already written to node " + node, List.of());
     }
   }
 
