@@ -8,4 +8,7 @@ It had no other load, and a saturated node already holds about 1.6 GiB.
 
 One cause is that admission does not count buffers of up to 256 KiB, which is 512 MiB for 2,048 downloads.
 
+A failed attempt: counting buffers from 64 KiB left 1,128 MB, so it was not kept. Most of the heap has another cause,
+which is unknown. The test covers only the uncounted buffers, so measure the heap before closing this.
+
 Test, expected to fail: `AdmissionTest.smallBuffersStayWithinTheMemoryOfDownloads`.
