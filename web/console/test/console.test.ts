@@ -183,6 +183,34 @@ test("shows each refusal beside its conflict, and retries and dismisses", async 
   ]);
 });
 
+test("redirects the destination of a move that ended with its ancestor", async () => {
+  await commitInOffice(`{"op":"insert","parent":"/","name":"moves"},
+    {"op":"insert","parent":"/moves","name":"order"},
+    {"op":"insert","parent":"/moves","name":"bolt"},
+    {"op":"insert","parent":"/moves","name":"west"},
+    {"op":"insert","parent":"/moves/west","name":"acme"}`);
+  const token = await issueToken(cluster, "move-rep", "--write", "/moves");
+  const rep = await Device.open(new MemoryStorage(), { urls: cluster.urls, token });
+  onTestFinished(() => rep.close());
+  await rep.subscribe(["/moves"]);
+  await rep.sync({ timeoutMillis: Infinity });
+  await rep.transact((tx) => tx.move(tx.resolve("/moves/order"), tx.resolve("/moves/west/acme")));
+  await commitInOffice(`{"op":"delete","node":"/moves/west"}`);
+  await rep.sync({ timeoutMillis: Infinity });
+  await openPage("Inbox");
+  await submitSearch("Exact device name", "move-rep");
+  const card = page.getByRole("article").filter({ hasText: "move-rep" });
+
+  await card.getByLabel("Instead of the deleted node").fill("/moves/bolt");
+  await card.getByRole("button", { name: "Retry" }).click();
+
+  await expectText(page.getByRole("status"), "The retry committed.");
+  expect(await runListing("tree", "/moves/bolt")).toMatchObject([
+    { name: "bolt" },
+    { name: "order" },
+  ]);
+});
+
 test("shows what a retry would overwrite, and keeps one card for all attempts", async () => {
   const setPhone = (phone: string) =>
     commitInOffice(`{"op":"set","node":"/consent","field":"phone","value":"${phone}"}`);

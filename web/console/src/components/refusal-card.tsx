@@ -1,7 +1,8 @@
 import { useState } from "preact/hooks";
 import { isAdministrator } from "../api.js";
+import { useEndedNode } from "../ended-node.js";
 import { explainFailure } from "../explanations.js";
-import type { Operation, Refusal, ResolutionReply, Verdict } from "../replies.js";
+import type { Operation, Refusal, ResolutionReply } from "../replies.js";
 import { Badge, FieldValue, NodeLink, Timestamp } from "./controls.js";
 import { OperationText } from "./operation-text.js";
 import { RetryConflicts } from "./retry-conflicts.js";
@@ -21,7 +22,7 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
   const [replacement, setReplacement] = useState("");
   const [trial, setTrial] = useState<ResolutionReply>();
   const [consent, setConsent] = useState<number[]>([]);
-  const endedNode = findEndedNode(verdict, findFailedOperation(refusal));
+  const endedNode = useEndedNode(refusal, findFailedOperation(refusal));
   const redirects = endedNode !== null && replacement !== "" ? { [endedNode]: replacement } : {};
   const conflicts = trial?.conflicts?.filter((each) => each.transaction === transaction) ?? [];
 
@@ -111,15 +112,6 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
       )}
     </article>
   );
-}
-
-/** Returns the node that a retry must replace. The conflict can have deleted an ancestor of it. */
-function findEndedNode({ guardFailure, conflict }: Verdict, failed?: Operation): string | null {
-  if (guardFailure !== "NODE_ENDED" || !failed) {
-    return null;
-  }
-  const candidates = [failed.node, failed.parent, failed.into, failed.target];
-  return candidates.find((id) => id === conflict?.node) ?? failed.node ?? failed.parent ?? null;
 }
 
 /** The failed operation beside the committed one that it conflicts with. */
