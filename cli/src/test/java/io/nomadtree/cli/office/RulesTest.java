@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules on a running cluster. conformance/rules.json has the meaning of each kind of rule. */
 class RulesTest extends OfficeTestBase {
@@ -124,6 +125,26 @@ class RulesTest extends OfficeTestBase {
         .isEqualTo(ErrorCode.RULE_VIOLATED);
     admin.post("/v1/inbox/retry", "{'transaction':'%s'}", TransactionIds.format(id));
 
+    assertThat(readField("mobile")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void removalThatIsRetriedBeforeTheMigrationKeepsWaiting() {
+    Device rep = openDevice(west);
+    TransactionId id =
+        rep.transact(tx -> tx.set(tx.resolve(topPath + "/west/acme"), "phone", null)).id();
+    setRules("{'path':'~/*/*','fields':{'phone':{'renamedTo':'mobile'}}}");
+    rep.sync(SYNC_TIMEOUT);
+    Retry retry = Retry.of(id, rep.getRefusals());
+    rep.previewRetry(retry).forEach(retry::consent);
+    rep.retry(retry);
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(rep.getRefusals()).isNotEmpty();
+    admin.commit(
+        formatSet("~/west/acme", "mobile", "'1'"), formatSet("~/west/acme", "phone", null));
+    admin.post("/v1/inbox/retry", "{'transaction':'%s'}", TransactionIds.format(id));
     assertThat(readField("mobile")).isEmpty();
   }
 
