@@ -66,20 +66,14 @@ export class Replayer {
   /** Makes a person's retry, which is consent to overwrite the refusal's `foundValue`. */
   replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
     amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
-    return new Attempt(
-      { ...amendments, ...refusal },
-      this.#redirects,
-      this.#omittedIds,
-      draft,
-    ).run();
+    return this.#replayPlan({ ...amendments, ...refusal }, draft);
   }
 
   /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
   replayUnchanged(transaction: Transaction, draft: TransactionDraft) {
     let isQueued = false;
     try {
-      const attempt = new Attempt({ transaction }, this.#redirects, this.#omittedIds, draft);
-      const conflicts = attempt.run().concat(this.#listUsesOfOmittedNodes(transaction, attempt));
+      const conflicts = this.#replayPlan({ transaction }, draft);
       isQueued = conflicts.length === 0;
       return conflicts;
     } finally {
@@ -91,12 +85,21 @@ export class Replayer {
     }
   }
 
+  #replayPlan(plan: Plan, draft: TransactionDraft): RetryConflict[] {
+    const attempt = new Attempt(plan, this.#redirects, this.#omittedIds, draft);
+    const conflicts = attempt.run();
+    return conflicts.length > 0 ? conflicts : this.#listUsesOfOmittedNodes(plan, attempt);
+  }
+
   /**
    * A view takes such a node for one that it does not carry, and a commit accepts a pin of it.
    * Anyone can have created an ensured one.
    */
-  #listUsesOfOmittedNodes({ operations }: Transaction, attempt: Attempt): RetryConflict[] {
-    return operations.flatMap((operation, operationIndex) => {
+  #listUsesOfOmittedNodes({ transaction, replacements }: Plan, attempt: Attempt): RetryConflict[] {
+    return transaction.operations.flatMap((operation, operationIndex) => {
+      if (replacements?.has(operationIndex)) {
+        return [];
+      }
       const node = listNodes(operation)
         .map(attempt.mapNode)
         .find((id) => this.#omittedIds.has(id) && !isEnsured(id));

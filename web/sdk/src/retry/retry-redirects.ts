@@ -23,7 +23,9 @@ export class RetryRedirects {
     const missing = new Map(this.#inherited);
     original.redirects?.forEach(({ from }) => missing.delete(from));
     const mapNode = (node: NodeId) => this.#applyRequested(missing.get(node) ?? node);
-    if (!this.#isFirstReplay && original.redirects) {
+    if (this.#isFirstReplay) {
+      this.#checkRequestedRedirects(original);
+    } else if (original.redirects) {
       this.#checkSharedRedirects(original, mapNode);
     }
     this.#isFirstReplay = false;
@@ -31,6 +33,21 @@ export class RetryRedirects {
       this.#inherited.set(from, this.#inherited.get(from) ?? to);
     }
     return mapNode;
+  }
+
+  /**
+   * Rejects a second target for a node that the attempt has redirected. Its operations do not
+   * record which uses of the first target result from the redirect.
+   */
+  #checkRequestedRedirects({ redirects = [] }: Transaction): void {
+    const targets = new Set(redirects.map(({ to }) => to));
+    for (const { from, to } of redirects) {
+      const newTarget = this.#requested.get(from);
+      checkFormat(
+        !newTarget || newTarget === this.#applyRequested(to) || targets.has(from),
+        `an earlier retry has redirected node ${from}; redirect its target ${to}`,
+      );
+    }
   }
 
   /** A redirect to a node that `dependent` ensures follows from that of the node's parent. */

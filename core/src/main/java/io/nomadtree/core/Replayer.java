@@ -89,9 +89,6 @@ public final class Replayer {
       Attempt attempt =
           new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft);
       List<RetryConflict> conflicts = attempt.run();
-      if (conflicts.isEmpty() && !omittedNodes.isEmpty()) {
-        conflicts = listUsesOfOmittedNodes(original, attempt.mapping);
-      }
       isQueued = conflicts.isEmpty();
       return conflicts;
     } finally {
@@ -110,9 +107,12 @@ public final class Replayer {
    * Anyone can have created an ensured one.
    */
   private List<RetryConflict> listUsesOfOmittedNodes(
-      Transaction original, UnaryOperator<NodeId> mapping) {
+      Transaction original, Amendments amendments, UnaryOperator<NodeId> mapping) {
     List<RetryConflict> conflicts = new ArrayList<>();
     for (int index = 0; index < original.getOperationsCount(); index++) {
+      if (amendments.replacements.containsKey(index)) {
+        continue;
+      }
       Operation operation = Operations.mapNodes(original.getOperations(index), mapping);
       for (NodeId node : Operations.listNodes(operation)) {
         if (omittedNodes.contains(node) && !node.isEnsured()) {
@@ -186,7 +186,9 @@ public final class Replayer {
       formerId = null;
       amendments.additions.forEach(addition -> addition.accept(this::appendAmendment));
       draft.setRedirects(redirects.listRedirects());
-      return conflicts;
+      return conflicts.isEmpty() && !omittedNodes.isEmpty()
+          ? listUsesOfOmittedNodes(original, amendments, mapping)
+          : conflicts;
     }
 
     /** A failing operation is applied too, so that later ones are tried as after a consent. */

@@ -34,7 +34,9 @@ final class RetryRedirects {
     Map<NodeId, NodeId> missing = new HashMap<>(inherited);
     original.getRedirectsList().forEach(redirect -> missing.remove(NodeId.of(redirect.getFrom())));
     UnaryOperator<NodeId> mapping = node -> applyRequested(missing.getOrDefault(node, node));
-    if (!isFirstReplay && original.getRedirectsCount() > 0) {
+    if (isFirstReplay) {
+      checkRequestedRedirects(original);
+    } else if (original.getRedirectsCount() > 0) {
       checkSharedRedirects(original, mapping);
     }
     isFirstReplay = false;
@@ -42,6 +44,25 @@ final class RetryRedirects {
       inherited.putIfAbsent(NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
     }
     return mapping;
+  }
+
+  /**
+   * Rejects a second target for a node that {@code attempt} has redirected. Its operations do not
+   * record which uses of the first target result from the redirect.
+   */
+  private void checkRequestedRedirects(Transaction attempt) {
+    Set<NodeId> targets = new HashSet<>();
+    attempt.getRedirectsList().forEach(redirect -> targets.add(NodeId.of(redirect.getTo())));
+    for (Redirect redirect : attempt.getRedirectsList()) {
+      NodeId from = NodeId.of(redirect.getFrom());
+      NodeId to = NodeId.of(redirect.getTo());
+      NodeId newTarget = requested.get(from);
+      if (newTarget != null && !newTarget.equals(applyRequested(to)) && !targets.contains(from)) {
+        throw new NomadtreeException(
+            ErrorCode.MALFORMED,
+            "an earlier retry has redirected node " + from + "; redirect its target " + to);
+      }
+    }
   }
 
   /** A redirect to a node that {@code dependent} ensures follows from that of the node's parent. */

@@ -131,7 +131,10 @@ final class InboxRetry {
     // The listing is that of a retry which consents to nothing, not even to the found value.
     TransactionRecord.Builder unconsented = attempt.toBuilder();
     unconsented.getVerdictBuilder().clearFoundValue();
-    Replayer replayer = new Replayer(redirects, RetryQueue.RANDOM);
+    Replayer replayer =
+        new Replayer(
+            DependencyRedirects.mergeRedirects(cluster, attempt, firstAttempt, redirects),
+            RetryQueue.RANDOM);
     Amendments amendments = new Amendments(attempt.getTransaction());
     skippedIndexes.forEach(index -> amendments.replaceOperation(index, _ -> {}));
     List<RetryConflict> conflicts = queueAttempt(replayer, unconsented.build(), amendments);
