@@ -36,6 +36,10 @@ final class ColumnType {
   /** A field of a date pattern that can follow without a separator, as in {@code HH[:]mm}. */
   private static final Pattern ADJACENT_FIELD = Pattern.compile("(\\[[^\\[\\]]*\\])*\\[?[A-Za-z]");
 
+  /** A field of a date pattern that can precede without a separator, as in {@code MM[-]dd}. */
+  private static final Pattern PRECEDING_FIELD =
+      Pattern.compile("[A-Za-z](\\[[^\\[\\]]*\\]|[\\[\\]])*$");
+
   private static final Pattern UNAMBIGUOUS_ZONE =
       Pattern.compile("(?<![A-Z])(UTC|GMT|Z)([+-]\\d\\d:\\d\\d)?(?![A-Z])");
 
@@ -228,6 +232,7 @@ final class ColumnType {
             token ->
                 token.group().matches("dd|MM|HH|hh")
                         && !ADJACENT_FIELD.matcher(pattern.substring(token.end())).lookingAt()
+                        && !PRECEDING_FIELD.matcher(pattern.substring(0, token.start())).find()
                     ? token.group().substring(1)
                     : Matcher.quoteReplacement(token.group()));
   }

@@ -75,6 +75,8 @@ class ColumnTypeTest {
           integer                  | 1.5
           integer                  | 1.000
           date:yyyyMMdd            | 2025111
+          date:yyyy[-]MM[-]dd      | 2024112
+          date:yyyy[[-]MM[[-]dd]]  | 2024112
           dateTime:yyyyMMdd HHmm z | 20260701 1200 BST
           dateTime:yyyyMMdd HHmm z | 20260115 1200 IST
           dateTime:yyyyMMdd HHmm VV | 20261025 0230 Europe/Paris
