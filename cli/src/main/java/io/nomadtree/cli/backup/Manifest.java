@@ -110,7 +110,7 @@ record Manifest(
   /** Completes the backup, durably. */
   void write(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    JsonFiles.write(file, this);
+    DurableFiles.writeSecretFile(file, JsonFiles.format(this) + "\n");
     DurableFiles.writePublicFile(directory.resolve(CHECKSUM_FILE_NAME), formatChecksum(file));
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.server.proto.BackupPage;
+import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,7 +13,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
@@ -30,9 +30,7 @@ record PageFile(String name, long byteCount, String sha256) {
 
     Writer(Path directory, String name) throws IOException {
       this.name = name;
-      channel =
-          FileChannel.open(
-              directory.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      channel = DurableFiles.createSecretFile(directory.resolve(name));
       output =
           CodedOutputStream.newInstance(
               new DigestOutputStream(Channels.newOutputStream(channel), digest));

@@ -8,19 +8,23 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.server.runtime.DurableFiles;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -73,10 +77,14 @@ public final class ExportCommand implements Callable<Integer> {
             "path " + path + " does not exist at timestamp " + snapshot);
       }
       long nodeCount;
-      OutputStream file = Files.newOutputStream(outputFile, StandardOpenOption.CREATE_NEW);
-      try (file;
-          Writer writer = createWriter(file)) {
-        nodeCount = writePages(server, request, firstPage, writer);
+      FileChannel file = DurableFiles.createSecretFile(outputFile);
+      try (file) {
+        try (Writer writer =
+            createWriter(CloseShieldOutputStream.wrap(Channels.newOutputStream(file)))) {
+          nodeCount = writePages(server, request, firstPage, writer);
+        }
+        file.force(true);
+        DurableFiles.syncDirectory(Objects.requireNonNull(outputFile.toAbsolutePath().getParent()));
       } catch (IOException | RuntimeException e) {
         Files.delete(outputFile);
         throw e;

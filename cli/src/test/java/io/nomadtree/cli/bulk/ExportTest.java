@@ -13,12 +13,50 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 
 class ExportTest extends BulkTestBase {
   private final String copy = target + "-copy";
+
+  @Test
+  void createsFilesWithTreeDataForTheOwnerAlone() throws IOException {
+    commitEdit(tx -> tx.ensure(NodeId.ROOT, target.substring(1)));
+    Path outputDirectory = Files.createDirectory(directory.resolve("output"));
+    assertExitCode(runOnCluster("backup", outputDirectory), 0);
+    assertExitCode(runOnCluster("export", target, outputDirectory.resolve("tree.jsonl")), 0);
+
+    try (Stream<Path> files = Files.list(outputDirectory)) {
+      assertThat(files.filter(file -> !file.endsWith("manifest.sha256")))
+          .hasSizeGreaterThan(2)
+          .allSatisfy(
+              file ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                      .isEqualTo("rw-------"));
+    }
+  }
+
+  @Test
+  void syncsTheExportAndItsDirectory() throws IOException {
+    commitEdit(tx -> tx.ensure(NodeId.ROOT, target.substring(1)));
+    Path file = directory.resolve("tree.jsonl.gz");
+    Path eventFile = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      assertExitCode(runOnCluster("export", target, file), 0);
+      recording.dump(eventFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(eventFile))
+        .extracting(event -> event.getString("path"))
+        .containsSubsequence(file.toString(), directory.toString());
+  }
 
   @Test
   void importsEqualTreeFromExportOfEarlierTimestamp() throws IOException {

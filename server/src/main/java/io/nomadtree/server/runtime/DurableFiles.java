@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,14 @@ public final class DurableFiles {
   /** Writes a file that has mode 0600 from its creation on. */
   public static void writeSecretFile(Path file, String content) throws IOException {
     writeFile(file, content, "rw-------");
+  }
+
+  /** Creates {@code file} with mode 0600 and opens it for writing. Throws if it exists. */
+  public static FileChannel createSecretFile(Path file) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
   /** Creates {@code directory} with mode 0700, unless it exists. */

@@ -5,6 +5,7 @@ import static io.nomadtree.server.runtime.DurableFiles.syncDirectory;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.NativeLibraries;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -60,7 +61,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     quarantineDirectory = dataDirectory.resolve(QUARANTINE_DIRECTORY_NAME);
     trashDirectory = dataDirectory.resolve("trash");
     try {
-      Files.createDirectories(storesDirectory);
+      DurableFiles.createPrivateDirectory(storesDirectory);
       lockFile = FileChannel.open(dataDirectory.resolve("stores.lock"), CREATE, WRITE);
       if (lockFile.tryLock() == null) {
         lockFile.close();
@@ -116,7 +117,8 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
   public void copyStore(String sourceName, String targetName) {
     try {
       // An incomplete copy is deleted at the next start.
-      Path copy = Files.createDirectories(trashDirectory).resolve(targetName);
+      DurableFiles.createPrivateDirectory(trashDirectory);
+      Path copy = trashDirectory.resolve(targetName);
       Objects.requireNonNull(storesByName.get(sourceName), "the source is not open")
           .createCheckpoint(copy);
       Files.move(copy, storesDirectory.resolve(targetName));
@@ -180,7 +182,8 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
   }
 
   private synchronized Path moveStore(String name, Path parentDirectory) throws IOException {
-    Path target = Files.createDirectories(parentDirectory).resolve(name);
+    DurableFiles.createPrivateDirectory(parentDirectory);
+    Path target = parentDirectory.resolve(name);
     deleteRecursively(target);
     Files.move(storesDirectory.resolve(name), target);
     syncDirectory(storesDirectory);
