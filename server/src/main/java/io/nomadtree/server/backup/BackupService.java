@@ -1,11 +1,11 @@
 package io.nomadtree.server.backup;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.proto.BackupRequest;
@@ -24,6 +24,7 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -48,9 +49,19 @@ public final class BackupService {
     restorer = new Restorer(leadership, isRestoreTarget);
   }
 
-  /** Sends an administrator's request to its shard. Thread-safe. */
+  /** Returns the same secret in all clusters that have {@code serviceKey}. */
+  public static ByteString deriveReceiptSecret(byte[] serviceKey) {
+    return ByteString.copyFrom(
+        new Hmac(serviceKey).createMac().doFinal("receipts".getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /**
+   * Sends an administrator's request to its shard. Thread-safe.
+   *
+   * @param defaultReceiptSecret applies if the cluster, or the backup that is restored, has none
+   */
   public static CompletableFuture<BackupResponse> routeRequest(
-      ReadServices services, BackupRequest request) {
+      ReadServices services, BackupRequest request, ByteString defaultReceiptSecret) {
     BackupFormat.checkVersions(request.getFormatVersion(), BackupFormat.VERSION);
     if (Long.compareUnsigned(request.getFirstKey(), request.getLastKey()) > 0) {
       throw new NomadtreeException(
@@ -63,9 +74,16 @@ public final class BackupService {
     }
     ShardRouter router = services.router();
     if (request.hasBeginBackup()) {
-      return loadReceiptSecret(router, request.getBeginBackup())
+      return ensureIdempotencySecret(router, request.getBeginBackup())
+          .thenCompose(_ -> loadReceiptSecret(router))
+          .thenApply(secret -> secret.isEmpty() ? defaultReceiptSecret : secret)
           .thenCompose(
               secret -> callOwner(router, request.toBuilder().setBeginBackup(secret).build()));
+    }
+    if (request.hasBeginRestore() && request.getBeginRestore().getReceiptSecret().isEmpty()) {
+      BackupRequest.Builder completed = request.toBuilder();
+      completed.getBeginRestoreBuilder().setReceiptSecret(defaultReceiptSecret);
+      return callOwner(router, completed.build());
     }
     long timestamp = request.hasSeal() ? request.getSeal() : request.getComplete();
     return services
@@ -91,21 +109,28 @@ public final class BackupService {
         .thenApply(ShardResponse::getBackup);
   }
 
-  /** It derives from the idempotency secret, which therefore exists before the backup copies it. */
-  private static CompletableFuture<ByteString> loadReceiptSecret(
+  private static CompletableFuture<ByteString> loadReceiptSecret(ShardRouter router) {
+    return callOwner(
+            router,
+            BackupRequest.newBuilder()
+                .setFormatVersion(BackupFormat.VERSION)
+                .setReadState(true)
+                .build())
+        .thenApply(response -> response.getEpochState().getReceiptSecret());
+  }
+
+  /** The secret must exist before the backup copies it. */
+  private static CompletableFuture<ShardResponse> ensureIdempotencySecret(
       ShardRouter router, ByteString proposed) {
     if (proposed.size() != SECRET_BYTES) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED,
           "begin_backup has " + proposed.size() + " bytes instead of " + SECRET_BYTES);
     }
-    return router
-        .callOwner(
-            NodeId.ROOT.placementKey(),
-            ShardRequest.newBuilder()
-                .setInspection(InspectionRequest.newBuilder().setIdempotencySecret(proposed)))
-        .thenApply(response -> response.getInspection().getIdempotencySecret().toByteArray())
-        .thenApply(secret -> ByteString.copyFrom(Hashes.createSha256().digest(secret)));
+    return router.callOwner(
+        NodeId.ROOT.placementKey(),
+        ShardRequest.newBuilder()
+            .setInspection(InspectionRequest.newBuilder().setIdempotencySecret(proposed)));
   }
 
   /** Completes once the shard has logged {@code update}, or a later one. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.sync;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
@@ -65,12 +66,14 @@ public final class NodeCore implements NodeService {
   private final Environment environment;
   private final ShardRouter router;
   private final ReadServices services;
+  private final ByteString defaultReceiptSecret;
   private final Topology topology;
   private final Sync.Resources syncResources;
   private final ClusterTime time;
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
+    defaultReceiptSecret = BackupService.deriveReceiptSecret(clusterKey);
     nodeId = node.getId();
     environment = node.environment();
     topology = new Topology(node);
@@ -260,7 +263,8 @@ public final class NodeCore implements NodeService {
   /** Runs one step of a backup or a restore. */
   public CompletableFuture<BackupResponse> runBackupStep(
       Principal principal, BackupRequest request) {
-    return startAsAdministrator(principal, () -> BackupService.routeRequest(services, request));
+    return startAsAdministrator(
+        principal, () -> BackupService.routeRequest(services, request, defaultReceiptSecret));
   }
 
   public StatusResponse describeNode() {
