@@ -76,6 +76,9 @@ final class DiscardGuard {
       return null;
     }
     readsHistory = true;
+    if (resend != null && resend.isSigned()) {
+      return FailedGuard.of(GuardFailure.UNSEEN_CHANGE, List.of());
+    }
     Set<ModelNode> unlisted = new LinkedHashSet<>(losses.keySet());
     listObservedNodes().forEach(id -> unlisted.remove(tree.findNode(id)));
     Collection<Fact> facts = listCollisionFacts(unlisted);
