@@ -45,5 +45,16 @@ wait in the inbox. They would need a rewritten history. `RestoreGapScriptTest` s
 
 `ReorderScenario` first ended with 8 silent differences and 138 inboxes in seeds 1 to 3,000. Making a resend wait for the
 deletes and merges that it had followed left 4 and 93. Seeds 900,001 to 906,000 then had 8 and 217. Listing
-the namesakes of a `mergeWithChildren` in its receipt removed 2 of these 12 differences. The others are seeds 474, 2704, 2842,
-902903, 903560, 903716, 903980, 904154, 904420 and 904715. One remaining cause is known: a later merge forwards an earlier resend.
+the namesakes of a `mergeWithChildren` in its receipt removed 2 of these 12 differences.
+
+With [the redirects in the receipt](bug-later-merge-forwards-resend.md), seeds 1 to 80,000 and 900,001 to 910,000 had 5 silent differences, from
+[a delete](bug-resent-delete-ends-moved-child.md) and [a refused retry](bug-refused-retry-replaces-resend.md). These 5 seeds pass with the fixes; the others were not run again.
+Of the 90,000, 135 reported a new fallback, and 2,860 needed a person:
+
+| Guard of the earliest work in the inbox | Seeds |
+|---|---|
+| `VALUE_CHANGED` | 1,265 |
+| `NODE_ENDED` | 991 |
+| `UNSEEN_CHANGE` | 371 |
+| `NAME_TAKEN` | 184 |
+| Others | 49 |

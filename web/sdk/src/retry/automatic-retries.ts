@@ -39,6 +39,9 @@ export function listLostWork(outbox: Outbox): LostWork[] {
     )
       continue;
     const { receipt } = verdictMessage;
+    // An attempt that had failed in the lost history must not replace one that had committed.
+    if (!receipt && verdict.status === "invalid" && verdict.error.code === "FAILED_BEFORE_RESTORE")
+      continue;
     const earlier = workById.get(getFirstAttempt(transaction));
     if (earlier ?? receipt ?? isBaseLost(verdict)) {
       const latestTimestamp = parseKey(verdict.timestamp);

@@ -10,6 +10,7 @@ import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -55,8 +56,11 @@ final class AutomaticRetries {
     Map<TransactionId, List<OutboxEntry>> attemptsByWork = new LinkedHashMap<>();
     for (OutboxEntry entry : outbox.getUnresolved()) {
       TransactionId firstAttempt = Resolutions.getFirstAttempt(entry.transaction());
-      if (attemptsByWork.containsKey(firstAttempt)
-          || Resolutions.isBaseLost(Outbox.getVerdict(entry))) {
+      Verdict verdict = Outbox.getVerdict(entry);
+      // An attempt that had failed in the lost history must not replace one that had committed.
+      if (Resolutions.isBaseLost(verdict)
+          || (attemptsByWork.containsKey(firstAttempt)
+              && verdict.getError().getCode() != ErrorCode.FAILED_BEFORE_RESTORE)) {
         attemptsByWork.computeIfAbsent(firstAttempt, key -> new ArrayList<>()).add(entry);
       }
     }

@@ -45,6 +45,7 @@ record DiscardGuard(
 
   void checkSubtree(NodeId root, Observed observed) {
     try {
+      requireHistoryIntact();
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
       boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
       requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
@@ -56,6 +57,14 @@ record DiscardGuard(
     }
     if (access.isLimitedToOwnWrites()) {
       author.requireOwnWrites(listFacts(readSubtree(root, 0)));
+    }
+  }
+
+  /** A restore has lost the history that a signed resend had passed, so only its hash counts. */
+  private void requireHistoryIntact() {
+    if (resend.isSigned()) {
+      throw new FailedGuard(
+          GUARD, "it would discard other data than at the first commit", List.of());
     }
   }
 
@@ -145,6 +154,7 @@ record DiscardGuard(
 
   void checkPlan(MergePlan plan, DiscardedFacts discarded, Observed observed) {
     if (!hasHash(discarded, observed.hash())) {
+      requireHistoryIntact();
       requireListedNamesakes(plan, discarded, observed);
       requireShown(plan.pairs().getFirst().source(), discarded, observed);
       recordHash(() -> discarded, observed);

@@ -2,8 +2,12 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Subscription;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +159,42 @@ class ResendOrderScriptTest extends ScriptedTestBase {
     restoreAndSync(backup);
 
     assertThat(findId("/east/bolt/orders")).isEqualTo(copy);
+  }
+
+  @Test
+  void deleteWaitsForTheMoveOfAChildThatItsDeviceDoesNotCarry() {
+    share(tx -> tx.insert(acme, "4711", Map.of()));
+    rep.getDevice().subscribe(List.of(Subscription.newBuilder().setPath("/").setDepth(2).build()));
+    sync(rep);
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.move(tx.resolve("/west/acme/4711"), bolt));
+    queue(tx -> tx.delete(acme));
+    sync(rep);
+
+    restoreBackup(backup);
+    List.of(rep, office, rep, rep).forEach(this::sync);
+
+    assertThat(findId("/east/bolt/4711")).isNotNull();
+    assertThat(findId("/west/acme")).isNull();
+  }
+
+  @Test
+  void automaticRetryRepeatsTheAttemptThatHadCommitted() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId refused = queueRefused(tx -> tx.add(acme, "stock", 5));
+    sync(rep);
+    List<TransactionRecord> refusals = rep.getDevice().getRefusals();
+    Retry retry = Retry.of(refused, refusals);
+    retry.skipOperation(1);
+    office.getDevice().retry(retry);
+    sync(office);
+    retry.skipOperation(0);
+    office.getDevice().retry(retry);
+    sync(office);
+
+    restoreAndSync(backup);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
   }
 
   /**

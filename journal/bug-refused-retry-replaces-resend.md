@@ -1,0 +1,20 @@
+# A refused retry committed in place of the acknowledged one
+
+Found by `ReorderScenario`, seeds 32435, 78936 and 903560.
+
+## How it showed
+
+A device retried another's refusal twice, with different operations. The first retry committed, and the second was refused. After a restore the device
+returned before the refusal did. Its automatic retry committed the operations of the second, and those of the first were lost.
+
+## Cause
+
+Both SDKs repeated the latest attempt of the work.
+
+## Fix
+
+They pass over an attempt that is `FAILED_BEFORE_RESTORE` and has no receipt.
+
+## Test
+
+`ResendOrderScriptTest.automaticRetryRepeatsTheAttemptThatHadCommitted`. No test shows it in the TypeScript SDK.
