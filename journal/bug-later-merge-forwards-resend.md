@@ -23,3 +23,5 @@ like one behind a later delete.
 ## Test
 
 The tests with merges in `ResendOrderScriptTest`.
+
+Without the fix, 10 of the first 11 tests of `ResendOrderScriptTest` fail. `orderFollowsALaterMergeWithChildren` passes, since it guards against a rule that is too strict.

@@ -1,6 +1,6 @@
 # A refused retry committed in place of the acknowledged one
 
-Found by `ReorderScenario`, seeds 32435, 78936 and 903560.
+Found by a model's runs of `ReorderScenario`, seeds 32435, 78936 and 903560.
 
 ## How it showed
 
@@ -17,4 +17,4 @@ They pass over an attempt that is `FAILED_BEFORE_RESTORE` and has no receipt.
 
 ## Test
 
-`ResendOrderScriptTest.automaticRetryRepeatsTheAttemptThatHadCommitted`. No test shows it in the TypeScript SDK.
+`ResendOrderScriptTest.automaticRetryRepeatsTheAttemptThatHadCommitted`. `server-faults.test.ts` has the same case for the TypeScript SDK. Both fail without the fix.

@@ -112,3 +112,41 @@ test("resends the acknowledged work that a restore has lost, and applies each or
   expect(rep.getRefusals()).toEqual([]);
   expect(listNodes(office, top)).toEqual(listNodes(rep, top));
 });
+
+test("retries the attempt that had committed before a restore, and not a later refused one", async () => {
+  let cluster = await startOwnCluster("--nodes", "1");
+  const { office, openRep, acme, bolt } = await createTree({
+    urls: () => cluster.urls,
+    token: cluster.token,
+  });
+  const rep = await openRep();
+  const backup = await createTemporaryDirectory();
+  onTestFinished(() => rm(backup, { recursive: true }));
+  await runCommand("backup", backup, "--cluster", cluster.directory);
+  const { id } = await rep.transact((tx) => {
+    tx.add(acme, "total", 5);
+    tx.set(bolt, "phone", "rep");
+  });
+  await commitTransaction(office, (tx) => tx.set(bolt, "phone", "office"));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  const refusals = rep.getRefusals();
+  await office.retry(id, { replacements: new Map([[1, null]]) }, refusals);
+  expect(await syncDevice(office)).toEqual(["committed"]);
+  await office.retry(id, { replacements: new Map([[0, null]]) }, refusals);
+  expect(await syncDevice(office)).toEqual(["refused"]);
+
+  cluster = await startOwnCluster(
+    "--nodes",
+    "1",
+    "--for-restore",
+    "--keys-from",
+    cluster.directory,
+  );
+  await runCommand("restore", backup, "--cluster", cluster.directory);
+  for (const device of [office, rep, office]) {
+    await syncDevice(device);
+  }
+
+  expect(readField(office, acme, "total")).toBe("5");
+  expect(readField(office, bolt, "phone")).toBe("office");
+});

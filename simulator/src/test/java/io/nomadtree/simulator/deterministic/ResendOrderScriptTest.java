@@ -174,6 +174,7 @@ class ResendOrderScriptTest extends ScriptedTestBase {
     restoreBackup(backup);
     List.of(rep, office, rep, rep).forEach(this::sync);
 
+    rep = addDevice(Principal.createAdministrator("reader"));
     assertThat(findId("/east/bolt/4711")).isNotNull();
     assertThat(findId("/west/acme")).isNull();
   }
