@@ -90,6 +90,9 @@ test("an index follows local changes, downloads, a reset, restarts and a damaged
     expect(readAllPages(rep, products, { orderBy: "price", descending: true })).toEqual(
       children.toSorted((a, b) => getPrice(b) - getPrice(a) || (a.id < b.id ? 1 : -1)),
     );
+    expect(readAllPages(rep, products, { search: "7a", searchFields: [] })).toEqual(
+      readAllPages(rep, products, { search: "7a" }),
+    );
     expect(readAllPages(rep, products, { search: "7a" })).toEqual(
       children.filter(({ name }) => name.includes("7a")),
     );

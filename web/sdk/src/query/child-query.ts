@@ -37,7 +37,7 @@ export interface ChildPage {
 
 /** Returns the fields of the index that serves `query`: the sort field, then the search fields. */
 export function listIndexFields({ orderBy = NODE_NAME, searchFields }: ChildQuery): string[] {
-  return [orderBy, ...(searchFields ?? [orderBy])];
+  return [orderBy, ...(searchFields?.length ? searchFields : [orderBy])];
 }
 
 /**
