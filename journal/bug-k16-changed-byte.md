@@ -28,8 +28,7 @@ with a damaged page is rebuilt from its readable rows, and a damaged state from 
 subject and the subscriptions.
 
 Of several adjacent lost entries, only the last has a known ID. The others are reported even if the
-server had committed them. A main database whose header or schema is damaged fails to open, and is left
-unchanged.
+server had committed them. A damaged header or schema has [its own repair](bug-damaged-store-does-not-open.md).
 
 ## What failed
 

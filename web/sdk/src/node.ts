@@ -4,8 +4,8 @@ import { join, resolve } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { describeError, NomadtreeError } from "./model/errors.js";
 import { DirectoryCache } from "./store/directory-cache.js";
-import { repairLogs } from "./store/level-log.js";
-import { deleteUnfinishedTables, repairTables } from "./store/level-tables.js";
+import { repairDatabase } from "./store/level-repair.js";
+import { deleteUnfinishedTables } from "./store/level-tables.js";
 import { LocalLocks } from "./store/local-locks.js";
 import { ProcessLock } from "./store/process-lock.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
@@ -24,6 +24,7 @@ const ALREADY_OPEN = "another device has it open";
 export class DirectoryStorage extends LocalLocks implements Storage {
   readonly #database: ClassicLevel<string, Uint8Array>;
   readonly #reserve: SpaceReserve;
+  readonly #copies: DirectoryCache;
   /** LevelDB fails every write after a failed one, until it is opened again. */
   #needsReopening = false;
 
@@ -42,6 +43,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
       blockSize: 1 << 10,
     });
     this.#reserve = new SpaceReserve(new DirectoryCache(join(directory, RESERVE_NAME)));
+    this.#copies = new DirectoryCache(join(directory, "copies"));
   }
 
   /** Opens the storage in `directory`, and creates both if necessary. */
@@ -54,8 +56,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
       if (!lock) {
         throw new Error(ALREADY_OPEN);
       }
-      const losses = [await repairTables(path), await repairLogs(path)];
-      const storage = new DirectoryStorage(path, lock, losses.includes(true));
+      const storage = new DirectoryStorage(path, lock, await repairDatabase(path));
       await storage.#reserve.runOpen(() => storage.#openDatabase());
       lock.deleteStaleFiles();
       await storage.#reserve.tryRefill();
@@ -70,8 +71,9 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     }
   }
 
-  read(key: string): Promise<Uint8Array | undefined> {
-    return this.#callDatabase(() => this.#database.get(key));
+  /** LevelDB's `get` trusts a table's filter, and the order of tables, which a repair loses. */
+  async read(key: string): Promise<Uint8Array | undefined> {
+    return (await this.readRange(key, `${key}\0`, 1))[0];
   }
 
   readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
@@ -88,6 +90,15 @@ export class DirectoryStorage extends LocalLocks implements Storage {
 
   getCache(name: string): Cache {
     return this.#reserve.limitWrites(new DirectoryCache(join(this.directory, name)));
+  }
+
+  writeCopy(key: string, value: Uint8Array): Promise<void> {
+    return this.#copies.write(new Map([[encodeURIComponent(key), value]]));
+  }
+
+  async readCopy(key: string): Promise<Uint8Array | undefined> {
+    const name = encodeURIComponent(key);
+    return (await this.#copies.readRange(name, `${name}\0`))[0];
   }
 
   eraseDeleted(): Promise<void> {

@@ -1,6 +1,6 @@
 /** A store has one owner. If it is damaged, it uploads what is intact, and reports the rest. */
 import { spawnSync } from "node:child_process";
-import { readdir, readFile, symlink, writeFile } from "node:fs/promises";
+import { readdir, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { join, relative } from "node:path";
 import { expect, test } from "vitest";
 import { MemoryStorage, type Device, type NodeId } from "../src/index.js";
@@ -29,16 +29,16 @@ function flipBits(content: Uint8Array, text: string, mask: number): Uint8Array {
 }
 
 /** Returns a restarted device, after `damage` has changed the files with its orders. */
-async function openDamagedStore(extension: string, damage: (content: Buffer) => Uint8Array) {
+async function openDamagedStore(namePart: string, damage: (content: Buffer) => Uint8Array) {
   const { openRep, acme } = await createTree();
   const directory = await createDirectory();
   const rep = await openRep({}, await DirectoryStorage.open(directory));
   const ids = await saveOrders(rep, acme);
   await rep.close();
-  if (extension === ".ldb") {
+  if (namePart !== ".log") {
     await (await DirectoryStorage.open(directory)).close();
   }
-  for (const name of (await readdir(directory)).filter((each) => each.endsWith(extension))) {
+  for (const name of (await readdir(directory)).filter((each) => each.includes(namePart))) {
     await writeFile(join(directory, name), damage(await readFile(join(directory, name))));
   }
   const device = await openDevice({}, await DirectoryStorage.open(directory));
@@ -98,6 +98,62 @@ test.each([0x01, 0x03])("loses no order in silence if mask %i changes a key", as
 
   expect(lostIndexes.length).toBeLessThanOrEqual(mask === 0x01 ? 0 : 2);
   expect(device.getRefusals().length).toBeGreaterThanOrEqual(lostIndexes.length);
+});
+
+test.each<[string, string, (content: Buffer) => Uint8Array]>([
+  ["a zeroed manifest", "MANIFEST", (content) => content.fill(0)],
+  ["a changed manifest", "MANIFEST", (content) => content.fill(0xff, 60, 61)],
+  ["a truncated manifest", "MANIFEST", (content) => content.subarray(0, -10)],
+  ["an emptied name of the manifest", "CURRENT", () => new Uint8Array()],
+  ["a zeroed index", ".ldb", (table) => table.fill(0, table.length - 90, table.length - 60)],
+  ["a truncated footer", ".ldb", (table) => table.subarray(0, -20)],
+])("loses nothing behind %s", async (_, namePart, damage) => {
+  const { device, lostIndexes } = await openDamagedStore(namePart, damage);
+
+  expect(lostIndexes).toEqual([]);
+  expect(device.getRefusals()).toEqual([]);
+});
+
+test("uploads the intact orders of a table that has lost a block and its index", async () => {
+  const { device, lostIndexes } = await openDamagedStore(".ldb", (table) => {
+    const offset = table.indexOf(formatName(8));
+    return table.fill(0, offset, offset + 2048).subarray(0, -100);
+  });
+
+  expect(lostIndexes.length).toBeLessThan(8);
+  expect(device.getRefusals()).toHaveLength(lostIndexes.length + 1);
+});
+
+test("keeps the subscriptions if the state and the identity are both lost", async () => {
+  const { device, lostIndexes } = await openDamagedStore(".ldb", (table) => {
+    const offset = table.indexOf("identity");
+    return table.fill(0, offset);
+  });
+
+  expect(lostIndexes.length).toBeLessThan(3);
+  expect(device.getSubscriptions()).toHaveLength(1);
+});
+
+test("reads the newest records after the manifest of several levels is lost", async () => {
+  const directory = await createDirectory();
+  const writeRound = async (round: number) => {
+    const storage = await DirectoryStorage.open(directory);
+    await storage.write(new Map([["key", Uint8Array.of(round)]]));
+    await storage.write(new Map([[`round-${round}`, Uint8Array.of(round)]]));
+    await storage.close();
+  };
+  for (let round = 1; round <= 12; round++) {
+    await writeRound(round);
+    if (round % 3 === 0) {
+      await rm(join(directory, "CURRENT"));
+    }
+
+    const storage = await DirectoryStorage.open(directory);
+
+    expect((await storage.read("key"))?.[0]).toBe(round);
+    expect(await storage.readRange("round-", "round~")).toHaveLength(round);
+    await storage.close();
+  }
 });
 
 test("reports no damage after a write that a crash has cut short", async () => {

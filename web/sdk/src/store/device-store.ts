@@ -174,7 +174,8 @@ export class DeviceStore {
     const stateRecord = addChecksum(toBinary(StoreStateSchema, stored));
     batch.set(this.#stateKey, stateRecord);
     const identity = getIdentity(device);
-    if (!dequal(identity, this.#storedIdentity)) {
+    const hasNewIdentity = !dequal(identity, this.#storedIdentity);
+    if (hasNewIdentity) {
       batch.set(this.#getKey("identity"), addChecksum(toBinary(DeviceStateSchema, identity)));
     }
     const isSave = deletedEntries.length === 0 && !entries.every(isDecided);
@@ -196,6 +197,9 @@ export class DeviceStore {
       this.#revision = revision;
       this.#stateRecord = stateRecord;
       write.onCommit?.();
+      if (hasNewIdentity) {
+        await this.#tryCopyIdentity(identity);
+      }
     } finally {
       if (hasUnusedChunks && write.chunkLog) {
         // It only frees space, and the next call deletes what this one leaves.
@@ -212,6 +216,12 @@ export class DeviceStore {
     await callStorage("erase", async () => this.cache?.erase());
     await this.write(write);
     await callStorage("erase", async () => this.storage.eraseDeleted?.());
+  }
+
+  /** The copy has no home key, because a store that has lost all entries must draw a new one. */
+  async #tryCopyIdentity(identity: DeviceState): Promise<void> {
+    const record = addChecksum(toBinary(DeviceStateSchema, { ...identity, homeKey: 0n }));
+    await this.storage.writeCopy?.(this.#getKey("identity"), record).catch(() => undefined);
   }
 
   /** @param onlyDiscards whether no new chunk replaces those in `chunkDeletions` */
@@ -283,8 +293,10 @@ export class DeviceStore {
 
   /** Derives a lost state from the identity and the outbox. The replica is downloaded again. */
   async #recoverState(): Promise<void> {
-    const record = await this.storage.read(this.#getKey("identity")).catch(ignoreUnreadable);
-    const identity = decodeIntact(record, (bytes) => fromBinary(DeviceStateSchema, bytes));
+    const key = this.#getKey("identity");
+    const identity =
+      decodeIdentity(await this.storage.read(key).catch(ignoreUnreadable)) ??
+      decodeIdentity(await this.storage.readCopy?.(key).catch(() => undefined));
     const entries = await this.readEntries(1n);
     const last = entries.at(-1);
     if (!identity && !last) {
@@ -308,6 +320,10 @@ export class DeviceStore {
 
 function getIdentity({ homeKey, subject, lastSubject, subscriptions }: DeviceState): DeviceState {
   return create(DeviceStateSchema, { homeKey, subject, lastSubject, subscriptions });
+}
+
+function decodeIdentity(record: Uint8Array | undefined): DeviceState | undefined {
+  return decodeIntact(record, (bytes) => fromBinary(DeviceStateSchema, bytes));
 }
 
 export function ignoreStoreFailure(error: unknown): void {

@@ -10,8 +10,19 @@ const CRC32C_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
 });
 
 export function computeLevelChecksum(bytes: Uint8Array): number {
-  const crc = computeCrc(bytes);
-  return (((crc >>> 15) | (crc << 17)) + MASK_DELTA) >>> 0;
+  return maskCrc(computeCrc(bytes));
+}
+
+/** Returns the first offset in `table` that has the checksum of a block which begins at `start`. */
+export function findChecksumOffset(table: Buffer, start: number): number | undefined {
+  for (let offset = start + 1, sum = -1; offset + 4 <= table.length; offset++) {
+    const compressionType = table.readUInt8(offset - 1);
+    sum = addByte(sum, compressionType);
+    if (compressionType <= 1 && maskCrc(~sum) === table.readUInt32LE(offset)) {
+      return offset;
+    }
+  }
+  return undefined;
 }
 
 /** Flips the one bit that makes `bytes` match `checksum`, and returns whether there is one. */
@@ -30,7 +41,15 @@ export function tryCorrectBit(bytes: Buffer, checksum: number): boolean {
 }
 
 function computeCrc(bytes: Uint8Array): number {
-  return ~bytes.reduce((sum, byte) => (sum >>> 8) ^ (CRC32C_TABLE[(sum ^ byte) & 0xff] ?? 0), -1);
+  return ~bytes.reduce(addByte, -1);
+}
+
+function addByte(sum: number, byte: number): number {
+  return (sum >>> 8) ^ (CRC32C_TABLE[(sum ^ byte) & 0xff] ?? 0);
+}
+
+function maskCrc(crc: number): number {
+  return (((crc >>> 15) | (crc << 17)) + MASK_DELTA) >>> 0;
 }
 
 function shiftBit(crc: number): number {

@@ -11,7 +11,7 @@ const BLOCK_BYTES = 32 << 10;
 const HEADER_BYTES = 7;
 const LENGTH_OFFSET = 4;
 const TYPE_OFFSET = 6;
-const RecordType = { FULL: 1, FIRST: 2, LAST: 4, SKIPPED: 127 };
+const RecordType = { FULL: 1, FIRST: 2, MIDDLE: 3, LAST: 4, SKIPPED: 127 };
 
 /** Returns whether the last write is damaged, so that no later one can show what it held. */
 export async function repairLogs(directory: string): Promise<boolean> {
@@ -23,7 +23,12 @@ export async function repairLogs(directory: string): Promise<boolean> {
       let isWriteIntact = false;
       for (const { start, end, type } of listSpans(log)) {
         if (type === undefined && end < log.length && end % BLOCK_BYTES !== 0) {
-          await file.write(markSkipped(log.subarray(start, end)), 0, HEADER_BYTES, start);
+          await file.write(
+            writeHeader(log.subarray(start, end), RecordType.SKIPPED),
+            0,
+            HEADER_BYTES,
+            start,
+          );
         }
         isWriteIntact ||= type === RecordType.FULL || type === RecordType.FIRST;
         if (type === undefined || type === RecordType.SKIPPED) {
@@ -38,6 +43,35 @@ export async function repairLogs(directory: string): Promise<boolean> {
     }
   }
   return isLastWriteDamaged;
+}
+
+/** Returns undefined if one of them is damaged. */
+export function readIntactRecords(log: Buffer): Buffer[] | undefined {
+  const records = [];
+  const fragments = [];
+  for (const { start, end, type } of listSpans(log)) {
+    if (type === undefined) {
+      return undefined;
+    }
+    fragments.push(log.subarray(start + HEADER_BYTES, end));
+    if (type === RecordType.FULL || type === RecordType.LAST) {
+      records.push(Buffer.concat(fragments.splice(0)));
+    }
+  }
+  return records;
+}
+
+/** Returns a log with one record. */
+export function encodeLog(record: Uint8Array): Buffer {
+  const fragments = [];
+  for (let start = 0, end; start < record.length; start = end) {
+    end = start + BLOCK_BYTES - HEADER_BYTES;
+    const { FULL, FIRST, MIDDLE, LAST } = RecordType;
+    const [innerType, finalType] = start === 0 ? [FIRST, FULL] : [MIDDLE, LAST];
+    const span = Buffer.concat([Buffer.alloc(HEADER_BYTES), record.subarray(start, end)]);
+    fragments.push(writeHeader(span, end < record.length ? innerType : finalType));
+  }
+  return Buffer.concat(fragments);
 }
 
 /** Yields each record, and each damaged span without a type. It omits an interrupted write. */
@@ -71,9 +105,9 @@ function isRecordAt(log: Buffer, start: number, blockEnd: number): boolean {
   return end <= blockEnd && hasValidChecksum(log.subarray(start, end));
 }
 
-function markSkipped(span: Buffer): Buffer {
+function writeHeader(span: Buffer, type: number): Buffer {
   span.writeUInt16LE(span.length - HEADER_BYTES, LENGTH_OFFSET);
-  span.writeUInt8(RecordType.SKIPPED, TYPE_OFFSET);
+  span.writeUInt8(type, TYPE_OFFSET);
   span.writeUInt32LE(computeChecksum(span));
   return span;
 }

@@ -68,6 +68,11 @@ export interface Storage {
   /** Returns the cache called `name`. Without this method, downloaded data is in the records. */
   getCache?(name: string): Cache;
 
+  /** Stores a small value apart from the records, so that no single damage takes both. */
+  writeCopy?(key: string, value: Uint8Array): Promise<void>;
+
+  readCopy?(key: string): Promise<Uint8Array | undefined>;
+
   /** Removes the bytes of deleted records from the files, if the storage has a way to. */
   eraseDeleted?(): Promise<void>;
 

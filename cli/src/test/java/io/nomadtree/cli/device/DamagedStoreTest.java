@@ -22,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device whose files have changed uploads what is intact, and reports the rest. */
 class DamagedStoreTest extends TabletTestBase {
@@ -274,9 +273,7 @@ class DamagedStoreTest extends TabletTestBase {
     assertThat(tablet.getField(ORDERS, "terms")).isEqualTo("\"net-thirty\"");
   }
 
-  /** SQLite finds no table without the first page, so the open fails. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void uploadsTheOrdersBehindAZeroedFirstPage() throws IOException {
     saveOrders(2);
     closeTablet();
@@ -284,8 +281,45 @@ class DamagedStoreTest extends TabletTestBase {
 
     assertThatCode(() -> openTablet(store)).doesNotThrowAnyException();
 
+    assertThat(tablet.getField(ORDERS, "terms")).isEqualTo("\"net-thirty\"");
     tablet.sync();
     assertThat(tablet.getChildNames(ORDERS)).hasSize(2);
+    assertThat(tablet.device().getRefusals()).isEmpty();
+  }
+
+  /** The texts are a table's name, a column's definition, and the header's version for writing. */
+  @ParameterizedTest(name = "[{index}]")
+  @ValueSource(strings = {"outbox", "nonce INTEGER", "\2\2\0@"})
+  void uploadsTheOrdersBehindAChangedFirstPage(String text) throws IOException {
+    office.commit(formatInsert(ORDERS, "earlier", "{}"));
+    tablet.transact(formatInsert(ORDERS, "earlier", "{}"));
+    tablet.sync();
+    saveOrders(30);
+    closeTablet();
+    flipBit(store.resolve("device.sqlite"), text);
+
+    openTablet(store);
+
+    assertThat(tablet.device().getPendingTransactions()).hasSize(30);
+    tablet.sync();
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(31);
+    assertThat(tablet.device().getRefusals()).hasSize(1);
+  }
+
+  @Test
+  void uploadsTheOrdersBehindALostSchemaAndState() throws IOException {
+    saveOrders(30);
+    closeTablet();
+    byte[] content = Files.readAllBytes(store.resolve("device.sqlite"));
+    Arrays.fill(content, 0, 4 * PAGE_BYTES, (byte) 0);
+    Files.write(store.resolve("device.sqlite"), content);
+
+    openTablet(store);
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(30);
+    // Without the state, later orders can have been lost.
+    assertThat(tablet.device().getRefusals()).hasSize(1);
   }
 
   private String getOrdersPath() {
@@ -325,7 +359,7 @@ class DamagedStoreTest extends TabletTestBase {
     Files.writeString(file, content.replace(text, changed), ISO_8859_1);
   }
 
-  private static void zeroPages(Path file, String text) throws IOException {
+  static void zeroPages(Path file, String text) throws IOException {
     byte[] content = Files.readAllBytes(file);
     for (int start = 0; start < content.length; start += PAGE_BYTES) {
       if (new String(content, start, PAGE_BYTES, ISO_8859_1).contains(text)) {

@@ -15,12 +15,19 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreUpgradeTest {
-  @Test
-  void opensAndExtendsTheStoreOfRelease020(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void opensAndExtendsTheStoreOfRelease020(boolean losesFirstPage, @TempDir Path directory)
+      throws IOException {
     Path store = FormatFixtures.extract("device-store-0.2.0", directory);
+    if (losesFirstPage) {
+      DamagedStoreTest.zeroPages(store.resolve("device.sqlite"), "SQLite format 3");
+    }
     for (int savedCount = 0; savedCount < 2; savedCount++) {
       try (JsonDevice rep =
           new JsonDevice(Device.open(store, ClientOptions.of(List.of(), "none")), "")) {

@@ -2,6 +2,7 @@ package io.nomadtree.client.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,15 @@ final class MainSchema {
   /** A second copy of the metadata that neither the outbox nor a download can supply again. */
   private static final SqliteTable IDENTITY = new SqliteTable("identity", "state BLOB NOT NULL");
 
+  /** In the order of their creation. */
+  private static final List<SqliteTable> TABLES =
+      List.of(
+          StateRow.TABLE,
+          IDENTITY,
+          SqliteOutbox.ENTRIES,
+          SqliteOutbox.VERDICTS,
+          ReplicaFiles.TABLE);
+
   private final Path directory;
   private final SqliteDatabase main;
   private @Nullable DeviceState storedIdentity;
@@ -24,9 +34,84 @@ final class MainSchema {
     this.main = main;
   }
 
+  /**
+   * Opens {@code file}. If its first page is damaged, it has no tables until they are recovered.
+   */
+  static SqliteDatabase openDatabase(Path file) {
+    try {
+      SqliteDatabase database = new SqliteDatabase(file);
+      try {
+        checkFirstPage(database);
+        return database;
+      } catch (RuntimeException e) {
+        database.close();
+        throw e;
+      }
+    } catch (StoreException e) {
+      if (!SqliteDatabase.canBeHeaderDamage(e) || !file.toFile().canWrite()) {
+        throw e;
+      }
+      try (SqlitePages pages = new SqlitePages(file)) {
+        if (!file.resolveSibling(MARKER_NAME).toFile().exists()
+            && new RecoveredRows(pages).isEmpty()) {
+          // It can be another program's file.
+          throw e;
+        }
+        pages.resetFirstPage(FORMAT_VERSION);
+      }
+    }
+    return new SqliteDatabase(file);
+  }
+
+  private static void checkFirstPage(SqliteDatabase database) {
+    int version = readVersion(database);
+    if (version < 0 || version > FORMAT_VERSION) {
+      return;
+    }
+    // The check of the schema's table includes the list of free pages.
+    if (!database.isIntact("sqlite_schema")
+        || (version == FORMAT_VERSION
+            && !TABLES.stream().allMatch(table -> table.isDefined(database)))) {
+      throw new StoreException(StoreException.Kind.DAMAGED, "the first page is damaged", null);
+    }
+    if (StateRow.TABLE.exists(database)) {
+      // It changes no page, and fails if the header forbids writes.
+      database.update("DELETE FROM state WHERE 0");
+    }
+  }
+
+  private static int readVersion(SqliteDatabase database) {
+    return database.query("PRAGMA user_version", row -> row.getInt(1)).get(0);
+  }
+
+  /**
+   * If the schema is lost, creates the tables with the rows in {@code pages}, in one transaction.
+   * Returns whether it did.
+   */
+  boolean recoverLostTables(SqlitePages pages, SqliteOutbox outbox, ReplicaFiles replicas) {
+    if (readVersion(main) != FORMAT_VERSION || StateRow.TABLE.exists(main)) {
+      return false;
+    }
+    RecoveredRows rows = new RecoveredRows(pages);
+    StateRow stateRow = rows.findStateRow();
+    DeviceState identity = rows.findIdentity();
+    main.runTransaction(
+        () -> {
+          TABLES.forEach(table -> table.createIfAbsent(main));
+          outbox.writeEntries(rows.listEntries());
+          replicas.recordNumber(rows.getReplicaNumber());
+          if (stateRow != null) {
+            stateRow.write(main);
+          } else if (identity != null) {
+            writeIdentity(identity);
+          }
+        });
+    return true;
+  }
+
   /** Creates or upgrades the tables, and returns whether a former database was lost. */
-  boolean upgradeFormat(SqliteOutbox outbox, ReplicaFiles replicas) {
-    int version = main.query("PRAGMA user_version", row -> row.getInt(1)).get(0);
+  boolean upgradeFormat(ReplicaFiles replicas) {
+    int version = readVersion(main);
     if (version < 0 || version > FORMAT_VERSION) {
       throw new StoreException(
           "store "
@@ -40,11 +125,9 @@ final class MainSchema {
     if (version < FORMAT_VERSION) {
       main.runTransaction(
           () -> {
-            StateRow.TABLE.createIfAbsent(main);
-            IDENTITY.createIfAbsent(main);
-            outbox.createTables();
-            if (!ReplicaFiles.TABLE.exists(main)) {
-              ReplicaFiles.TABLE.createIfAbsent(main);
+            boolean hasReplicaTable = ReplicaFiles.TABLE.exists(main);
+            TABLES.forEach(table -> table.createIfAbsent(main));
+            if (!hasReplicaTable) {
               replicas.recordNumber(version == 0 ? ReplicaFiles.NO_FILE : ReplicaFiles.MAIN_FILE);
             }
             main.setPragma("user_version = " + FORMAT_VERSION);
@@ -71,10 +154,18 @@ final class MainSchema {
   /** Returns null if it is missing or damaged. */
   @Nullable DeviceState loadIdentity() {
     storedIdentity =
-        main.queryFirstIntact(
-            "SELECT state FROM identity",
-            row -> DeviceState.parseFrom(Checksums.decodeValue(Checksums.NO_KEY, row.getBytes(1))));
+        main.queryFirstIntact("SELECT state FROM identity", row -> parseIdentity(row.getBytes(1)));
     return storedIdentity;
+  }
+
+  static DeviceState parseIdentity(byte[] value) throws IOException {
+    return DeviceState.parseFrom(Checksums.decodeValue(Checksums.NO_KEY, value));
+  }
+
+  private void writeIdentity(DeviceState identity) {
+    main.update(
+        "INSERT OR REPLACE INTO identity (rowid, state) VALUES (1, ?)",
+        (Object) Checksums.encodeValue(Checksums.NO_KEY, identity.toByteArray()));
   }
 
   /** Runs {@code changes} and stores {@code row} with its identity, in one transaction. */
@@ -91,9 +182,7 @@ final class MainSchema {
         () -> {
           changes.run();
           if (!Objects.equals(identity, storedIdentity)) {
-            main.update(
-                "INSERT OR REPLACE INTO identity (rowid, state) VALUES (1, ?)",
-                (Object) Checksums.encodeValue(Checksums.NO_KEY, identity.toByteArray()));
+            writeIdentity(identity);
           }
         });
     storedIdentity = identity;

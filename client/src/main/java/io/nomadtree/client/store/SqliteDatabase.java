@@ -279,4 +279,12 @@ final class SqliteDatabase implements AutoCloseable {
       default -> StoreException.Kind.OTHER;
     };
   }
+
+  /** A damaged header can also declare an unknown format, or one that SQLite may only read. */
+  static boolean canBeHeaderDamage(StoreException failure) {
+    return failure.getKind() == StoreException.Kind.DAMAGED
+        || (failure.getCause() instanceof SQLiteException e
+            && (e.getResultCode() == SQLiteErrorCode.SQLITE_ERROR
+                || e.getResultCode() == SQLiteErrorCode.SQLITE_READONLY));
+  }
 }

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * damaged entry, and a damaged verdict. The caller of a write has begun a transaction.
  */
 final class SqliteOutbox {
-  private static final SqliteTable ENTRIES =
+  static final SqliteTable ENTRIES =
       new SqliteTable(
           "outbox",
           "sequence INTEGER PRIMARY KEY, nonce INTEGER NOT NULL UNIQUE, verdict BLOB,"
               + " payload BLOB NOT NULL");
-  private static final SqliteTable VERDICTS =
+  static final SqliteTable VERDICTS =
       new SqliteTable("verdicts", "sequence INTEGER PRIMARY KEY, verdict BLOB NOT NULL");
   private static final String SELECT_ENTRIES =
       "SELECT sequence, payload, coalesce(verdicts.verdict, outbox.verdict)"
@@ -32,11 +32,6 @@ final class SqliteOutbox {
 
   SqliteOutbox(SqliteDatabase database) {
     this.database = database;
-  }
-
-  void createTables() {
-    ENTRIES.createIfAbsent(database);
-    VERDICTS.createIfAbsent(database);
   }
 
   /** Returns whether a page of entries was damaged. */
@@ -54,17 +49,31 @@ final class SqliteOutbox {
         new HashSet<>(database.query("SELECT sequence FROM verdicts", row -> row.getLong(1)));
     List<@Nullable Object[]> rows = new ArrayList<>();
     pages.forEachRow(
-        /* columnCount= */ 4,
-        (sequence, payload) -> {
-          if (Checksums.hasChecksum(payload)
+        (sequence, columns) -> {
+          Transaction transaction = parseScannedRow(sequence, columns);
+          if (transaction != null
+              && columns.get(3) instanceof byte[] payload
+              && Checksums.hasChecksum(payload)
               && sequence <= lastSequence
               && (sequence >= coveredSequence || decidedSequences.contains(sequence))) {
-            long nonce =
-                Transaction.parseFrom(Checksums.decodeValue(sequence, payload)).getId().getNonce();
-            rows.add(new @Nullable Object[] {sequence, nonce, null, payload});
+            rows.add(
+                new @Nullable Object[] {sequence, transaction.getId().getNonce(), null, payload});
           }
         });
     return rows;
+  }
+
+  /** Returns null if {@code columns}, from {@link SqlitePages}, are not those of an entry. */
+  static @Nullable Transaction parseScannedRow(long sequence, List<@Nullable Object> columns)
+      throws IOException {
+    if (columns.size() != 4 || !(columns.get(3) instanceof byte[] payload)) {
+      return null;
+    }
+    Transaction transaction = Transaction.parseFrom(Checksums.decodeValue(sequence, payload));
+    return Checksums.hasChecksum(payload)
+            || (columns.get(1) instanceof Long nonce && nonce == transaction.getId().getNonce())
+        ? transaction
+        : null;
   }
 
   void addMissingChecksums() {
@@ -163,7 +172,8 @@ final class SqliteOutbox {
         parseVerdict(sequence, row.getBytes(3)));
   }
 
-  private static @Nullable Verdict parseVerdict(long sequence, byte @Nullable [] value) {
+  /** Returns null if it is missing or damaged. */
+  static @Nullable Verdict parseVerdict(long sequence, byte @Nullable [] value) {
     try {
       return value == null ? null : Verdict.parseFrom(Checksums.decodeValue(sequence, value));
     } catch (IOException e) {

@@ -2,12 +2,13 @@ package io.nomadtree.client.store;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.math.BigInteger;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class SqlitePages implements AutoCloseable {
   interface RowConsumer {
     /** An {@link IOException} skips the row. */
-    void accept(long rowId, byte[] lastColumn) throws IOException;
+    void accept(long rowId, List<@Nullable Object> columns) throws IOException;
   }
 
   private static final byte[] MAGIC = "SQLite format 3".getBytes(StandardCharsets.US_ASCII);
-  private static final int PAGE_SIZE_OFFSET = 16;
-  private static final int PAGE_COUNT_OFFSET = 28;
+
+  /** SQLite's default, which no release has changed. */
+  private static final int PAGE_BYTES = 4096;
+
+  private static final int FILE_HEADER_BYTES = 100;
+  private static final byte TABLE_LEAF_TYPE = 13;
+  private static final int[] BYTE_COUNTS_BY_TYPE = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0};
+  private static final int INTEGER_ONE_TYPE = 9;
   private static final int LEAF_HEADER_BYTES = 8;
   private static final int FIRST_BLOB_TYPE = 12;
 
@@ -33,42 +40,50 @@ final class SqlitePages implements AutoCloseable {
     this.path = path;
   }
 
-  /** Extends the file with zeros to the size in its header, and returns whether it was shorter. */
-  boolean tryRestoreSize() {
+  /**
+   * Writes a header and an empty schema, and pads a truncated last page. The other pages stay, and
+   * are not free, so SQLite does not overwrite them. The database must be closed.
+   */
+  void resetFirstPage(int userVersion) {
+    // The offsets are those of https://sqlite.org/fileformat.html. The page count 0 is unknown.
+    ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).put(MAGIC).put((byte) 0);
+    page.putChar((char) PAGE_BYTES)
+        .put(/* WAL, and fixed sizes */ new byte[] {2, 2, 0, 64, 32, 32});
+    page.putInt(44, /* schema format */ 4).putInt(56, /* UTF-8 */ 1).putInt(60, userVersion);
+    page.put(FILE_HEADER_BYTES, TABLE_LEAF_TYPE).putChar(FILE_HEADER_BYTES + 5, (char) PAGE_BYTES);
     try {
-      long size = (long) readPageSize() * readBytes(PAGE_COUNT_OFFSET, Integer.BYTES).getInt();
-      if (size <= getFile().length()
-          || !Objects.equals(readBytes(0, MAGIC.length), ByteBuffer.wrap(MAGIC))) {
-        return false;
+      // Another process can have repaired and opened the file. Closing it releases this lock.
+      if (getFile().getChannel().tryLock() == null) {
+        throw new StoreException("store " + path + " is already open in another process", null);
       }
-      getFile().setLength(size);
-      return true;
+      // A single page would be that of a new database.
+      long pageCount = Math.max(2, (getFile().length() + PAGE_BYTES - 1) / PAGE_BYTES);
+      getFile().setLength(pageCount * PAGE_BYTES);
+      getFile().seek(0);
+      getFile().write(page.array());
+      getFile().getFD().sync();
     } catch (IOException e) {
-      return false;
+      throw new StoreException(StoreException.Kind.NO_SPACE, "cannot repair " + path + ": " + e, e);
     }
   }
 
   /**
-   * Reports each row of {@code columnCount} columns that ends with a blob, whether or not a table
-   * leads to its page. A row can be damaged, deleted or repeated.
+   * Reports each row, whether or not a table leads to its page. A column is null, a {@code Long} or
+   * a {@code byte[]}. A row can be damaged, deleted or repeated.
    */
-  void forEachRow(int columnCount, RowConsumer consumer) {
-    int pageSize;
-    try {
-      pageSize = readPageSize();
-    } catch (IOException e) {
-      throw new StoreException("cannot read " + path + ": " + e, e);
-    }
-    for (long start = pageSize; start < path.toFile().length(); start += pageSize) {
+  void forEachRow(RowConsumer consumer) {
+    for (long start = PAGE_BYTES; start < path.toFile().length(); start += PAGE_BYTES) {
       try {
-        ByteBuffer page = readBytes(start, pageSize);
-        byte[] bytes = new byte[pageSize];
+        ByteBuffer page = readBytes(start, PAGE_BYTES);
+        byte[] bytes = new byte[PAGE_BYTES];
         page.get(bytes);
         // The page's type and cell count can be damaged, so its cell pointers decide.
         for (int offset = LEAF_HEADER_BYTES;
-            offset < pageSize && page.getChar(offset) > offset && page.getChar(offset) < pageSize;
+            offset < PAGE_BYTES
+                && page.getChar(offset) > offset
+                && page.getChar(offset) < PAGE_BYTES;
             offset += Character.BYTES) {
-          readCell(bytes, page.getChar(offset), columnCount, consumer);
+          readCell(bytes, page.getChar(offset), consumer);
         }
       } catch (IOException e) {
         // The pages after a bad sector can be readable.
@@ -87,7 +102,7 @@ final class SqlitePages implements AutoCloseable {
     }
   }
 
-  private void readCell(byte[] page, int offset, int columnCount, RowConsumer consumer) {
+  private void readCell(byte[] page, int offset, RowConsumer consumer) {
     try {
       ByteBuffer cell = ByteBuffer.wrap(page, offset, page.length - offset);
       long size = readVarint(cell);
@@ -98,17 +113,36 @@ final class SqlitePages implements AutoCloseable {
       byte[] row = readPayload(cell, (int) size, page.length);
       ByteBuffer header = ByteBuffer.wrap(row);
       long headerSize = readVarint(header);
-      long lastType = 0;
-      for (int index = 0; index < columnCount; index++) {
-        lastType = readVarint(header);
+      if (headerSize <= 0 || headerSize > Math.min(size, PAGE_BYTES)) {
+        return;
       }
-      long blobSize = (lastType - FIRST_BLOB_TYPE) / 2;
-      if (header.position() == headerSize && blobSize > 0 && blobSize < size) {
-        consumer.accept(rowId, Arrays.copyOfRange(row, (int) (size - blobSize), row.length));
+      ByteBuffer body = ByteBuffer.wrap(row, (int) headerSize, (int) (size - headerSize));
+      List<@Nullable Object> columns = new ArrayList<>();
+      while (header.position() < headerSize) {
+        columns.add(readColumn(readVarint(header), body));
+      }
+      if (!body.hasRemaining()) {
+        consumer.accept(rowId, columns);
       }
     } catch (IOException | BufferUnderflowException e) {
       // It is damaged, or no cell of a table's leaf.
     }
+  }
+
+  private static @Nullable Object readColumn(long type, ByteBuffer body) throws IOException {
+    long byteCount =
+        type >= 0 && type < FIRST_BLOB_TYPE
+            ? BYTE_COUNTS_BY_TYPE[(int) type]
+            : (type - FIRST_BLOB_TYPE) / 2;
+    if (byteCount < 0 || byteCount > body.remaining()) {
+      throw new IOException("a column exceeds its row");
+    }
+    byte[] bytes = new byte[(int) byteCount];
+    body.get(bytes);
+    if (type == 0 || type >= FIRST_BLOB_TYPE) {
+      return type == 0 ? null : bytes;
+    }
+    return byteCount > 0 ? new BigInteger(bytes).longValue() : type == INTEGER_ONE_TYPE ? 1L : 0L;
   }
 
   /** Joins the bytes in {@code cell} and in its overflow pages, by SQLite's rule for the split. */
@@ -140,10 +174,6 @@ final class SqlitePages implements AutoCloseable {
       value = (value << 7) | (next & 0x7F);
     } while (next < 0);
     return value;
-  }
-
-  private int readPageSize() throws IOException {
-    return readBytes(PAGE_SIZE_OFFSET, Character.BYTES).getChar();
   }
 
   private ByteBuffer readBytes(long offset, int byteCount) throws IOException {

@@ -38,7 +38,7 @@ public final class SqliteStore implements DeviceStore {
   private SqliteStore(Path directory, SpaceReserve reserve) {
     this.directory = directory;
     this.reserve = reserve;
-    main = openMainDatabase(directory.resolve(FILE_NAME));
+    main = MainSchema.openDatabase(directory.resolve(FILE_NAME));
     mainPages = new SqlitePages(directory.resolve(FILE_NAME));
     schema = new MainSchema(directory, main);
     outbox = new SqliteOutbox(main);
@@ -68,24 +68,11 @@ public final class SqliteStore implements DeviceStore {
     return opened[0];
   }
 
-  private static SqliteDatabase openMainDatabase(Path file) {
-    try {
-      return new SqliteDatabase(file);
-    } catch (StoreException e) {
-      // SQLite reads nothing from a truncated file.
-      try (SqlitePages pages = new SqlitePages(file)) {
-        if (e.getKind() != StoreException.Kind.DAMAGED || !pages.tryRestoreSize()) {
-          throw e;
-        }
-      }
-      return new SqliteDatabase(file);
-    }
-  }
-
   private void loadContent() {
     // SQLite silently drops all commits from a damaged frame of its log on, so none stays there.
     main.setPragma("wal_autocheckpoint = 1");
-    boolean isDatabaseLost = schema.upgradeFormat(outbox, replicas);
+    boolean isDatabaseLost = schema.upgradeFormat(replicas);
+    boolean hasLostPage = schema.recoverLostTables(mainPages, outbox, replicas);
     schema.rebuildDamagedTables();
     DeviceState identity = schema.loadIdentity();
     StateRow mainRow = StateRow.find(main);
@@ -94,7 +81,7 @@ public final class SqliteStore implements DeviceStore {
     if (mainRow == null || current.outboxEnd().getSequence() == 0) {
       current = current.advanceOutboxEnd(outbox.readEnd());
     }
-    boolean hasLostPage =
+    hasLostPage |=
         outbox.rebuildDamagedTables(
             mainPages, readState().getCoveredSequence(), current.outboxEnd().getSequence());
     if (mainRow == null) {

@@ -14,6 +14,14 @@ record SqliteTable(String name, String columnDefinitions) {
     return !database.query("SELECT 1 FROM sqlite_schema WHERE name = ?", row -> 1, name).isEmpty();
   }
 
+  /** Returns whether the schema has this table, with these columns. */
+  boolean isDefined(SqliteDatabase database) {
+    String definition = "CREATE TABLE " + name + " (" + columnDefinitions + ")";
+    return !database
+        .query("SELECT 1 FROM sqlite_schema WHERE sql = ?", row -> 1, definition)
+        .isEmpty();
+  }
+
   void createIfAbsent(SqliteDatabase database) {
     database.update("CREATE TABLE IF NOT EXISTS " + name + " (" + columnDefinitions + ")");
   }

@@ -1,8 +1,6 @@
 package io.nomadtree.client.store;
 
 import java.io.IOException;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +16,8 @@ record StateRow(long revision, DeviceState state, OutboxEnd outboxEnd) {
   /** Returns null if the row is missing or damaged. */
   static @Nullable StateRow find(SqliteDatabase database) {
     return TABLE.exists(database)
-        ? database.queryFirstIntact("SELECT id, state FROM state", StateRow::parseRow)
+        ? database.queryFirstIntact(
+            "SELECT id, state FROM state", row -> parseValue(row.getLong(1), row.getBytes(2)))
         : null;
   }
 
@@ -37,21 +36,24 @@ record StateRow(long revision, DeviceState state, OutboxEnd outboxEnd) {
 
   /** Runs {@code changes} and stores this row, in one transaction. */
   void commit(SqliteDatabase database, Runnable changes) {
-    StoredState stored = StoredState.newBuilder().setDevice(state).setOutboxEnd(outboxEnd).build();
     database.runTransaction(
         () -> {
           changes.run();
-          database.update("DELETE FROM state WHERE id >= 0");
-          database.update(
-              "INSERT INTO state VALUES (?, ?)",
-              revision,
-              Checksums.encodeValue(revision, stored.toByteArray()));
+          write(database);
         });
   }
 
-  private static StateRow parseRow(ResultSet row) throws SQLException, IOException {
-    long revision = row.getLong(1);
-    byte[] value = row.getBytes(2);
+  /** The caller has begun a transaction. */
+  void write(SqliteDatabase database) {
+    StoredState stored = StoredState.newBuilder().setDevice(state).setOutboxEnd(outboxEnd).build();
+    database.update("DELETE FROM state WHERE id >= 0");
+    database.update(
+        "INSERT INTO state VALUES (?, ?)",
+        revision,
+        Checksums.encodeValue(revision, stored.toByteArray()));
+  }
+
+  static StateRow parseValue(long revision, byte[] value) throws IOException {
     byte[] content = Checksums.decodeValue(revision, value);
     if (!Checksums.hasChecksum(value)) {
       return new StateRow(revision, DeviceState.parseFrom(content), INITIAL.outboxEnd);
