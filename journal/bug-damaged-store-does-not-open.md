@@ -19,8 +19,8 @@ and writes a manifest with all tables in level 0. It keeps a copy of the identit
 
 LevelDB's own repair was rejected by reading: it drops a log that it cannot convert, as on a full disk.
 
-By reading, two gaps remain. Damage that raises only SQLite's `user_version` looks like a newer format, which is
-refused. If the newest orders are lost together with the state, their count is unknown, and they get one report.
+Damage that raised only SQLite's `user_version` looked like a newer format. `application_id` now holds a copy of the
+version, and a newer format must raise both. If the newest orders are lost together with the state, their count is unknown, and they get one report.
 
 ## Cost
 
@@ -30,3 +30,4 @@ The dependency `snappyjs`, for the compressed tables of formats 1 and 2. A file 
 ## Test
 
 `DamagedStoreTest`, `StoreUpgradeTest.opensAndExtendsTheStoreOfRelease020` and `damaged-store.test.ts`.
+Without the fix, 6 Java cases and 9 TypeScript cases fail.

@@ -307,6 +307,21 @@ class DamagedStoreTest extends TabletTestBase {
   }
 
   @Test
+  void uploadsTheOrdersBehindAChangedFormatVersion() throws IOException {
+    saveOrders(2);
+    closeTablet();
+    byte[] content = Files.readAllBytes(store.resolve("device.sqlite"));
+    content[ /* the low byte of user_version */63] ^= 4;
+    Files.write(store.resolve("device.sqlite"), content);
+
+    openTablet(store);
+    tablet.sync();
+
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(2);
+    assertThat(tablet.device().getRefusals()).isEmpty();
+  }
+
+  @Test
   void uploadsTheOrdersBehindALostSchemaAndState() throws IOException {
     saveOrders(30);
     closeTablet();

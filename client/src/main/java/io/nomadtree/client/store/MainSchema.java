@@ -65,11 +65,14 @@ final class MainSchema {
 
   private static void checkFirstPage(SqliteDatabase database) {
     int version = readVersion(database);
-    if (version < 0 || version > FORMAT_VERSION) {
+    // Each format from 3 on stores its version twice, which tells a newer one from a changed byte.
+    int versionCopy = database.query("PRAGMA application_id", row -> row.getInt(1)).get(0);
+    if ((version < 0 || version > FORMAT_VERSION) && versionCopy != FORMAT_VERSION) {
       return;
     }
     // The check of the schema's table includes the list of free pages.
-    if (!database.isIntact("sqlite_schema")
+    if ((versionCopy == FORMAT_VERSION && version != FORMAT_VERSION)
+        || !database.isIntact("sqlite_schema")
         || (version == FORMAT_VERSION
             && !TABLES.stream().allMatch(table -> table.isDefined(database)))) {
       throw new StoreException(StoreException.Kind.DAMAGED, "the first page is damaged", null);
@@ -131,6 +134,7 @@ final class MainSchema {
               replicas.recordNumber(version == 0 ? ReplicaFiles.NO_FILE : ReplicaFiles.MAIN_FILE);
             }
             main.setPragma("user_version = " + FORMAT_VERSION);
+            main.setPragma("application_id = " + FORMAT_VERSION);
           });
     }
     return version == 0

@@ -50,6 +50,7 @@ final class SqlitePages implements AutoCloseable {
     page.putChar((char) PAGE_BYTES)
         .put(/* WAL, and fixed sizes */ new byte[] {2, 2, 0, 64, 32, 32});
     page.putInt(44, /* schema format */ 4).putInt(56, /* UTF-8 */ 1).putInt(60, userVersion);
+    page.putInt(68, /* application ID */ userVersion);
     page.put(FILE_HEADER_BYTES, TABLE_LEAF_TYPE).putChar(FILE_HEADER_BYTES + 5, (char) PAGE_BYTES);
     try {
       // Another process can have repaired and opened the file. Closing it releases this lock.
