@@ -101,6 +101,7 @@ final class Batcher {
     private final String location = report.getLocation();
     private final Transaction.Builder transaction = Transaction.newBuilder();
     private long byteCount;
+    private int guardCount;
 
     private Batch(long index, int wave, long homeShardKey) {
       this.index = index;
@@ -143,8 +144,19 @@ final class Batcher {
       byteCount += operation.getSerializedSize();
     }
 
+    /** Adds {@code guards} at the first call only. They do not count toward the batch's size. */
+    void addGuardedOperation(List<Operation> guards, Operation operation) {
+      if (guardCount == 0) {
+        transaction.addAllOperations(guards);
+        guardCount = guards.size();
+      }
+      addOperation(operation);
+    }
+
+    /** A batch with many guards takes more operations, so that fewer batches repeat them. */
     private boolean isFull() {
-      return transaction.getOperationsCount() >= MAX_BATCH_OPERATIONS
+      return transaction.getOperationsCount() - guardCount
+              >= Math.max(MAX_BATCH_OPERATIONS, guardCount / 4)
           || byteCount >= MAX_BATCH_BYTES;
     }
 

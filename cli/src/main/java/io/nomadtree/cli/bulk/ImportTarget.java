@@ -44,6 +44,15 @@ interface ImportTarget {
     return null;
   }
 
+  /** Returns the business key of the planned transactions, or an empty string for none. */
+  default String getBusinessKey() {
+    return "";
+  }
+
+  default String getAdviceAfterBadRows() {
+    return "correct the input, or pass --skip-bad-rows";
+  }
+
   default String getAdviceAfterRefusal() {
     return "remove the cause, and run the same command to resume";
   }

@@ -87,8 +87,8 @@ record InputImporter(
       }
       if (report.getErrorCount() > 0 && !skipsBadRows) {
         throw new IOException(
-            "this run imported nothing (errors: %d); correct the input, or pass --skip-bad-rows"
-                .formatted(report.getErrorCount()));
+            "this run imported nothing (errors: %d); %s"
+                .formatted(report.getErrorCount(), target.getAdviceAfterBadRows()));
       }
       Uploader uploader = new Uploader(uploadSettings, target.getSnapshot().getEpoch(), report);
       TreeVerifier verifier = new TreeVerifier(server, store);
@@ -97,7 +97,16 @@ record InputImporter(
         updater.expectListedNodes(verifier);
         checkListedNodes(verifier);
       }
-      long timestamp = uploader.uploadPlan(store, batcher, target, verifier);
+      long timestamp;
+      try {
+        timestamp = uploader.uploadPlan(store, batcher, target, verifier);
+      } catch (ExecutionException e) {
+        // The verdict of a failed guard does not name the listed node.
+        if (updater != null && e.getCause() instanceof IllegalStateException) {
+          checkListedNodes(verifier);
+        }
+        throw e;
+      }
       if (updater != null) {
         checkListedNodes(verifier);
       }

@@ -42,6 +42,10 @@ final class PathResolver {
     this.timestamp = timestamp;
   }
 
+  long getTimestamp() {
+    return timestamp;
+  }
+
   /** Returns the node at {@code names} from the root, or null if there is none. */
   @Nullable NodeId findNode(List<String> names) {
     NodeId node = NodeId.ROOT;

@@ -3,7 +3,9 @@ package io.nomadtree.cli.bulk;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.core.Values;
@@ -16,7 +18,11 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +32,18 @@ import org.jspecify.annotations.Nullable;
 final class SharedTarget {
   private static final String DELETED_MESSAGE = "--into was deleted during the import";
 
+  private static final String MIXED_MESSAGE =
+      DELETED_MESSAGE
+          + ", and the new node has some rows of this part; stop all importers, delete --into, and import again";
+
   /** A claim with this hash makes the claim of every plan fail. */
   private static final long NO_PLAN_HASH = 0;
 
   private final ServerClient server;
   private final List<String> targetNames;
   private final ReadResponse snapshot;
-  private final PathResolver paths;
+  private final EarlierRuns earlierRuns;
+  private final Map<Long, PathResolver> resolversByTimestamp = new ConcurrentHashMap<>();
 
   /** Creates the node with {@code ensure} if it is missing, so concurrent processes agree on it. */
   SharedTarget(ServerClient server, String path, Uploader.Settings settings, Report report)
@@ -48,12 +59,12 @@ final class SharedTarget {
       throw new IllegalStateException("--into " + path + " was deleted during the import");
     }
     snapshot = existing;
-    paths = new PathResolver(server, snapshot.getTimestamp());
+    earlierRuns = new EarlierRuns(server);
   }
 
   /** Returns the target of the part {@code name}, whose files have {@code fingerprint}. */
   ImportTarget createPart(String name, long fingerprint) {
-    return new Part(name, fingerprint);
+    return new Part(name, fingerprint).restorePathSnapshot();
   }
 
   /**
@@ -117,18 +128,70 @@ final class SharedTarget {
     NewTarget.commitCreation(uploader, names, transaction, parent.getTimestamp());
   }
 
+  private PathResolver getResolver(long timestamp) {
+    return resolversByTimestamp.computeIfAbsent(
+        timestamp, _ -> new PathResolver(server, timestamp));
+  }
+
+  /** Returns whether the snapshot at {@code timestamp} is retained, and has the target's path. */
+  private boolean hasTargetAt(long timestamp) {
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder().setPath(TreePaths.format(targetNames)).setDepth(0);
+    try {
+      return server.readPage(request.setTimestamp(timestamp).build()).getNodesList().stream()
+          .anyMatch(node -> node.getId().equals(snapshot.getNodes(0).getId()));
+    } catch (NomadtreeException e) {
+      if (e.getCode() == ErrorCode.HISTORY_PRUNED) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   /**
    * One part. Its first transaction changes nothing: the ID derives from the part's name, and the
    * content from everything that determines the plan. The cluster keeps verdicts for ever and
-   * rejects an ID with other content, so a name is bound to one plan. Not thread-safe.
+   * rejects an ID with other content, so a name is bound to one plan.
+   *
+   * <p>If the plan depends on paths, another such transaction precedes the claim. Its base is the
+   * snapshot of the paths, which later runs reuse. Not thread-safe.
    */
   private class Part implements ImportTarget {
     private final String name;
+    private final long fingerprint;
     private final Hasher planHasher;
+    private PathResolver paths = getResolver(snapshot.getTimestamp());
+    private boolean dependsOnPaths;
 
     Part(String name, long fingerprint) {
       this.name = name;
+      this.fingerprint = fingerprint;
       planHasher = new Hasher().addLong(fingerprint);
+    }
+
+    /** Resolves paths in the snapshot that an earlier run has recorded, and returns this part. */
+    Part restorePathSnapshot() {
+      OptionalLong timestamp = earlierRuns.findBase(createSnapshotRecord().getId());
+      if (timestamp.isPresent() && hasTargetAt(timestamp.getAsLong())) {
+        paths = getResolver(timestamp.getAsLong());
+      }
+      return this;
+    }
+
+    /**
+     * Only an ensured node can be recreated. The key is the same for all its validity intervals.
+     */
+    @Override
+    public String getBusinessKey() {
+      return getId().isEnsured() ? "import-" + HexFormat.of().formatHex(deriveSeed(0), 0, 16) : "";
+    }
+
+    @Override
+    public String getAdviceAfterBadRows() {
+      return paths.getTimestamp() == snapshot.getTimestamp()
+          ? ImportTarget.super.getAdviceAfterBadRows()
+          : "an earlier run began this part at timestamp %s, when its \"path\" keys may have selected other nodes; pass --skip-bad-rows to resume it"
+              .formatted(Timestamps.format(paths.getTimestamp()));
     }
 
     @Override
@@ -166,19 +229,32 @@ final class SharedTarget {
       if (node == null || node.isEnsured()) {
         return null;
       }
-      planHasher.addBytes(node.toByteArray());
+      addToPlanHash(node);
       return node;
     }
 
     @Override
     public NodeId resolveExistingNode(List<String> names) {
       NodeId node = paths.findNode(names);
-      planHasher.addBytes(node == null ? new byte[0] : node.toByteArray());
+      addToPlanHash(node);
       return BadRowException.requireNode(node, names);
+    }
+
+    private void addToPlanHash(@Nullable NodeId selectedNode) {
+      dependsOnPaths = true;
+      planHasher.addBytes(selectedNode == null ? new byte[0] : selectedNode.toByteArray());
     }
 
     @Override
     public long begin(Uploader uploader) throws InterruptedException {
+      // The run that made such a commit can have been killed before its checkCommit.
+      if (getId().isEnsured() && earlierRuns.hasCommitAcross(getBusinessKey(), getValidFrom())) {
+        throw new IllegalStateException(MIXED_MESSAGE);
+      }
+      if (dependsOnPaths) {
+        // Any verdict stores the base, and ID_REUSED keeps that of the first run.
+        uploader.upload(createSnapshotRecord(), paths.getTimestamp());
+      }
       Verdict verdict = claimName(uploader, getValidFrom(), planHasher.computeLong());
       if (verdict.getError().getCode() == ErrorCode.ID_REUSED) {
         throw new IllegalArgumentException(
@@ -207,9 +283,7 @@ final class SharedTarget {
       }
       // Another run would derive other IDs, and insert the rows of this commit a second time.
       claimName(uploader, validFrom, NO_PLAN_HASH);
-      throw new IllegalStateException(
-          DELETED_MESSAGE
-              + ", and the new node has some rows of this part; stop all importers, delete --into, and import again");
+      throw new IllegalStateException(MIXED_MESSAGE);
     }
 
     /**
@@ -223,16 +297,23 @@ final class SharedTarget {
 
     private Verdict claimName(Uploader uploader, long validFrom, long planHash)
         throws InterruptedException {
-      long bits = new Hasher().addBytes(deriveSeed(validFrom)).computeLong();
-      long homeKey = Placement.NEAR.createKey(getId().placementKey(), bits);
-      Transaction claim =
-          Transaction.newBuilder()
-              .setId(TransactionIds.create(homeKey | 1, bits | 1))
-              .addOperations(
-                  NodeContent.createExpect(
-                      getId(), "import-" + Long.toHexString(planHash), Values.ABSENT))
-              .build();
+      Transaction claim = createClaim(new Hasher().addBytes(deriveSeed(validFrom)), planHash);
       return uploader.uploadOrRetry(claim, 0, snapshot.getTimestamp());
+    }
+
+    private Transaction createSnapshotRecord() {
+      return createClaim(new Hasher().addBytes(getSeed()).addLong(fingerprint), NO_PLAN_HASH);
+    }
+
+    private Transaction createClaim(Hasher idHasher, long planHash) {
+      long bits = idHasher.computeLong();
+      long homeKey = Placement.NEAR.createKey(getId().placementKey(), bits);
+      return Transaction.newBuilder()
+          .setId(TransactionIds.create(homeKey | 1, bits | 1))
+          .addOperations(
+              NodeContent.createExpect(
+                  getId(), "import-" + Long.toHexString(planHash), Values.ABSENT))
+          .build();
     }
   }
 }

@@ -55,7 +55,7 @@ final class TableReader {
           .read(this::addRow, this::addTitleCell);
     }
     if (totalRows != null) {
-      totalRows.checkLastRow(report.getLocation());
+      totalRows.checkEndOfTable();
     }
     if (report.getRowCount() == previousRowCount) {
       report.reportNote(file.toString(), "the file has no rows");
@@ -123,7 +123,7 @@ final class TableReader {
               }
             });
     if (totalRows != null) {
-      totalRows.checkRow(row);
+      totalRows.checkRow(row, report.getLocation());
     }
     addNodes(row, 0);
   }

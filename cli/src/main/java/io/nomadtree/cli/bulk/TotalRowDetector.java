@@ -37,7 +37,7 @@ final class TotalRowDetector {
   /** The columns that have a value in each data row so far. */
   private final Set<String> filledColumns;
 
-  private boolean endsWithSums;
+  private ShortSums shortSums = new ShortSums(new Sums());
 
   TotalRowDetector(Mapping.Table table) {
     this.table = table;
@@ -61,7 +61,7 @@ final class TotalRowDetector {
   }
 
   /** Throws {@link BadRowException} if {@code row} holds totals, and otherwise adds it up. */
-  void checkRow(Map<String, Value> row) {
+  void checkRow(Map<String, Value> row, String location) {
     Map<String, BigDecimal> amounts = new HashMap<>();
     for (String column : amountColumns) {
       Value value = row.get(column);
@@ -71,22 +71,41 @@ final class TotalRowDetector {
     }
     if (isTotalRow(row, amounts)) {
       groupSums = new Sums();
-      endsWithSums = false;
+      if (shortSums.matches(amounts)) {
+        shortSums.endGroup();
+      } else {
+        // These totals count the suspected rows as data.
+        shortSums = new ShortSums(tableSums.createCopy());
+      }
       throw new BadRowException(MESSAGE);
     }
-    endsWithSums = findLabel(row) != null && tableSums.matches(amounts);
+    if (findLabel(row) != null
+        && (shortSums.matches(amounts)
+            || tableSums.matches(amounts)
+            || groupSums.matches(amounts))) {
+      shortSums.addSuspectedRow(location);
+    } else {
+      shortSums.addDataRow(amounts);
+    }
     filledColumns.retainAll(row.keySet());
     tableSums.addRow(amounts);
     groupSums.addRow(amounts);
   }
 
   /**
-   * Throws if the last row, at {@code location}, holds sums that were too short to reject it. There
-   * they are as likely totals as a coincidence.
+   * Throws if sums that were too short to reject their rows end each group of the table, except a
+   * last group of one row. They are then as likely totals as a coincidence.
    */
-  void checkLastRow(String location) throws IOException {
-    if (endsWithSums) {
-      throw new IOException(location + ": " + MESSAGE);
+  void checkEndOfTable() throws IOException {
+    if (shortSums.suspectedCount > 0 && shortSums.trailingRowCount <= 1) {
+      throw new IOException(
+          shortSums.firstLocation
+              + ": "
+              + MESSAGE
+              + (shortSums.suspectedCount == 1
+                  ? ""
+                  : " (such rows: %d, the last at %s)"
+                      .formatted(shortSums.suspectedCount, shortSums.lastLocation)));
     }
   }
 
@@ -118,6 +137,44 @@ final class TotalRowDetector {
     return amount.stripTrailingZeros().precision() >= MIN_SIGNIFICANT_DIGIT_COUNT;
   }
 
+  /** The sums of the table under the assumption that each row with short sums holds totals. */
+  private static final class ShortSums {
+    private final Sums tableSums;
+    private Sums groupSums = new Sums();
+    private long trailingRowCount;
+    private long suspectedCount;
+    private String firstLocation = "";
+    private String lastLocation = "";
+
+    ShortSums(Sums tableSums) {
+      this.tableSums = tableSums;
+    }
+
+    /** After a suspected row, a group of one row can have a subtotal too. */
+    boolean matches(Map<String, BigDecimal> amounts) {
+      return tableSums.matches(amounts) || groupSums.matches(amounts, suspectedCount > 0 ? 1 : 2);
+    }
+
+    void addDataRow(Map<String, BigDecimal> amounts) {
+      tableSums.addRow(amounts);
+      groupSums.addRow(amounts);
+      trailingRowCount++;
+    }
+
+    void addSuspectedRow(String location) {
+      if (suspectedCount++ == 0) {
+        firstLocation = location;
+      }
+      lastLocation = location;
+      endGroup();
+    }
+
+    void endGroup() {
+      groupSums = new Sums();
+      trailingRowCount = 0;
+    }
+  }
+
   /** The sum of each column over some rows. */
   private static final class Sums {
     private final Map<String, BigDecimal> sumsByColumn = new HashMap<>();
@@ -130,8 +187,19 @@ final class TotalRowDetector {
       rowCount += hasNonzeroAmount(amounts) ? 1 : 0;
     }
 
+    Sums createCopy() {
+      Sums copy = new Sums();
+      copy.sumsByColumn.putAll(sumsByColumn);
+      copy.rowCount = rowCount;
+      return copy;
+    }
+
     boolean matches(Map<String, BigDecimal> amounts) {
-      return rowCount >= 2
+      return matches(amounts, 2);
+    }
+
+    boolean matches(Map<String, BigDecimal> amounts, int minRowCount) {
+      return rowCount >= minRowCount
           && hasNonzeroAmount(amounts)
           && amounts.entrySet().stream()
               .allMatch(cell -> getSum(cell.getKey()).compareTo(cell.getValue()) == 0);

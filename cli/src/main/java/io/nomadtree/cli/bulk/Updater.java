@@ -8,11 +8,13 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the operations that bring existing nodes in line with the input. Not thread-safe. */
@@ -24,6 +26,9 @@ final class Updater {
   record Counts(long changedFieldCount, long deletedCount, long keptCount) {
     static final Counts NONE = new Counts(0, 0, 0);
   }
+
+  /** Leaves room for a batch within the limits of a transaction. */
+  static final int MAX_GUARD_COUNT = 100_000;
 
   private final SnapshotIndex snapshot;
   private final Batcher batcher;
@@ -84,10 +89,7 @@ final class Updater {
     locationsByTitleCell.put(Normalizer.normalize(cell, Normalizer.Form.NFC), location);
   }
 
-  /**
-   * A merge writes nothing to its survivor, so no guard of a delete notices that a listed node was
-   * merged into the deleted one. The listed nodes must be read again.
-   */
+  /** Adds all listed nodes, since only {@link #MAX_GUARD_COUNT} of them have a guard. */
   void expectListedNodes(TreeVerifier verifier) {
     if (deletedCount > 0) {
       snapshot.forEachMatched(
@@ -98,6 +100,7 @@ final class Updater {
 
   /** Deletes or counts the nodes that the input lacks. Call it after the last row. */
   void finish() {
+    List<Operation> guards = deletesMissing ? createGuards() : List.of();
     snapshot.forEachUnmatched(
         node -> {
           if (deletesMissing && isDeletable(node)) {
@@ -106,7 +109,8 @@ final class Updater {
             report.setLocation("the deletion of " + BadRowException.quote(node.getName()));
             batcher
                 .selectBatch(List.of(ScheduledNode.ofExisting(NodeId.of(node.getId()))))
-                .addOperation(
+                .addGuardedOperation(
+                    guards,
                     Operation.newBuilder()
                         .setDelete(Delete.newBuilder().setNode(node.getId()))
                         .build());
@@ -114,6 +118,23 @@ final class Updater {
             keptCount++;
           }
         });
+  }
+
+  /**
+   * Returns operations that fail if a listed node has ended. A merge writes nothing to its
+   * survivor, so a delete's own guard misses that a listed node was merged into the deleted one.
+   */
+  private List<Operation> createGuards() {
+    List<Operation> guards = new ArrayList<>();
+    String unusedField = "import-" + Integer.toHexString(ThreadLocalRandom.current().nextInt());
+    snapshot.forEachMatched(
+        node -> {
+          if (guards.size() < MAX_GUARD_COUNT) {
+            guards.add(
+                NodeContent.createExpect(NodeId.of(node.getId()), unusedField, Values.ABSENT));
+          }
+        });
+    return guards;
   }
 
   private void checkNotInTitle(String name) {

@@ -10,7 +10,6 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.SyncRequest;
@@ -113,7 +112,9 @@ final class Uploader {
   private long commitBatch(PlanStore.StoredBatch batch, Wave wave, AtomicInteger urlIndex)
       throws InterruptedException {
     long startTimestamp = wave.target().getSnapshot().getTimestamp();
-    Verdict verdict = uploadOrRetry(batch.transaction(), wave.base(), startTimestamp, urlIndex);
+    Transaction.Builder transaction = batch.transaction().toBuilder();
+    transaction.getMetadataBuilder().setBusinessKey(wave.target().getBusinessKey());
+    Verdict verdict = uploadOrRetry(transaction.build(), wave.base(), startTimestamp, urlIndex);
     // Only the tree shows whether the inbox has retried the transaction or dismissed it.
     boolean isResolved = verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
     if (verdict.getStatus() != VerdictStatus.COMMITTED && !isResolved) {
@@ -255,8 +256,8 @@ final class Uploader {
    * of {@code base}.
    */
   private static Transaction applyBase(Transaction planned, long base) {
-    Transaction.Builder transaction =
-        planned.toBuilder().setBase(base).setMetadata(Metadata.newBuilder().setLabel("import"));
+    Transaction.Builder transaction = planned.toBuilder().setBase(base);
+    transaction.getMetadataBuilder().setLabel("import");
     for (Operation.Builder operation : transaction.getOperationsBuilderList()) {
       if (operation.hasSet() && needsBase(operation.getSet().getValue())) {
         operation.getSetBuilder().getValueBuilder().getReferenceBuilder().setPinnedTimestamp(base);

@@ -3,16 +3,24 @@ package io.nomadtree.cli.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.cli.CommandResult;
+import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.server.auth.Principal;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportKnownIssuesTest extends BulkTestBase {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsShortSubtotalWithAnUnknownLabel() throws IOException {
     writeInput("'name': '{id}'", "a,10\nb,25\nRazem,35\nc,4\n");
 
@@ -20,7 +28,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resumesPartWhosePathSelectsAnotherNode() throws IOException {
     commitEdit(tx -> tx.insert(tx.ensure(NodeId.ROOT, target.substring(1)), "a", Map.of()));
     writeInput("'parent': {'path': ['" + target.substring(1) + "', '{id}']}", "a,1\n");
@@ -35,7 +42,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsPartOnceIfKilledRightAfterItsTargetIsRecreated() throws IOException {
     writeInput("", "a,1\n");
     abortPart(
@@ -53,7 +59,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsTheSurvivorOfAMergeDuringTheUpload() throws IOException {
     writeInput("'name': '{id}'", "a,1\nb,1\n");
     runImport();
@@ -69,6 +74,141 @@ class ImportKnownIssuesTest extends BulkTestBase {
         .hasMessageContaining("incomplete");
 
     assertThat(readSubtree(target + "/a")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,1\nb,2\nRazem 1,3\nc,4\nd,5\nRazem 2,9\n",
+        "a,1\nb,2\nRazem 1,3\nc,4\nRazem 2,4\nd,120\ne,5\nRazem 3,125\n",
+        "a,1\nb,2\nRazem,3\nc,4\nd,5\nTotal,12\n"
+      })
+  void rejectsShortSubtotalThatLaterSumsConfirm(String rows) throws IOException {
+    writeInput("'name': '{id}'", rows);
+
+    assertThat(assertExitCode(runImport("--skip-bad-rows"), 1))
+        .contains("rows.csv:4: the row appears to hold totals");
+  }
+
+  @Test
+  void importsRanksThatEqualASumByCoincidence() throws IOException {
+    writeInput("'name': '{id}'", "a,1\nb,2\nc,3\nd,4\ne,5\n");
+
+    assertExitCode(runImport(), 0);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsTheOnlySubtotalOfAFileWithoutATotal() throws IOException {
+    writeInput("'name': '{id}'", "a,1\nb,2\nRazem,3\nd,4\ne,5\n");
+
+    assertExitCode(runImport(), 1);
+  }
+
+  /** The path changes before the snapshot's record, the claim, the first rows or the last ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void resumesPartUnderTheNodeThatItsPathSelectedAtFirst(int uploadNumber) throws IOException {
+    abortPartWithRenamedParent(uploadNumber);
+
+    assertExitCode(runImport("--parts"), 0);
+
+    assertThat(readSubtree(target + "/old")).hasSize(2501);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resumesPartWhosePathHasChangedWithoutTheAdministratorRole() throws IOException {
+    abortPartWithRenamedParent(4);
+
+    assertExitCode(importPartAsWriter(), 0);
+  }
+
+  @Test
+  void importsPartAgainIfKilledBeforeItsTargetIsRecreated() throws IOException {
+    writeInput("", createLines(2500, "item#,"));
+    abortPart(4, _ -> {});
+    commitEdit(tx -> tx.delete(tx.resolve(target)));
+
+    assertExitCode(runImport("--parts"), 0);
+    assertExitCode(runImport("--parts"), 0);
+
+    assertThat(readSubtree(target)).hasSize(2501);
+  }
+
+  @Test
+  void importsPartWithoutTheAdministratorRole() throws IOException {
+    commitEdit(tx -> tx.insert(tx.ensure(NodeId.ROOT, target.substring(1)), "a", Map.of()));
+    writeInput("'parent': {'path': ['" + target.substring(1) + "', '{id}']}", "a,1\n");
+
+    assertExitCode(importPartAsWriter(), 0);
+    assertExitCode(importPartAsWriter(), 0);
+
+    assertThat(readSubtree(target + "/a")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void importsPartOnceIntoARecreatedTargetWithoutTheAdministratorRole() throws IOException {
+    writeInput("", "a,1\n");
+    abortPart(
+        4,
+        uploadNumber -> {
+          if (uploadNumber == 3) {
+            commitEdit(tx -> tx.delete(tx.resolve(target)));
+            commitEdit(tx -> tx.ensure(NodeId.ROOT, target.substring(1)));
+          }
+        });
+
+    importPartAsWriter();
+
+    assertThat(readSubtree(target)).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsTheSurvivorOfAMergeBeyondTheGuardLimit() throws IOException {
+    String listedRows = createLines(Updater.MAX_GUARD_COUNT, "item#,") + "z,\n";
+    writeInput("'name': '{id}'", listedRows + "a,\n");
+    runImport();
+    writeInput("'name': '{id}'", listedRows);
+
+    assertThatThrownBy(
+            () ->
+                runImportWithEdit(
+                    1,
+                    tx -> tx.merge(tx.resolve(target + "/z"), tx.resolve(target + "/a")),
+                    "--update",
+                    "--delete-missing"))
+        .hasMessageContaining("incomplete");
+
+    assertThat(readSubtree(target + "/a")).hasSize(1);
+  }
+
+  /** The part has two transactions with rows, and ends before the second. */
+  private void abortPartWithRenamedParent(int renameUploadNumber) throws IOException {
+    commitEdit(tx -> tx.insert(tx.ensure(NodeId.ROOT, target.substring(1)), "a", Map.of()));
+    writeInput(
+        "'parent': {'path': ['" + target.substring(1) + "', '{id}']}", createLines(2500, "a,"));
+    Consumer<TransactionBuilder> rename = tx -> tx.rename(tx.resolve(target + "/a"), "old");
+    abortPart(
+        4,
+        uploadNumber -> {
+          if (uploadNumber == renameUploadNumber) {
+            commitEdit(rename);
+          }
+        });
+    if (renameUploadNumber == 4) {
+      commitEdit(rename);
+    }
+  }
+
+  private CommandResult importPartAsWriter() throws IOException {
+    List<String> paths = List.of("/");
+    Principal writer = new Principal("admin", false, paths, paths, List.of());
+    Path tokenFile =
+        writeFile("token", cluster.getTokenIssuer().issueToken(writer, Duration.ofHours(1)));
+    return runImport("--parts", "--token-file", tokenFile.toString());
   }
 
   private void writeInput(String nodeProperties, String rows) throws IOException {
