@@ -32,10 +32,11 @@ final class CauseSearch {
   record NoCause() implements Cause {}
 
   /** A write of another chain, which step 1 can name. */
-  private record Candidate(Write write, boolean differsFromBase) {}
+  private record Candidate(Write write, boolean differsFromBase, boolean differsFromView) {}
 
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparing(Candidate::differsFromBase)
+          .thenComparing(Candidate::differsFromView)
           .thenComparing(Candidate::write, Write.COMMIT_ORDER);
 
   private final ModelTree tree;
@@ -159,7 +160,8 @@ final class CauseSearch {
                 && !ModelValues.areEqual(history.getValueAt(base), history.getValue());
         for (Version version : history.getVersionsAbove(base).reversed()) {
           if (isOtherChange(version) && isAdverse.test(fact, version)) {
-            candidates.add(new Candidate(version.write(), differs));
+            candidates.add(
+                new Candidate(version.write(), differs, differs && !canOwnWorkDisplay(fact)));
             break;
           }
         }
@@ -178,6 +180,13 @@ final class CauseSearch {
             .map(Candidate::write)
             .distinct()
             .toList());
+  }
+
+  /** Returns whether a delete or merge failed, and an own operation was to write {@code fact}. */
+  private boolean canOwnWorkDisplay(Fact fact) {
+    return failure.kind() == GuardFailure.UNSEEN_CHANGE
+        && fact.aspect() != Fact.Aspect.CHILDREN
+        && chain.listOwnOperations().stream().anyMatch(own -> own.namesAny(Set.of(fact)));
   }
 
   private boolean isOtherChange(Version version) {
@@ -304,7 +313,36 @@ final class CauseSearch {
             .filter(
                 fact ->
                     fact.aspect() == Fact.Aspect.EXISTENCE && Identifiers.isEnsured(fact.nodeId()))
-            .allMatch(fact -> isLiveSinceEffectiveBase(tree.findNode(fact.nodeId())));
+            .allMatch(
+                fact ->
+                    isLiveSinceEffectiveBase(tree.findNode(fact.nodeId()))
+                        || !canBeBelowExpansion(fact.nodeId(), new HashSet<>()));
+  }
+
+  private boolean canBeBelowExpansion(ByteString nodeId, Set<ByteString> visited) {
+    if (!visited.add(nodeId)) {
+      return false;
+    }
+    Fact fact = Fact.of(nodeId, Fact.Aspect.PARENT);
+    List<Value> parents = new ArrayList<>();
+    for (Chain.OwnOperation own : chain.listOwnOperations()) {
+      Operation operation = own.getOperation();
+      if (operation.getMerge().getWithChildren()
+          && ModelOperations.listNamedNodes(operation).contains(nodeId)) {
+        return true;
+      }
+      if (ModelOperations.listNamedFacts(Outcome.createPlain(own.transaction(), own.index()))
+          .contains(fact)) {
+        parents.add(ModelOperations.getRequestedValue(operation, Fact.Aspect.PARENT));
+      }
+    }
+    if (nodeId.equals(Identifiers.ROOT_ID)) {
+      return false;
+    }
+    tree.getHistory(fact).getVersionsAbove(0).forEach(version -> parents.add(version.after()));
+    return parents.isEmpty()
+        || parents.stream()
+            .anyMatch(parent -> canBeBelowExpansion(parent.getReference().getNode(), visited));
   }
 
   private boolean isLiveSinceEffectiveBase(@Nullable ModelNode node) {

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -265,6 +266,18 @@ final class Chain {
         .filter(own -> own.entry().getBase() < getBase() && own.entry().getTimestamp() > getBase())
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether the device got no download and no verdict between {@code own} and this one. */
+  boolean isUnsyncedSince(OwnOperation own) {
+    int pendingCount = own.transaction().getPendingPredecessorCount();
+    for (TransactionEntry later = entry;
+        !later.equals(own.entry());
+        later = Objects.requireNonNull(later.getPredecessor())) {
+      pendingCount++;
+    }
+    return own.transaction().getBase() == transaction.getBase()
+        && pendingCount == transaction.getPendingPredecessorCount();
   }
 
   /** Returns the operation of {@code write}, which is an own one. */

@@ -86,6 +86,7 @@ final class DiscardGuard {
       facts =
           discardedFacts.stream()
               .filter(fact -> !chain.isUnchanged(fact, chain.getEffectiveBase()))
+              .filter(fact -> !isReverted(fact))
               .toList();
     }
     if (!facts.isEmpty()) {
@@ -111,6 +112,16 @@ final class DiscardGuard {
               .orElse(null);
     }
     return cause == null ? null : FailedGuard.ofOwnCause(cause);
+  }
+
+  private boolean isReverted(Fact fact) {
+    FactHistory history = tree.getHistory(fact);
+    return fact.aspect() == Fact.Aspect.FIELD
+        && !chain.isReplayed()
+        && ModelValues.areEqual(history.getValue(), history.getValueAt(chain.getBase()))
+        && ModelValues.areEqual(history.getValue(), history.getValueAt(chain.getEffectiveBase()))
+        && tree.getNode(fact.nodeId()).getCreation().getTimestamp() <= chain.getEffectiveBase()
+        && chain.listOwnOperations().stream().noneMatch(own -> own.namesAny(Set.of(fact)));
   }
 
   private void addLoss(ModelNode node, boolean losesPosition) {
@@ -215,12 +226,30 @@ final class DiscardGuard {
     }
     return parents.stream()
         .filter(fact -> !isEnsuredAndLiveSinceBase(tree.getNode(fact.nodeId())))
+        .filter(
+            fact ->
+                !getObservedHash().isEmpty()
+                    || chain.isReplayed()
+                    || !hasOwnPath(tree.getNode(fact.nodeId())))
         .flatMap(fact -> tree.getHistory(fact).getVersionsAbove(chain.getBase()).stream())
         .map(Version::write)
         .filter(chain::isOwn)
         .max(Write.COMMIT_ORDER)
         .map(chain::getOwnOperation)
         .orElse(null);
+  }
+
+  private boolean hasOwnPath(ModelNode node) {
+    Set<Fact> facts = Set.of(Fact.of(node.getId(), Fact.Aspect.PARENT));
+    boolean isPlacedAsRequested =
+        chain.listOwnOperations().stream()
+            .filter(own -> !own.hasFailed() && own.entry().getTimestamp() > chain.getBase())
+            .filter(own -> own.namesAny(facts))
+            .limit(1)
+            .filter(own -> !own.getOutcome().isForwarded())
+            .anyMatch(own -> !own.getOperation().hasMove() || chain.isUnsyncedSince(own));
+    ModelNode parent = Objects.requireNonNull(node.getParent());
+    return isPlacedAsRequested && (node.equals(top) || parent.equals(top) || hasOwnPath(parent));
   }
 
   private boolean isEnsuredAndLiveSinceBase(ModelNode node) {
