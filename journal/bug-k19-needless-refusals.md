@@ -1,6 +1,6 @@
 # Deletes and merges are refused without a true conflict
 
-K19, found by the deterministic simulation. It is open.
+K19, found by the deterministic simulation. It is fixed in part.
 
 ## How it shows
 
@@ -26,6 +26,12 @@ The first trades refusals for losses: a node that the view showed elsewhere ends
 every fact of its subtree in place of 16 bytes, and 62 of the 86 failures stay. It was not built. The limit of 10,000 observed nodes in
 `/v1/transact` was not worked on.
 
+## Fix
+
+Clause (a) accepts a field that others have changed and changed back. The model's rule `reverted_fields` has no violation, but removes none of
+its 86 failures. A field that own work also wrote stays refused: an own `add -10` and another's `add 10` restore a value that the view did not show.
+Speed was not measured.
+
 ## Test
 
-`NeedlessRefusalScriptTest.deleteCommitsIfItDiscardsOnlyDisplayedData` is expected to fail.
+`NeedlessRefusalScriptTest.deleteCommitsIfItDiscardsOnlyDisplayedData`. Its `deleteCommitsIfAnotherWriteEqualsAnOwnMaximum` is expected to fail.

@@ -34,7 +34,12 @@ A refusal can also still name a write at or below the base that own work hid. Co
 
 None known; speed was not measured.
 
+## Second fix
+
+For a delete or merge, facts that own work was to write rank below other differing facts (`unnamed_facts_first` in the model). So the first case above needs
+own work on every differing fact. With the fixes for K19, K22 and K53, `conflictsWithDisplayedResult` fell from 253 to 139 in conflict seeds 2000001 to 2006000.
+
 ## Test
 
-`OrderCauseScriptTest.changedChildrenNameNoWriteThatTheAuthorMadeToo`. `NeedlessRefusalScriptTest.refusalNamesTheWriteThatTheViewLacked`
-is expected to fail.
+`OrderCauseScriptTest.changedChildrenNameNoWriteThatTheAuthorMadeToo` and `NeedlessRefusalScriptTest.refusalNamesTheWriteThatTheViewLacked`.
+`refusalNamesTheUndisplayedWriteAmongFieldsThatOwnWorkWrote` is expected to fail.

@@ -31,6 +31,11 @@ to record what it saw.
 
 None known; speed was not measured.
 
+## Second fix
+
+A copy lies below a node that the merge names. The search now follows every parent that a node has had or that own work requested, which includes the
+view's ancestors behind a refused move (`merge_ancestry` in the model). The case above remains only where one of those paths reaches such a node.
+
 ## Test
 
-`UnrelatedMergeScriptTest`. Its `brokenBoundOfANewEnsuredNodeIsInvalid` is expected to fail.
+`UnrelatedMergeScriptTest`. Its `brokenBoundOfANewEnsuredNodeIsInvalidIfItsParentHasLeftTheTarget` is expected to fail.

@@ -29,6 +29,16 @@ they discarded. The fourth refuses orders that commute: if each order sets its a
 all later ones, although no commit conflicts with them. Data that a device does not carry is the same: refusing would forbid every delete
 on a partial replica.
 
+Three narrower candidates were tried later, on the same seeds. None was built.
+
+| Candidate | Result | Why it fails |
+|---|---|---|
+| `dependent_edits`: an edit depends on a failed write of its fact | Hidden overwrites fall from 48 to 5 | One refused order fails the next: `test_order_that_sets_a_field_commits_behind_a_refused_one` |
+| `dependent_edits_outside_orders`: only without an insert or addition | 22 remain | An order that expects the edit's value fails: `test_order_commits_behind_the_correction_of_a_refused_edit` |
+| `ending_depends_on_failed_move` | Hidden parents fall from 29 to 13 | Their authors saw every node and field that they discard, and 19 fewer transactions commit |
+
+In both examples no commit after the base touches the field, so promise 3 forbids the refusal.
+
 ## Fix
 
 By clause (c), a delete or merge of a node that its view lacked depends on any failed pending predecessor with a delete or merge.

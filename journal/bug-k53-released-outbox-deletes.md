@@ -1,16 +1,20 @@
 # Deletes from an outbox of 0.1.0 are refused without a conflict
 
-K53, open. Found by a model's testing of backups and upgrades.
+K53, fixed in part. Found by a model's testing of backups and upgrades.
 
 **How it shows.** In 55 of 100 random histories of one device with unsent work of 0.1.0, a delete or merge was refused with `UNSEEN_CHANGE`.
 
 **Cause.** That SDK records neither a hash nor the nodes that its queue has placed, so the server cannot prove what its view showed.
 
-**Attempt.** `experiments/released-outbox-deletes/own-inserts.patch`, which applies to 5e832394, lets such a delete end most nodes that its own
-queue has inserted. It passed 30,000 conflict seeds with the observations removed. On later code, seed 2002622 of 3,000 failed: the server refused a resent
-merge that the checker expects to commit. That seed passes without the patch, and its cause is unknown. The patch also lets the checker accept more, and
-nobody has tried to fool that. So it is not applied.
+**Fix.** A node needs no listing if own inserts, ensures and moves form its whole path from the deleted node. A move counts only without a download or verdict
+since it, because a view can then skip it as a cycle. Exempting every own insert had failed conflict seed 1003765: the device no longer carried a node on that path.
+Speed was not measured.
 
-The limit of 32 MiB and the IDs of ensures that were forwarded before 0.2.0 have had no attempt.
+With the observations removed on all reps' devices, 5,999 of the conflict seeds 2000001 to 2006000 pass. In 2002622, the server gave `BASE_LOST` to a resent merge
+that the checker expected to commit. Its receipt had a hash, which no longer matched. The server took that hash for an observation and left out the new rule, and the checker did not.
+A signed resend now needs its hash, so neither reaches the rule.
 
-**Test.** `ReleasedOutboxScriptTest`, which is expected to fail.
+**What remains.** Deletes behind an own `otherwise`, or behind a placement below an existing descendant, and merges that copied fields.
+The IDs of ensures that were forwarded before 0.2.0 have had no attempt. Long texts are in [their own entry](bug-large-delete-hash-not-compared.md).
+
+**Test.** `ReleasedOutboxScriptTest`, whose `deletesAccountBehindQueuedFallback` is expected to fail, and `ReleasedOutboxTest`.

@@ -60,7 +60,7 @@ class ReleasedOutboxTest extends RestoreTestBase {
             entry("forwarded", "committed"),
             entry("reassigned", "committed"),
             entry("backorder", "committed"),
-            entry("line-removed", "UNSEEN_CHANGE"),
+            entry("line-removed", "committed"),
             entry("edit", "committed"),
             entry("contested-edit", "VALUE_CHANGED"),
             entry("delete", "committed"),
@@ -81,7 +81,6 @@ class ReleasedOutboxTest extends RestoreTestBase {
     assertThat(office.getField("/west/dale/orders/backorder/line", "backorder")).isEqualTo("true");
 
     // What could not be proved safe commits with a person's consent.
-    retryWithConsent(ids.get("line-removed"));
     retryWithConsent(ids.get("merge-with-copy"));
     office.sync();
     assertThat(office.getChildNames("/west/acme/orders/corrected")).isEmpty();

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The two Unicode forms of one name select one node, through the SDK and the JSON API. */
 class UnicodeNameTest extends OfficeTestBase {
@@ -107,6 +108,21 @@ class UnicodeNameTest extends OfficeTestBase {
     assertThat(listChildNames(office, "")).containsExactly(NFD, "east", "west");
     assertThat(listChildNames(rep, "/" + NFD)).containsExactly(NFC);
     assertThat(caller.getId("~" + encode("/" + NFD))).isEqualTo(stored.toString());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void nfcSpellingSelectsAStoredNfdName() {
+    NodeId top = NodeId.parse(admin.getId("~"));
+    Device office = openDevice(admin);
+    Ensure.Builder ensure = Ensure.newBuilder().setParent(top.toBytes()).setName(NFD);
+    office.transact(edit -> edit.append(Operation.newBuilder().setEnsure(ensure).build()));
+    syncWithoutRefusals(office);
+
+    admin.commit(formatEnsure("~", NFC));
+    syncWithoutRefusals(office);
+
+    assertThat(listChildNames(office, "")).containsExactly(NFD, "east", "west");
   }
 
   private ApiCaller createCaller(String territory) {

@@ -31,6 +31,19 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
     return decisive == null || isSeen(decisive) || isEnsuredAfter(fact, decisive.writer());
   }
 
+  /**
+   * Returns whether {@code fact} is a field that has its value at the base and the effective base,
+   * and that no own operation can have changed in the view.
+   */
+  boolean isReverted(Fact fact) {
+    return fact.kind() == Fact.Kind.FIELD
+        && !chain.isReplayed()
+        && tree.getHeader(fact.node()).creator().timestamp() <= chain.getEffectiveBase()
+        && chain.listOperationsInView(fact).isEmpty()
+        && !history.differsFrom(fact, chain.getEffectiveBase())
+        && !history.differsFrom(fact, chain.getBase());
+  }
+
   private boolean isSeen(FactHistory.Version version) {
     return isPredictable(version.writer()) && chain.findLink(version.writer()) != null;
   }

@@ -11,9 +11,11 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -213,7 +215,45 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         || facts.stream()
             .filter(fact -> fact.kind() == Fact.Kind.EXISTENCE)
             .map(Fact::node)
-            .anyMatch(node -> node.isEnsured() && !isLiveSinceEffectiveBase(node));
+            .anyMatch(
+                node ->
+                    node.isEnsured() && !isLiveSinceEffectiveBase(node) && canBeBelowMerge(node));
+  }
+
+  /**
+   * Returns whether the view can have had {@code node} at or below a node that an own merge with
+   * children names. Each parent in a view is a stored one, or one that own work requested.
+   */
+  private boolean canBeBelowMerge(NodeId node) {
+    Set<NodeId> visited = new HashSet<>(Set.of(node));
+    Deque<NodeId> queue = new ArrayDeque<>(visited);
+    while (!queue.isEmpty()) {
+      NodeId ancestor = queue.removeFirst();
+      if (chain.findLastDivergent(
+              own ->
+                  own.isMergeWithChildren()
+                      && own.getOperation().listNamedNodes().contains(ancestor))
+          != null) {
+        return true;
+      }
+      if (ancestor.isRoot()) {
+        continue;
+      }
+      Fact fact = Fact.ofParent(ancestor);
+      List<NodeId> parents =
+          Stream.concat(
+                  tree.getHistory(ancestor).headers().stream().map(Header::parent),
+                  chain.listOperationsInView(fact).stream()
+                      .map(own -> own.findRequestedPosition(fact))
+                      .filter(Objects::nonNull)
+                      .map(parent -> NodeId.of(parent.getReference().getNode())))
+              .toList();
+      if (parents.isEmpty()) {
+        return true;
+      }
+      parents.stream().filter(visited::add).forEach(queue::addLast);
+    }
+    return false;
   }
 
   private boolean isLiveSinceEffectiveBase(NodeId node) {
@@ -263,11 +303,17 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       return null;
     }
     writes.sort(Comparator.comparing(write -> write.version.writer(), Writer.ORDER.reversed()));
+    List<Write> candidates = new ArrayList<>(writes);
+    if (guard == GuardFailure.UNSEEN_CHANGE) {
+      // Own work can have given a fact the same value in the view.
+      candidates.sort(
+          Comparator.comparing(write -> !chain.listOperationsInView(write.fact).isEmpty()));
+    }
     List<Write> differing = new ArrayList<>();
     if (failedOperation != null
         || writes.getFirst().version.writer().isAfter(writes.getLast().version.writer())) {
       MissingFact.forEach(
-          writes,
+          candidates,
           write -> {
             if (differing.isEmpty()
                 && history.differsFrom(write.fact, base)

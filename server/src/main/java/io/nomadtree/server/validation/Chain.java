@@ -457,6 +457,15 @@ public final class Chain {
     return own.link().position == getCurrent().position;
   }
 
+  /**
+   * Returns whether the device got no download and no verdict between {@code link} and this one.
+   */
+  boolean isUnsyncedSince(Link link) {
+    long pendingCount = Integer.toUnsignedLong(link.envelope.getPendingPredecessorCount());
+    return link.envelope.getBase() == getCurrent().envelope.getBase()
+        && link.position - pendingCount == getOldestPendingPosition();
+  }
+
   /** Returns whether an own operation that took effect can have had another one in the view. */
   private boolean isMispredicted(OwnOperation own) {
     return own.isForwarded() || own.hasUnexpectedOutcome(isCurrent(own));

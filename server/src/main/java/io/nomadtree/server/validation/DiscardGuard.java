@@ -199,7 +199,7 @@ record DiscardGuard(
     MissingFact.forEach(
         facts,
         fact -> {
-          if (!author.isUnchanged(fact, chain.getEffectiveBase())) {
+          if (!author.isUnchanged(fact, chain.getEffectiveBase()) && !author.isReverted(fact)) {
             changed.add(fact);
           }
         });
@@ -223,7 +223,12 @@ record DiscardGuard(
               fact -> chain.findLastFailed(fact, own -> own.getKind() == OperationKind.MOVE));
     }
     if (cause == null) {
-      cause = findLast(unlisted, this::findOwnPlacement);
+      boolean acceptsOwnPath = observed.hash().isEmpty() && !chain.isReplayed();
+      cause =
+          findLast(
+              unlisted,
+              fact ->
+                  acceptsOwnPath && hasOwnPath(fact.node(), root) ? null : findOwnPlacement(fact));
     }
     if (cause == null && (observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING))) {
       // That merge can have ended the node in the view alone, and shown its children elsewhere.
@@ -268,6 +273,28 @@ record DiscardGuard(
     return OwnOperation.getLater(
         version == null ? null : chain.findOperation(version.writer()),
         wasCreated ? author.findOwnEnsure(parent, base) : null);
+  }
+
+  /**
+   * Returns whether own operations above the base have requested the current parent of {@code
+   * node}, and of each of its ancestors below {@code root}.
+   */
+  private boolean hasOwnPath(NodeId node, NodeId root) {
+    NodeId current = node;
+    do {
+      OwnOperation own =
+          chain.findLastCommitted(Fact.ofParent(current), chain.getBase(), _ -> true);
+      if (own == null || own.isForwarded() || canViewSkip(own)) {
+        return false;
+      }
+      current = current.equals(root) ? root : tree.getHeader(current).parent();
+    } while (!current.equals(root));
+    return true;
+  }
+
+  /** A view skips a move that a download or a verdict has turned into a cycle. */
+  private boolean canViewSkip(OwnOperation own) {
+    return own.getKind() == OperationKind.MOVE && !chain.isUnsyncedSince(own.link());
   }
 
   /** An operation that observed nothing lists the nodes that its own transaction has placed. */

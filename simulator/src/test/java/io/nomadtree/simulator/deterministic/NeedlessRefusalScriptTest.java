@@ -5,10 +5,9 @@ import io.nomadtree.protocol.TransactionId;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Refusals that follow the contract, and fall short of promise 3. */
+/** Promise 3 for deletes whose observed hash differs from that of the tree. */
 class NeedlessRefusalScriptTest extends ScriptedTestBase {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deleteCommitsIfItDiscardsOnlyDisplayedData() {
     TransactionId delete = queue(tx -> tx.delete(acme));
     commit(office, tx -> tx.delete(contact));
@@ -19,12 +18,40 @@ class NeedlessRefusalScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void refusalNamesTheWriteThatTheViewLacked() {
     TransactionId edit = commit(office, tx -> tx.set(acme, "phone", "2"));
     commit(office, tx -> tx.set(acme, "stock", 20));
     queue(tx -> tx.max(acme, "stock", 20));
 
     assertRefused(queue(tx -> tx.delete(acme)), GuardFailure.UNSEEN_CHANGE, edit);
+  }
+
+  @Test
+  void deleteIsRefusedIfAnotherWriteCancelsAnOwnAddition() {
+    queue(tx -> tx.add(acme, "stock", -10));
+    TransactionId restock = commit(office, tx -> tx.add(acme, "stock", 10));
+
+    assertRefused(queue(tx -> tx.delete(acme)), GuardFailure.UNSEEN_CHANGE, restock);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deleteCommitsIfAnotherWriteEqualsAnOwnMaximum() {
+    commit(office, tx -> tx.delete(contact));
+    commit(office, tx -> tx.set(acme, "stock", 20));
+    queue(tx -> tx.max(acme, "stock", 20));
+
+    assertCommitted(queue(tx -> tx.delete(acme)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refusalNamesTheUndisplayedWriteAmongFieldsThatOwnWorkWrote() {
+    TransactionId addition = commit(office, tx -> tx.add(acme, "visits", 1));
+    commit(office, tx -> tx.set(acme, "stock", 20));
+    queue(tx -> tx.add(acme, "visits", 1));
+    queue(tx -> tx.max(acme, "stock", 20));
+
+    assertRefused(queue(tx -> tx.delete(acme)), GuardFailure.UNSEEN_CHANGE, addition);
   }
 }

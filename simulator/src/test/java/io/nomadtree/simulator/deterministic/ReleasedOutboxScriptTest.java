@@ -13,7 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class ReleasedOutboxScriptTest extends ScriptedTestBase {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deletesAccountWithQueuedOrder() {
     queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of("total", 5)));
 
@@ -21,7 +20,6 @@ class ReleasedOutboxScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deletesAccountBehindQueuedMove() {
     queue(tx -> tx.move(bolt, acme));
 

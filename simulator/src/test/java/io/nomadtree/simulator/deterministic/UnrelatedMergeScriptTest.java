@@ -43,10 +43,21 @@ class UnrelatedMergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void brokenBoundOfANewEnsuredNodeIsInvalid() {
-    assertFalseAtBase(
-        queue(tx -> tx.add(tx.ensure(acme, "points"), "count", -1, Bounds.atLeast(0))));
+    assertFalseAtBase(queueOverdraftOfNewNode());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void brokenBoundOfANewEnsuredNodeIsInvalidIfItsParentHasLeftTheTarget() {
+    commit(office, tx -> tx.move(acme, bolt));
+    commit(office, tx -> tx.move(acme, west));
+
+    assertFalseAtBase(queueOverdraftOfNewNode());
+  }
+
+  private TransactionId queueOverdraftOfNewNode() {
+    return queue(tx -> tx.add(tx.ensure(acme, "points"), "count", -1, Bounds.atLeast(0)));
   }
 
   private void assertFalseAtBase(TransactionId id) {
