@@ -161,7 +161,7 @@ class DisplayCheckerTest {
   @Test
   void countsDeleteThatFailsOnDisplayedData() {
     Scenario.Upload unseen =
-        office.commit(delete(ACME_NOTE), set(ACME, "phone", "3"), set(ACME, "phone", "1"));
+        office.commit(delete(ACME_NOTE), rename(ACME, "other"), rename(ACME, "acme"));
     rep.send(delete(ACME)).refuse(UNSEEN_CHANGE, unseen.getOperation(2));
     scenario.assertPasses();
     assertThat(scenario.check().counts())
