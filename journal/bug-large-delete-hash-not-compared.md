@@ -31,4 +31,5 @@ A hash that differs is computed up to three times, not twice. Speed was not meas
 
 ## Test
 
-`LargeFactsTest.deleteOfOver32MibOfTextsIsJudgedByItsHash`, which was seen to fail before the fix, and `web/sdk/test/large-delete.test.ts`.
+`LargeFactsTest.deleteOfOver32MibOfTextsIsJudgedByItsHash`, `web/sdk/test/large-delete.test.ts`, and two vectors in `conformance/hashes.json`, whose hashes
+were computed from the contract without the SDKs. Both tests and the abbreviated vector fail if the SDKs do not abbreviate.

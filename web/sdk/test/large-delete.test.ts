@@ -10,6 +10,9 @@ test("a delete of 34 MB of texts commits by its hash after an undone change", as
   const rep = await openRep();
   await commitTransaction(office, (tx) => tx.set(acme, "phone", "2"));
   await commitTransaction(office, (tx) => tx.set(acme, "phone", "1"));
+  // The proof from history accepts a reverted field, but no reverted name.
+  await commitTransaction(office, (tx) => tx.rename(acme, "other"));
+  await commitTransaction(office, (tx) => tx.rename(acme, "acme"));
 
   await commitTransaction(rep, (tx) => tx.delete(acme));
 });

@@ -15,7 +15,13 @@ import { EncodedNode } from "../../src/wire/encoded-node.js";
 import { encodeValue } from "../../src/wire/value-codec.js";
 
 interface Vectors {
-  nodes: { id: NodeId; parent: NodeId; name: string; fields: Record<string, Value> }[];
+  nodes: {
+    id: NodeId;
+    parent: NodeId;
+    name: string;
+    fields: Record<string, Value>;
+    repeatedTexts?: Record<string, { text: string; count: Decimal }>;
+  }[];
   operations: Record<
     string,
     {
@@ -32,8 +38,11 @@ const json = readFileSync(new URL("../../../../conformance/hashes.json", import.
 const vectors = parse(json, null, (digits) => Decimal.from(digits)) as Vectors;
 
 function createView(): LocalView {
-  const nodes = vectors.nodes.map(({ id, parent, name, fields }) => {
+  const nodes = vectors.nodes.map(({ id, parent, name, fields, repeatedTexts = {} }) => {
     const entries = Object.entries(fields).map(([k, v]) => ({ name: k, value: encodeValue(v) }));
+    for (const [field, { text, count }] of Object.entries(repeatedTexts)) {
+      entries.push({ name: field, value: encodeValue(text.repeat(Number(count.toString()))) });
+    }
     const bytes = toBinary(NodeSchema, create(NodeSchema, { fields: entries }));
     return new EncodedNode(id, parent, name, bytes);
   });

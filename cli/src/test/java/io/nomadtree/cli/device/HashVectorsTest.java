@@ -60,6 +60,11 @@ final class HashVectorsTest {
         node.addFields(
             Field.newBuilder().setName(field.getKey()).setValue(parseValue(field.getValue())));
       }
+      for (var field : json.path("repeatedTexts").properties()) {
+        JsonNode repeated = field.getValue();
+        String text = repeated.get("text").asText().repeat(repeated.get("count").asInt());
+        node.addFields(Field.newBuilder().setName(field.getKey()).setValue(Values.ofText(text)));
+      }
     }
     MemoryStore store = new MemoryStore();
     store.applyDownload(

@@ -127,6 +127,9 @@ class LargeFactsTest extends LargeDataTestBase {
         .isEqualTo(GuardFailure.UNSEEN_CHANGE);
 
     commitTransaction(device, transaction -> transaction.set(photo, "content", createPhoto(0)));
+    // The proof from history accepts a reverted field, but no reverted name.
+    commitTransaction(device, transaction -> transaction.rename(account, "other"));
+    commitTransaction(device, transaction -> transaction.rename(account, "acme"));
     commitTransaction(stale.getLast(), transaction -> transaction.delete(account));
   }
 
