@@ -37,6 +37,11 @@ final class GuardTrial {
         hasUnknownTarget = true;
       }
     }
+    for (NodeId node : OperationNodes.listPinnedNodes(operation)) {
+      if (!tree.isLive(node) && forwarding.findEndingKind(node) == null) {
+        return checkEndedNode(operation, node);
+      }
+    }
     boolean isForwardedEnsure = operation.hasEnsure() && !operation.equals(requested);
     return hasUnknownTarget || isForwardedEnsure ? null : checkLiveNodes(operation);
   }

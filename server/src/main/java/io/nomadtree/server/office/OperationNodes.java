@@ -6,6 +6,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Value;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -44,15 +45,27 @@ final class OperationNodes {
   /** Returns the subject, the destination, and the targets of the new live references. */
   static List<NodeId> listRequiredNodes(Operation operation) {
     Stream<NodeId> targets =
-        Stream.concat(
-                operation.getInsert().getFieldsList().stream().map(Field::getValue),
-                Stream.of(operation.getSet().getValue(), operation.getRepoint().getValue()))
+        streamWrittenValues(operation)
             .filter(value -> Values.isLiveReference(value) && !value.getReference().getIsCopy())
             .map(value -> NodeId.of(value.getReference().getNode()));
     return Stream.concat(
             Stream.of(findSubject(operation), findDestination(operation)).filter(Objects::nonNull),
             targets)
         .toList();
+  }
+
+  /** Returns the targets of the new pinned references. */
+  static List<NodeId> listPinnedNodes(Operation operation) {
+    return streamWrittenValues(operation)
+        .filter(value -> value.getReference().getPinned())
+        .map(value -> NodeId.of(value.getReference().getNode()))
+        .toList();
+  }
+
+  private static Stream<Value> streamWrittenValues(Operation operation) {
+    return Stream.concat(
+        operation.getInsert().getFieldsList().stream().map(Field::getValue),
+        Stream.of(operation.getSet().getValue(), operation.getRepoint().getValue()));
   }
 
   /** Returns whether a merge forwards {@code node}, one of {@link #listRequiredNodes}. */

@@ -50,6 +50,7 @@ final class RetryQueue {
     for (int index = 0; index < original.getOperationsCount(); index++) {
       if (TransactionJson.findDefect(original, index) == null) {
         snapshot.expectNodes(OperationNodes.listRequiredNodes(original.getOperations(index)));
+        snapshot.expectNodes(OperationNodes.listPinnedNodes(original.getOperations(index)));
       }
     }
     ServerDraft draft = createDraft();

@@ -176,6 +176,14 @@ final class NodeResolver {
     return endedInSlot ? child : null;
   }
 
+  /**
+   * Returns whether each pinned target must have existed. The failed work that was to create it is
+   * no pending predecessor of a retry. A resend repeats the pins of its first commit.
+   */
+  boolean requiresPinTargets() {
+    return chain.getCurrent().envelope.hasFirstAttempt() && !resend.hasReceipt();
+  }
+
   /** Returns {@code value} with a live reference forwarded, after checking its target. */
   Value resolveReference(Value value) {
     if (!value.hasReference()) {
@@ -188,7 +196,9 @@ final class NodeResolver {
               Fact.ofExistence(target),
               own ->
                   own.getKind() == OperationKind.INSERT || own.getKind() == OperationKind.ENSURE);
-      if ((failedCreator != null || chain.findPlaceholderVerdict(List.of()) != null)
+      if ((failedCreator != null
+              || chain.findPlaceholderVerdict(List.of()) != null
+              || requiresPinTargets())
           && hasNeverExisted(target)) {
         throw FailedGuard.ofMissingNode(target);
       }

@@ -37,7 +37,8 @@ record PositionGuards(
     NodeId parent = forwardParent(insertion.parent(), insertion.name());
     InsertedFields fields = insertion.fields();
     if (fields.hasLiveReference()
-        || (fields.hasPinnedReference() && chain.hasFailedPendingPredecessor())) {
+        || (fields.hasPinnedReference()
+            && (chain.hasFailedPendingPredecessor() || resolver.requiresPinTargets()))) {
       fields = resolveReferences(fields);
     }
     checkDepth(parent);

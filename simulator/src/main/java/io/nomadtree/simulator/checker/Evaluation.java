@@ -500,8 +500,11 @@ final class Evaluation {
     Reference reference = value.getReference();
     if (reference.getPinned()) {
       Set<Fact> existence = Set.of(Fact.ofExistence(reference.getNode()));
+      boolean isNewRetry = chain.getTransaction().hasFirstAttempt() && resend == null;
       if (tree.findNode(reference.getNode()) == null
-          && chain.findFailedWriter(existence, own -> own.hasInsert() || own.hasEnsure()) != null) {
+          && (isNewRetry
+              || chain.findFailedWriter(existence, own -> own.hasInsert() || own.hasEnsure())
+                  != null)) {
         addFailure(FailedGuard.of(GuardFailure.NODE_MISSING, existence));
       }
       return value;
