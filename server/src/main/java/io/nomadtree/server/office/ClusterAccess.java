@@ -5,11 +5,13 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.download.ReadServices;
@@ -26,6 +28,7 @@ import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
 import java.time.Instant;
@@ -283,6 +286,19 @@ record ClusterAccess(
 
   private ShardRequest.Builder wrapRequest(InspectionRequest.Builder request) {
     return ShardRequest.newBuilder().setInspection(request.setSubject(principal.subject()));
+  }
+
+  /**
+   * Waits until every participant has applied {@code stored}, which the caller has uploaded. The
+   * verdict is stored before that, and the reply to another upload waits for them.
+   */
+  void waitUntilApplied(StoredTransaction stored) {
+    Transaction transaction = TransactionStore.parseTransaction(stored);
+    if (stored.getVerdict().getStatus() == VerdictStatus.COMMITTED
+        && stored.getContentHash().isEmpty()
+        && transaction.getOmission() != Omission.FORCED_REJOIN) {
+      uploadTransactions(List.of(transaction));
+    }
   }
 
   /** Uploads a queue of one store without leaving a pin, and returns its verdicts. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Transaction;
@@ -14,6 +15,7 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
+import io.nomadtree.server.proto.StoredTransaction;
 import java.util.List;
 
 /**
@@ -66,9 +68,23 @@ final class InboxActions {
     reply
         .putArray("verdicts")
         .addAll(verdicts.stream().map(TransactionJson::formatVerdict).toList());
+    if (firstAttempt.hasResolution()) {
+      waitForOwnResolution(firstAttempt.getResolution().getResolvedBy());
+    }
     TransactionRecord current =
         verdicts.isEmpty() ? firstAttempt : loadFailure(firstAttempt.getTransaction().getId());
     return reply.set("resolution", TransactionJson.formatResolution(current));
+  }
+
+  /** The reply to a repeated request acknowledges the commit of its first copy. */
+  private void waitForOwnResolution(CommittedOperation resolve) {
+    StoredTransaction stored =
+        resolve.getAuthor().equals(cluster.principal().subject())
+            ? cluster.findTransaction(resolve.getTransaction())
+            : null;
+    if (stored != null) {
+      cluster.waitUntilApplied(stored);
+    }
   }
 
   private TransactionRecord loadFailure(TransactionId id) {

@@ -155,12 +155,7 @@ final class OnlineTransaction {
           ErrorCode.ID_REUSED,
           "idempotencyKey \"%s\" was used before with another request".formatted(key));
     }
-    if (stored.getVerdict().getStatus() == VerdictStatus.COMMITTED
-        && stored.getContentHash().isEmpty()
-        && transaction.getOmission() != Omission.FORCED_REJOIN) {
-      // The verdict is stored before the participants apply it. An upload's reply waits for them.
-      cluster.uploadTransactions(List.of(transaction));
-    }
+    cluster.waitUntilApplied(stored);
     return formatResult(
         stored.getContentHash().isEmpty()
             ? TransactionStore.listCreatedNodes(transaction, stored.getVerdict())

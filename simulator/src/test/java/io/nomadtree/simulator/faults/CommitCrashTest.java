@@ -91,19 +91,44 @@ final class CommitCrashTest extends FaultTestBase {
   }
 
   /** The history has no JSON transactions, so this one deletes what it inserts on each shard. */
-  @Test
-  void acknowledgesNoJsonResendBeforeTheParticipantsHaveApplied() throws Exception {
+  private static String createJsonTransaction(String firstOperations) {
     String operations =
         "{'op':'insert','parent':'/%1$s','name':'new','placement':'inherit'},"
             + "{'op':'delete','node':'/%1$s/new'}";
-    String body =
-        "{'idempotencyKey':'key','operations':[%s,%s]}"
-            .formatted(operations.formatted("key-account"), operations.formatted("stock"))
-            .replace('\'', '"');
+    return "{'idempotencyKey':'key','operations':[%s%s,%s]}"
+        .formatted(
+            firstOperations, operations.formatted("key-account"), operations.formatted("stock"))
+        .replace('\'', '"');
+  }
+
+  @Test
+  void acknowledgesNoJsonResendBeforeTheParticipantsHaveApplied() throws Exception {
+    String body = createJsonTransaction("");
     String token = issueToken(Principal.createAdministrator("shop"));
     OfficeClient client = new OfficeClient(cluster.getUrls());
-    Callable<String> request =
-        () -> client.call(token, "/v1/transact", body).get("status").asText();
+
+    assertResendWaits(
+        () -> client.call(token, "/v1/transact", body).get("status").asText(), "committed");
+  }
+
+  @Test
+  void answersNoRepeatedInboxRetryBeforeTheParticipantsHaveApplied() throws Exception {
+    String token = issueToken(Principal.createAdministrator("shop"));
+    OfficeClient client = new OfficeClient(cluster.getUrls());
+    String failing = "{'op':'expect','node':'/stock','field':'missing','equals':1},";
+    String id =
+        client
+            .call(token, "/v1/transact", createJsonTransaction(failing))
+            .get("transaction")
+            .asText();
+    String body = "{\"transaction\":\"%s\",\"skip\":[0]}".formatted(id);
+
+    assertResendWaits(
+        () -> client.call(token, "/v1/inbox/retry", body).at("/resolution/dismissed").asText(),
+        "false");
+  }
+
+  private void assertResendWaits(Callable<String> request, String expected) throws Exception {
     Future<String> firstCopy;
     Future<String> resend;
     int coordinatorNodeId;
@@ -120,7 +145,7 @@ final class CommitCrashTest extends FaultTestBase {
     cluster.killNode(coordinatorNodeId);
     cluster.startMissingNodes();
 
-    assertThat(resend.get()).isEqualTo(firstCopy.get()).isEqualTo("committed");
+    assertThat(resend.get()).isEqualTo(firstCopy.get()).isEqualTo(expected);
   }
 
   /** Also reads the tree during the recovery, for the checker to find a partly applied order. */
