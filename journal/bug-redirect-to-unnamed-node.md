@@ -1,7 +1,8 @@
-# An office retry has no grant on an unnamed redirect target
+# An office retry had no grant on an unnamed redirect target
 
 - **Found by:** a model's testing of the clients (`redirect_to_unnamed_node_not_authorized.py`).
-- **Symptom:** the retry is `NOT_AUTHORIZED` if the target is outside its author's grants. The work stays in the inbox.
-- **Cause:** `RetryAuthority` grants the target's path, and no path selects an unnamed node.
-- **Open:** it needs a grant by node ID; one on a named ancestor would cover other accounts. No fix has been tried.
-- **Test:** `RetryRedirectTest.officeRetryHasAGrantOnAnUnnamedTarget` is expected to fail.
+- **Symptom:** the retry was `NOT_AUTHORIZED` if the target was outside its author's grants. The work stayed in the inbox.
+- **Cause:** `RetryAuthority` granted the target's path, and no path selects an unnamed node.
+- **Fix:** the delegate's `write_nodes` grant the target's subtree by its ID. A grant on a named ancestor would have covered other accounts. No token can have that claim.
+- **Cost:** one more field in `GrantSet`.
+- **Tests:** `RetryRedirectTest.officeRetryHasAGrantOnAnUnnamedTarget` and `grantOnAnUnnamedTargetDoesNotCoverItsSibling`.

@@ -2,6 +2,7 @@ package io.nomadtree.server.auth;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.TreePaths;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,9 @@ public final class Grants {
 
   private Right right;
 
+  /** Only at the root. See {@link Principal#writeNodes}. */
+  private Set<NodeId> writeNodes = Set.of();
+
   private Grants(Right right) {
     this.right = right;
   }
@@ -58,6 +64,7 @@ public final class Grants {
         .addAllWritePaths(principal.writePaths())
         .addAllRoles(principal.roles())
         .setIsDelegate(principal.isDelegate())
+        .addAllWriteNodes(principal.writeNodes().stream().map(NodeId::toBytes).toList())
         .build();
   }
 
@@ -73,11 +80,16 @@ public final class Grants {
   }
 
   public static Grants of(GrantSet set) {
-    return create(
-        set.getAdministrator(),
-        set.getReadPathsList(),
-        set.getAddPathsList(),
-        set.getWritePathsList());
+    Set<NodeId> writeNodes =
+        set.getWriteNodesList().stream().map(NodeId::of).collect(Collectors.toSet());
+    Grants root =
+        create(
+            set.getAdministrator() || writeNodes.contains(NodeId.ROOT),
+            set.getReadPathsList(),
+            set.getAddPathsList(),
+            set.getWritePathsList());
+    root.writeNodes = writeNodes;
+    return root;
   }
 
   public static Grants of(Principal principal) {
@@ -139,6 +151,13 @@ public final class Grants {
     }
     Grants child = children.get(name);
     return child != null ? child : Objects.requireNonNull(UNIFORM.get(right));
+  }
+
+  /** Returns the rights at {@code node}, given those at its path. For the root. */
+  public Grants addNodeGrant(NodeId node, Grants atPath) {
+    return !writeNodes.isEmpty() && writeNodes.contains(node)
+        ? Objects.requireNonNull(UNIFORM.get(Right.WRITE))
+        : atPath;
   }
 
   public Grants getDescendant(List<String> names) {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.auth;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.List;
  * @param roles select the rules that apply to its transactions
  * @param isDelegate an administrator who resolves another subject's work with that subject's grants
  *     and roles. No token has this claim
+ * @param writeNodes the tops of the subtrees that a delegate's operations may also write. An
+ *     unnamed node has no path
  */
 public record Principal(
     String subject,
@@ -25,7 +28,8 @@ public record Principal(
     List<String> writePaths,
     List<String> addPaths,
     List<String> roles,
-    boolean isDelegate) {
+    boolean isDelegate,
+    List<NodeId> writeNodes) {
   public Principal {
     readPaths = isSupport ? List.of("/") : readPaths;
   }
@@ -39,7 +43,16 @@ public record Principal(
       List<String> writePaths,
       List<String> addPaths,
       List<String> roles) {
-    this(subject, isAdministrator, isSupport, readPaths, writePaths, addPaths, roles, false);
+    this(
+        subject,
+        isAdministrator,
+        isSupport,
+        readPaths,
+        writePaths,
+        addPaths,
+        roles,
+        false,
+        List.of());
   }
 
   /** Creates a principal without the support role, and without roles for rules. */
@@ -54,7 +67,15 @@ public record Principal(
 
   public Principal withRoles(List<String> newRoles) {
     return new Principal(
-        subject, isAdministrator, isSupport, readPaths, writePaths, addPaths, newRoles, isDelegate);
+        subject,
+        isAdministrator,
+        isSupport,
+        readPaths,
+        writePaths,
+        addPaths,
+        newRoles,
+        isDelegate,
+        writeNodes);
   }
 
   /** Throws {@code NOT_AUTHORIZED} without the support role and the administrator role. */

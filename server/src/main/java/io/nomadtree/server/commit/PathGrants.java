@@ -59,7 +59,7 @@ final class PathGrants {
     if (parent == null) {
       parent = memoizePath(position.parent());
     }
-    return parent == null ? null : parent.getChild(position.name());
+    return parent == null ? null : root.addNodeGrant(node, parent.getChild(position.name()));
   }
 
   private @Nullable Grants findMemoized(NodeId node) {
@@ -82,7 +82,7 @@ final class PathGrants {
       current = position.parent();
     }
     for (int i = path.size() - 1; i >= 0; i--) {
-      grants = grants.getChild(path.get(i).name());
+      grants = root.addNodeGrant(path.get(i).node(), grants.getChild(path.get(i).name()));
       memo.add(new Memo(path.get(i).node(), grants));
     }
     return grants;

@@ -5,15 +5,12 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
-import io.nomadtree.server.inspection.NodePath;
-import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RecordedGrants;
 import io.nomadtree.server.proto.StoreQuery;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.storage.Messages;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -32,26 +29,16 @@ final class RetryAuthority {
   static Principal createDelegate(
       ClusterAccess cluster, TransactionRecord firstAttempt, Collection<NodeId> chosenNodes) {
     GrantSet grants = Messages.parse(GrantSet.parser(), loadGrants(cluster, firstAttempt));
-    List<String> writePaths = new ArrayList<>(grants.getWritePathsList());
-    if (!chosenNodes.isEmpty()) {
-      long timestamp = cluster.getLatestTimestamp();
-      NodePositions positions = cluster.loadPositions(chosenNodes, timestamp);
-      for (NodeId node : chosenNodes) {
-        NodePath path = positions.findPath(node, timestamp);
-        if (path != null) {
-          writePaths.add(path.format());
-        }
-      }
-    }
     return new Principal(
         cluster.principal().subject(),
         grants.getAdministrator(),
         /* isSupport= */ false,
         grants.getReadPathsList(),
-        writePaths,
+        grants.getWritePathsList(),
         grants.getAddPathsList(),
         grants.getRolesList(),
-        /* isDelegate= */ true);
+        /* isDelegate= */ true,
+        List.copyOf(chosenNodes));
   }
 
   /** Returns the grants of the store's last download, or else those of the upload, or else none. */
