@@ -26,7 +26,7 @@ import {
 } from "./sync/failover.js";
 import { TreeNode } from "./view/tree-node.js";
 import type { NodeAddress } from "./view/tree-reader.js";
-import { decodeForeignTransaction } from "./wire/transaction-codec.js";
+import { decodeForeignTransaction, decodeRedirects } from "./wire/transaction-codec.js";
 import {
   decodeFields,
   decodeNodeId,
@@ -72,6 +72,8 @@ export interface TransactionRecord {
   readonly latestAttempt: TransactionRecord | undefined;
   /** In a `latestAttempt`: the attempts before it, oldest first. */
   readonly earlierAttempts: readonly EarlierAttempt[];
+  /** Only with `unresolvedOnly`, in the latest attempt. See `Refusal`. */
+  readonly dependencyRedirects: Refusal["dependencyRedirects"];
   readonly resolution: { resolvedBy: CommittedOperation; dismissed: boolean } | undefined;
 }
 
@@ -151,7 +153,11 @@ export class ServerClient {
     while (afterTimestamp !== undefined) {
       const page: api.FindTransactionsResponse = await this.#send(
         "/v1/transactions/find",
-        encodeRequest(api.FindTransactionsRequestSchema, { ...conditions, afterTimestamp }),
+        encodeRequest(api.FindTransactionsRequestSchema, {
+          ...conditions,
+          afterTimestamp,
+          withDependencyRedirects: true,
+        }),
         api.FindTransactionsResponseSchema,
         filter,
       );
@@ -167,9 +173,10 @@ export class ServerClient {
       ...filter,
       unresolvedOnly: true,
     })) {
-      const { transaction, verdict, earlierAttempts } = record.latestAttempt ?? record;
+      const { transaction, verdict, earlierAttempts, dependencyRedirects } =
+        record.latestAttempt ?? record;
       if (verdict.status !== "committed") {
-        refusals.push({ transaction, verdict, earlierAttempts });
+        refusals.push({ transaction, verdict, earlierAttempts, dependencyRedirects });
       }
     }
     return refusals;
@@ -229,6 +236,7 @@ function decodeRecord(record: wire.TransactionRecord): TransactionRecord {
       timestamp: ids.toTimestamp(attempt.timestamp),
       dependsOn: attempt.dependsOn && decodeTransactionId(attempt.dependsOn),
     })),
+    dependencyRedirects: decodeRedirects(record.dependencyRedirects),
     resolution: resolution && {
       resolvedBy: decodeCommitted(resolution.resolvedBy),
       dismissed: resolution.dismissed,

@@ -2,6 +2,7 @@
 import { expect, test } from "vitest";
 import type { TransactionBuilder } from "../src/index.js";
 import { hashLosses } from "../src/model/observed-hash.js";
+import { MAX_TRANSACTION_BYTES } from "../src/model/limits.js";
 import { commitTransaction, createTree, syncDevice } from "./fixtures.js";
 
 test("rejects an asynchronous amendment, and queues nothing", async () => {
@@ -80,4 +81,23 @@ test("lists no dismissal that another resolution preceded", async () => {
 
   expect(await syncDevice(rep)).toEqual(["refused"]);
   expect(rep.getRefusals()).toEqual([]);
+});
+
+test("retries a transaction of almost the maximum size", async () => {
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => {
+    tx.add(acme, "total", -1, { min: -1 });
+    for (let index = 0; index < 1000; index++) {
+      tx.insert(acme, "", { text: "x".repeat(Math.floor(MAX_TRANSACTION_BYTES / 1000) - 60) });
+    }
+  });
+  await commitTransaction(office, (tx) => tx.set(acme, "total", -1));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  await commitTransaction(office, (tx) => tx.set(acme, "total", 0));
+  await syncDevice(rep);
+
+  await rep.retry(id);
+
+  expect(await syncDevice(rep)).toEqual(["committed"]);
 });

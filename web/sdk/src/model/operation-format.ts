@@ -14,9 +14,13 @@ import {
 import { checkFieldName, checkNodeName, checkText } from "./paths.js";
 import { areComparable, isLiveReference, isReference, type Value } from "./values.js";
 
-export function checkOperationCounts(operations: readonly Operation[]): void {
+export function checkOperationCounts(operations: readonly Operation[], isRetry: boolean): void {
   checkFormat(operations.length > 0, "transaction has no operations");
-  checkLimit("operation count", operations.length, limits.MAX_OPERATIONS_PER_TRANSACTION);
+  checkLimit(
+    "operation count",
+    operations.length,
+    isRetry ? limits.MAX_OPERATIONS_PER_RETRY : limits.MAX_OPERATIONS_PER_TRANSACTION,
+  );
   let fieldCount = 0;
   for (const operation of operations) {
     fieldCount += operation.op === "insert" ? Object.keys(operation.fields).length : 0;

@@ -10,6 +10,11 @@ export interface Metadata {
   readonly deviceTimeMillis: number;
 }
 
+export interface NodeRedirect {
+  readonly from: NodeId;
+  readonly to: NodeId;
+}
+
 export interface Transaction {
   readonly id: TransactionId;
   /** The watermark that the author saw. */
@@ -19,7 +24,7 @@ export interface Transaction {
   /** Only in a retry: the first attempt of this work. */
   readonly firstAttempt?: TransactionId | undefined;
   /** Only in a retry: the nodes that it and the earlier attempts have replaced. */
-  readonly redirects?: readonly { from: NodeId; to: NodeId }[] | undefined;
+  readonly redirects?: readonly NodeRedirect[] | undefined;
   /** A later release made it, so `operations` is empty, and this SDK cannot retry it. */
   readonly hasUnknownFields?: true;
 }
@@ -80,6 +85,8 @@ export interface RenamedField {
   readonly node: NodeId;
   readonly name: string;
   readonly newName: string;
+  /** An operation overwrites the field, and its value has not been migrated yet. */
+  readonly hasValue: boolean;
 }
 
 export type Verdict = CommittedVerdict | RefusedVerdict | InvalidVerdict;
@@ -90,6 +97,8 @@ export interface Refusal {
   readonly verdict: RefusedVerdict | InvalidVerdict;
   /** The attempts before this one, oldest first. A retry finds the dependents by them. */
   readonly earlierAttempts?: readonly EarlierAttempt[];
+  /** Those with which the work that it depends on has been retried. Its retry inherits them. */
+  readonly dependencyRedirects?: readonly NodeRedirect[] | undefined;
 }
 
 export type EarlierAttempt = Pick<FailedVerdict, "transaction" | "timestamp" | "dependsOn">;
@@ -98,6 +107,8 @@ export type EarlierAttempt = Pick<FailedVerdict, "transaction" | "timestamp" | "
 export interface Resolution {
   readonly resolvedBy: CommittedOperation;
   readonly dismissed: boolean;
+  /** Those of the retry. */
+  readonly redirects?: readonly NodeRedirect[] | undefined;
 }
 
 export interface ResolvedRefusal extends Resolution {

@@ -63,9 +63,13 @@ export class Replayer {
     this.#redirects = new RetryRedirects(redirects);
   }
 
-  /** Makes a person's retry, which is consent to overwrite the refusal's `foundValue`. */
+  /**
+   * Makes a person's retry, which is consent to overwrite the refusal's `foundValue`. It must be the
+   * first replay.
+   */
   replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
     amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
+    this.#redirects.inheritRedirects(refusal);
     return this.#replayPlan({ ...amendments, ...refusal }, draft);
   }
 
@@ -159,7 +163,8 @@ class Attempt {
       draft.append({ op: "resolve", transaction: original.id, dismissed: false });
     }
     const renamer =
-      draft.rules && new FieldRenamer(original, this.plan.verdict, draft.rules, this.mapNode);
+      draft.rules &&
+      new FieldRenamer(original, this.plan.verdict, draft.rules, draft.view.overlay, this.mapNode);
     original.operations.forEach((operation, index) => {
       this.#formerId = findCreatedNode(original.id, index, operation);
       if (replacements?.has(index)) {
@@ -169,7 +174,7 @@ class Attempt {
         this.#replayOperation(index, { ...this.#mapNodes(renamed), isReplayed: true });
       }
       if (this.#formerId && this.#substitute) {
-        this.redirects.addRedirect(this.#formerId, this.#substitute);
+        this.redirects.recordCreation(this.#formerId, this.#substitute);
       } else {
         this.omittedIds.add(this.#formerId);
       }
@@ -265,7 +270,8 @@ class Attempt {
       ? this.draft.appendReplayed(operation)
       : this.draft.append(operation);
     this.#trial.recordOperation(operation);
-    if (createdNode === formerId) {
+    if (createdNode && createdNode === formerId) {
+      this.redirects.recordCreation(formerId, createdNode);
       this.#formerId = undefined;
     } else if (createdNode && (!this.#substitute || isEnsured(createdNode))) {
       this.#substitute = createdNode;

@@ -1,18 +1,30 @@
 import { checkFormat } from "../model/errors.js";
 import { isEnsured, type NodeId } from "../model/ids.js";
 import { findCreatedNode } from "../model/operation.js";
-import type { Transaction } from "../model/transaction.js";
+import type { Refusal, Transaction } from "../model/transaction.js";
 
 /** The nodes that replace others in the retries of one transaction and its dependents. */
 export class RetryRedirects {
   /** Those of this request. */
   readonly #requested: Map<NodeId, NodeId>;
-  /** Those of the failed retries that have been replayed so far. */
+  /** Those of the committed dependencies, and of the failed retries replayed so far. */
   readonly #inherited = new Map<NodeId, NodeId>();
+  /** The inherited ones that the current replay lacks. */
+  #missing = new Map<NodeId, NodeId>();
   #isFirstReplay = true;
 
   constructor(requested?: ReadonlyMap<NodeId, NodeId>) {
     this.#requested = new Map(requested);
+  }
+
+  /**
+   * Call it before the first replay, which is that of `refusal`. The redirects of its attempt and of
+   * this request take precedence.
+   */
+  inheritRedirects({ transaction, dependencyRedirects }: Refusal): void {
+    dependencyRedirects?.forEach(({ from, to }) => this.#inherited.set(from, to));
+    transaction.redirects?.forEach(({ from }) => this.#inherited.delete(from));
+    this.#requested.forEach((_, from) => this.#inherited.delete(from));
   }
 
   /**
@@ -21,6 +33,7 @@ export class RetryRedirects {
    */
   beginReplay(original: Transaction): (node: NodeId) => NodeId {
     const missing = new Map(this.#inherited);
+    this.#missing = missing;
     original.redirects?.forEach(({ from }) => missing.delete(from));
     const mapNode = (node: NodeId) => this.#applyRequested(missing.get(node) ?? node);
     if (this.#isFirstReplay) {
@@ -66,8 +79,19 @@ export class RetryRedirects {
     }
   }
 
-  addRedirect(from: NodeId, to: NodeId): void {
-    this.#requested.set(from, this.#requested.get(from) ?? to);
+  /**
+   * Records that the retry has `actual` in place of the node `created` of the original. That
+   * overrides an inherited target, whose parent a requested redirect can have replaced.
+   */
+  recordCreation(created: NodeId, actual: NodeId): void {
+    const inheritedTarget = this.#missing.get(created);
+    if (inheritedTarget && this.#applyRequested(inheritedTarget) !== actual) {
+      this.#missing.delete(created);
+      this.#inherited.delete(created);
+    }
+    if (created !== actual) {
+      this.#requested.set(created, this.#requested.get(created) ?? actual);
+    }
   }
 
   /** Returns the `redirects` of a retry. */

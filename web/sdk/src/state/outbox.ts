@@ -1,6 +1,11 @@
 import { parseKey, type TransactionId } from "../model/ids.js";
 import { create } from "@bufbuild/protobuf";
 import { ReceiptSchema, type Receipt } from "../generated/nomadtree/v1/transaction_pb.js";
+import {
+  DependencyGraph,
+  summarizeResolvedWork,
+  type ResolutionSummary,
+} from "../retry/dependency-graph.js";
 import { isUnchangedRetry } from "../retry/unchanged-retry.js";
 import {
   getFirstAttempt,
@@ -80,11 +85,21 @@ export class Outbox {
 
   /** Returns each attempt of the failed work that has no pending retry or dismissal. */
   getFailedAttempts(): Refusal[] {
-    return this.unresolved.flatMap(({ transaction, verdict }) =>
-      verdict.status === "committed" || this.pendingResolutions.has(getFirstAttempt(transaction))
-        ? []
-        : { transaction, verdict },
-    );
+    const graph = new DependencyGraph(this.store.state.resolvedWork, this.unresolved, this.pending);
+    return this.unresolved.flatMap(({ transaction, verdict }) => {
+      if (
+        verdict.status === "committed" ||
+        this.pendingResolutions.has(getFirstAttempt(transaction))
+      ) {
+        return [];
+      }
+      const dependencyRedirects = graph.listRedirects(transaction.id);
+      return {
+        transaction,
+        verdict,
+        ...(dependencyRedirects.length > 0 && { dependencyRedirects }),
+      };
+    });
   }
 
   /** Returns the decided entries that are in the view, or were in that of a pending transaction. */
@@ -133,31 +148,40 @@ export class Outbox {
     return endIndex < 0 ? candidates : candidates.slice(0, endIndex);
   }
 
-  /** Stores the verdicts of consecutive entries, and drops the refusals in `resolvedIds`. */
+  /** Stores the verdicts of consecutive entries, and drops the refusals in `resolutions`. */
   async storeVerdicts(
     decided: readonly DecidedEntry[],
-    resolvedIds: readonly TransactionId[],
+    resolutions: ReadonlyMap<TransactionId, ResolutionSummary>,
   ): Promise<void> {
     const { state } = this.store;
     const failed = mergeEntries(this.unresolved, decided).filter(
       ({ transaction, verdict }) => verdict.status !== "committed" && !isDismissal(transaction),
     );
     const unresolved = removeResolved(failed, [
-      ...resolvedIds,
+      ...resolutions.keys(),
       ...decided.flatMap(listResolvedIds),
     ]);
     const lastSequence = decided.at(-1)?.sequence ?? 0n;
+    const remaining = this.pending.filter((entry) => entry.sequence > lastSequence);
+    const allResolutions = new Map([...resolutions, ...decided.flatMap(listOwnResolutions)]);
+    let resolvedWork = [...state.resolvedWork, ...summarizeResolvedWork(failed, allResolutions)];
+    // The dependencies of an entry are unknown until its verdict.
+    if (remaining.length === 0) {
+      resolvedWork = DependencyGraph.selectDependencies(resolvedWork, unresolved);
+    }
     let { resendSequence } = state;
     if (resendSequence !== 0n && lastSequence !== 0n) {
       resendSequence = lastSequence < this.#lastDecidedSequence ? lastSequence + 1n : 0n;
     }
     const unresolvedSequences = unresolved.map((entry) => entry.sequence);
-    await this.store.write({ state: { resendSequence, unresolvedSequences }, entries: decided });
+    await this.store.write({
+      state: { resendSequence, unresolvedSequences, resolvedWork },
+      entries: decided,
+    });
 
     this.unresolved = unresolved;
     this.uncovered = mergeEntries(this.uncovered, decided);
     this.dropCovered();
-    const remaining = this.pending.filter((entry) => entry.sequence > lastSequence);
     this.pending = [];
     this.pendingResolutions = new Set();
     this.#addPending(remaining);
@@ -216,6 +240,12 @@ function listResolvedIds({ transaction, verdict }: DecidedEntry): TransactionId[
   }
   const isSuperseded = verdict.operationIndex === 0 && verdict.guardFailure === "ALREADY_RESOLVED";
   return isSuperseded ? getResolvedIds(transaction).slice(0, 1) : [];
+}
+
+function listOwnResolutions({ transaction, verdict }: DecidedEntry) {
+  const summary = { dismissed: isDismissal(transaction), redirects: transaction.redirects };
+  const ids = verdict.status === "committed" ? getResolvedIds(transaction) : [];
+  return ids.map((id) => [id, summary] as const);
 }
 
 /** Removes all attempts of the work that one of `resolvedIds` is an attempt of. */

@@ -138,7 +138,7 @@ export class SyncState {
           "the store was cleared, or the subject changed, during the upload",
         );
       }
-      await this.local.outbox.storeVerdicts(decided, [...resolutions.keys()]);
+      await this.local.outbox.storeVerdicts(decided, resolutions);
       this.local.publishRebuild("verdictsReceived", [], newVerdicts);
     });
   }

@@ -4,6 +4,7 @@ import { NomadtreeError } from "../model/errors.js";
 import type { Verdict } from "../model/transaction.js";
 import type { DownloadPosition, SyncState, Upload } from "../state/sync-state.js";
 import { attachVerdict } from "../store/outbox-entry.js";
+import { decodeRedirects } from "../wire/transaction-codec.js";
 import { decodeTransactionId } from "../wire/value-codec.js";
 import { decodeCommitted } from "../wire/verdict-codec.js";
 import { ServerError } from "./connection.js";
@@ -87,9 +88,13 @@ export class SyncStream {
       return decidedEntry;
     });
     const resolved = new Map(
-      resolutions.map(({ transaction, resolvedBy, dismissed }) => [
+      resolutions.map(({ transaction, resolvedBy, dismissed, redirects }) => [
         decodeTransactionId(transaction),
-        { resolvedBy: decodeCommitted(resolvedBy), dismissed },
+        {
+          resolvedBy: decodeCommitted(resolvedBy),
+          dismissed,
+          redirects: decodeRedirects(redirects),
+        },
       ]),
     );
     await this.state.storeVerdicts(this.upload.request.homeKey, decided, newVerdicts, resolved);

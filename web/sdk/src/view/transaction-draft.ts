@@ -62,7 +62,7 @@ export class TransactionDraft {
   finish(): Transaction {
     const { id, firstAttempt, redirects } = this;
     const operations = this.#operations;
-    checkOperationCounts(operations);
+    checkOperationCounts(operations, firstAttempt !== undefined);
     const metadata = { ...this.metadata, deviceTimeMillis: Date.now() };
     return { id, base: this.view.watermark, operations, metadata, firstAttempt, redirects };
   }

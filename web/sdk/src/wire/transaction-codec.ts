@@ -5,7 +5,7 @@ import * as wire from "../generated/nomadtree/v1/transaction_pb.js";
 import { Decimal } from "../model/decimal.js";
 import { checkLimit, NomadtreeError } from "../model/errors.js";
 import { formatKey, parseKey, toTimestamp } from "../model/ids.js";
-import { MAX_METADATA_BYTES, MAX_TRANSACTION_BYTES } from "../model/limits.js";
+import { MAX_METADATA_BYTES, MAX_RETRY_BYTES, MAX_TRANSACTION_BYTES } from "../model/limits.js";
 import type { Ending, FieldWrite, Operation, Overwrite } from "../model/operation.js";
 import type { Transaction } from "../model/transaction.js";
 import {
@@ -42,13 +42,11 @@ export function encodeTransaction(transaction: Transaction, position: QueuePosit
     })),
     metadata,
     firstAttempt: mapDefined(transaction.firstAttempt, encodeTransactionId),
-    redirects: transaction.redirects?.map(({ from, to }) => ({
-      from: encodeNodeId(from),
-      to: encodeNodeId(to),
-    })),
+    redirects: encodeRedirects(transaction.redirects),
   });
   const bytes = toBinary(wire.TransactionSchema, message);
-  checkLimit("transaction size in bytes", bytes.length, MAX_TRANSACTION_BYTES);
+  const maxByteCount = transaction.firstAttempt ? MAX_RETRY_BYTES : MAX_TRANSACTION_BYTES;
+  checkLimit("transaction size in bytes", bytes.length, maxByteCount);
   return bytes;
 }
 
@@ -74,14 +72,19 @@ export function decodeTransaction(message: wire.Transaction): Transaction {
     ),
     metadata: { label, businessKey, deviceTimeMillis: Number(deviceTimeMillis) },
     firstAttempt: mapDefined(message.firstAttempt, decodeTransactionId),
-    redirects:
-      message.redirects.length > 0
-        ? message.redirects.map(({ from, to }) => ({
-            from: decodeNodeId(from),
-            to: decodeNodeId(to),
-          }))
-        : undefined,
+    redirects: decodeRedirects(message.redirects),
   };
+}
+
+export function encodeRedirects(redirects: Transaction["redirects"] = []) {
+  return redirects.map(({ from, to }) => ({ from: encodeNodeId(from), to: encodeNodeId(to) }));
+}
+
+/** Returns undefined for an empty list. */
+export function decodeRedirects(redirects: readonly wire.Redirect[]): Transaction["redirects"] {
+  return redirects.length > 0
+    ? redirects.map(({ from, to }) => ({ from: decodeNodeId(from), to: decodeNodeId(to) }))
+    : undefined;
 }
 
 function mapDefined<T, R>(value: T | undefined, mapValue: (value: T) => R): R | undefined {

@@ -46,10 +46,11 @@ export function decodeVerdict(message: wire.Verdict): Verdict {
       };
     case wire.VerdictStatus.INVALID: {
       const error = { code: decodeErrorCode(message.error), message: message.error?.message ?? "" };
-      const renamedFields = message.renamedFields.map(({ node, name, newName }) => ({
+      const renamedFields = message.renamedFields.map(({ node, name, newName, hasValue }) => ({
         node: decodeNodeId(node),
         name,
         newName,
+        hasValue,
       }));
       return {
         status: "invalid",

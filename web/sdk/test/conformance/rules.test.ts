@@ -137,9 +137,19 @@ describe.each([
   });
 
   /** Renames `visits` to `calls` while `operations` are queued, and returns the retry's verdict. */
-  async function retryAfterRenaming(carriedName: string, operations: JsonObject[]) {
+  async function retryAfterRenaming(
+    carriedName: string,
+    operations: JsonObject[],
+    setup: JsonObject[] = [],
+  ) {
     const device = devices.office;
     const path = await subscribeToNewTree(device);
+    if (setup.length > 0) {
+      await setRules(vectors.rules);
+      await device.send({ command: "sync" });
+      await device.send({ command: "transact", operations: expandPaths(setup, path) });
+      await device.send({ command: "sync" });
+    }
     const { transaction } = await device.send({
       command: "transact",
       operations: expandPaths(operations, path),
@@ -163,6 +173,18 @@ describe.each([
     ]);
     expect(verdict).toMatchObject({ status: "committed" });
   });
+
+  test.for(["accounts", "products"])(
+    "a removal that is retried before its migration keeps waiting, with %s carried",
+    async (carriedName) => {
+      const verdict = await retryAfterRenaming(
+        carriedName,
+        [{ op: "set", node: "~/accounts/bolt", field: "visits", value: null }],
+        [{ op: "set", node: "~/accounts/bolt", field: "visits", value: 1 }],
+      );
+      expect(verdict).toMatchObject({ error: { code: "RULE_VIOLATED" } });
+    },
+  );
 
   test("a retry does not rename a field to another of its insert", async () => {
     const verdict = await retryAfterRenaming("accounts", [

@@ -88,7 +88,10 @@ public final class ServerClient implements AutoCloseable {
 
   /** Returns one page of matching transactions, by verdict timestamp. For administrators. */
   public FindTransactionsResponse findTransactionPage(FindTransactionsRequest request) {
-    return send("/v1/transactions/find", request, FindTransactionsResponse.parser());
+    return send(
+        "/v1/transactions/find",
+        request.toBuilder().setWithDependencyRedirects(true).build(),
+        FindTransactionsResponse.parser());
   }
 
   /** Returns all matching transactions, by verdict timestamp. For administrators. */

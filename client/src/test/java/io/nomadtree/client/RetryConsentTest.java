@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryConsentTest extends DeviceTestBase {
   private static final NodeId ORDER = TestFrames.createId(10);
@@ -159,7 +158,6 @@ class RetryConsentTest extends DeviceTestBase {
 
   /** The limit counts the {@code resolve} that the retry adds. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retriesATransactionWithTheMaximumOperationCount() {
     Retry retry =
         createRetry(

@@ -7,10 +7,13 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.RenamedField;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -26,10 +29,19 @@ final class FieldRenamer {
   private final Transaction original;
   private final ViewRules rules;
   private final UnaryOperator<NodeId> redirects;
-  private final Map<FieldKey, String> reportedNames = new HashMap<>();
+  private final Map<FieldKey, RenamedField> reportedFields = new HashMap<>();
 
   /** For each field of the retry, its name in the original. Empty until a field is renamed. */
   private final Map<FieldKey, String> originalNames = new HashMap<>();
+
+  /**
+   * The fields that the original removes or sets to a number. The migration would undo that in the
+   * new field, because it copies or adds the old value.
+   */
+  private final Set<FieldKey> resetFields = new HashSet<>();
+
+  /** Decided at the first use of each reset field, so that all its uses have one name. */
+  private final Map<FieldKey, Boolean> awaitsMigrationByField = new HashMap<>();
 
   FieldRenamer(
       Transaction original, Verdict verdict, ViewRules rules, UnaryOperator<NodeId> redirects) {
@@ -37,8 +49,20 @@ final class FieldRenamer {
     this.rules = rules;
     this.redirects = redirects;
     for (RenamedField field : verdict.getRenamedFieldsList()) {
-      reportedNames.put(
-          new FieldKey(NodeId.of(field.getNode()), field.getName()), field.getNewName());
+      reportedFields.putIfAbsent(new FieldKey(NodeId.of(field.getNode()), field.getName()), field);
+    }
+    if (rules.hasRenamedField()) {
+      original.getOperationsList().stream()
+          .filter(Operation::hasSet)
+          .forEach(operation -> recordReset(operation.getSet()));
+    }
+  }
+
+  private void recordReset(SetField set) {
+    // The replay reports a malformed node, unless that operation is skipped.
+    if (set.getNode().size() == NodeId.BYTE_COUNT
+        && (Values.isAbsent(set.getValue()) || set.getValue().hasDecimal())) {
+      resetFields.add(new FieldKey(NodeId.of(set.getNode()), set.getField()));
     }
   }
 
@@ -51,7 +75,8 @@ final class FieldRenamer {
 
   private String selectName(FieldUse use) {
     String name = use.key.name;
-    String reportedName = reportedNames.get(use.key);
+    RenamedField reported = reportedFields.get(use.key);
+    String reportedName = reported == null ? null : reported.getNewName();
     if (use.isRemoval && reportedName == null) {
       // Only the server can tell it from a migration, which must not remove the new field.
       return name;
@@ -64,7 +89,23 @@ final class FieldRenamer {
             use.insert == null ? null : use.insert.getName(),
             name,
             node.equals(named) ? reportedName : null);
-    return newName.equals(name) || reserveName(use.key, newName) ? newName : name;
+    return newName.equals(name) || awaitsMigration(use, node) || !reserveName(use.key, newName)
+        ? name
+        : newName;
+  }
+
+  /** The verdict decides if the view does not carry the old field of {@code node}. */
+  private boolean awaitsMigration(FieldUse use, NodeId node) {
+    return resetFields.contains(use.key)
+        && awaitsMigrationByField.computeIfAbsent(
+            use.key,
+            field -> {
+              Value value = use.insert == null ? rules.readValue(node, field.name) : Values.ABSENT;
+              RenamedField reported = reportedFields.get(field);
+              return value == null
+                  ? reported != null && reported.getHasValue()
+                  : !Values.isAbsent(value);
+            });
   }
 
   /** Returns false if another field of the transaction has {@code newName}, and would be lost. */

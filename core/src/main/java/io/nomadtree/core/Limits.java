@@ -18,6 +18,13 @@ public final class Limits {
   public static final int MAX_NESTED_FIELDS_PER_TRANSACTION = 500_000;
 
   public static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
+  /** A retry adds a {@code resolve} to the operations of the first attempt. */
+  public static final int MAX_OPERATIONS_PER_RETRY = MAX_OPERATIONS_PER_TRANSACTION + 1;
+
+  /** A retry adds under 30 bytes to each operation: a flag, and the ID of an inserted node. */
+  public static final int MAX_RETRY_BYTES = 24 << 20;
+
   public static final int MAX_METADATA_BYTES = 1024;
   public static final int MAX_DEPTH = 128;
   public static final int MAX_EPOCH_ORIGINS = 1000;

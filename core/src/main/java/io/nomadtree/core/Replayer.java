@@ -76,9 +76,13 @@ public final class Replayer {
     this.random = random;
   }
 
-  /** Makes a person's retry, which is consent to overwrite the refusal's {@code found_value}. */
+  /**
+   * Makes a person's retry, which is consent to overwrite the refusal's {@code found_value}. It
+   * must be the first replay.
+   */
   public List<RetryConflict> replayAmended(
       TransactionRecord refusal, Amendments amendments, Draft draft) {
+    redirects.inheritRedirects(refusal);
     return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
   }
 
@@ -177,7 +181,7 @@ public final class Replayer {
               index, mapNodes(renamer.renameFields(index)).toBuilder().setIsReplayed(true).build());
         }
         if (formerId != null && substitute != null) {
-          redirects.addRedirect(formerId, substitute);
+          redirects.recordCreation(formerId, substitute);
         } else if (formerId != null) {
           omittedNodes.add(formerId);
         }
@@ -278,6 +282,7 @@ public final class Replayer {
       trial.recordOperation(operation, createdNode);
       if (formerId != null && createdNode != null) {
         if (createdNode.equals(formerId)) {
+          redirects.recordCreation(formerId, createdNode);
           formerId = null;
         } else if (substitute == null || createdNode.isEnsured()) {
           substitute = createdNode;

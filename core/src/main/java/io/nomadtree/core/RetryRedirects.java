@@ -3,6 +3,7 @@ package io.nomadtree.core;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,8 +18,11 @@ final class RetryRedirects {
   /** Those of this request. */
   private final Map<NodeId, NodeId> requested;
 
-  /** Those of the failed retries that have been replayed so far. */
+  /** Those of the committed dependencies, and of the failed retries replayed so far. */
   private final Map<NodeId, NodeId> inherited = new HashMap<>();
+
+  /** The inherited ones that the current replay lacks. */
+  private final Map<NodeId, NodeId> missing = new HashMap<>();
 
   private boolean isFirstReplay = true;
 
@@ -27,11 +31,26 @@ final class RetryRedirects {
   }
 
   /**
+   * Call it before the first replay, which is that of {@code refusal}. The redirects of its attempt
+   * and of this request take precedence.
+   */
+  void inheritRedirects(TransactionRecord refusal) {
+    for (Redirect redirect : refusal.getDependencyRedirectsList()) {
+      inherited.put(NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
+    }
+    for (Redirect redirect : refusal.getTransaction().getRedirectsList()) {
+      inherited.remove(NodeId.of(redirect.getFrom()));
+    }
+    inherited.keySet().removeAll(requested.keySet());
+  }
+
+  /**
    * Returns the mapping for the nodes of {@code original}. It repeats none of its own redirects.
    * Throws {@code MALFORMED} for a dependent whose redirects would misdirect the other dependents.
    */
   UnaryOperator<NodeId> beginReplay(Transaction original) {
-    Map<NodeId, NodeId> missing = new HashMap<>(inherited);
+    missing.clear();
+    missing.putAll(inherited);
     original.getRedirectsList().forEach(redirect -> missing.remove(NodeId.of(redirect.getFrom())));
     UnaryOperator<NodeId> mapping = node -> applyRequested(missing.getOrDefault(node, node));
     if (isFirstReplay) {
@@ -87,8 +106,19 @@ final class RetryRedirects {
     }
   }
 
-  void addRedirect(NodeId from, NodeId to) {
-    requested.putIfAbsent(from, to);
+  /**
+   * Records that the retry has {@code actual} in place of the node {@code created} of the original.
+   * That overrides an inherited target, whose parent a requested redirect can have replaced.
+   */
+  void recordCreation(NodeId created, NodeId actual) {
+    NodeId inheritedTarget = missing.get(created);
+    if (inheritedTarget != null && !applyRequested(inheritedTarget).equals(actual)) {
+      missing.remove(created);
+      inherited.remove(created);
+    }
+    if (!created.equals(actual)) {
+      requested.putIfAbsent(created, actual);
+    }
   }
 
   /** Returns the {@code redirects} of a retry. */

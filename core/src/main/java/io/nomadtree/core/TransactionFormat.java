@@ -54,16 +54,20 @@ public final class TransactionFormat {
   /** Returns null if it passes. It does not read the operations of {@code envelope}. */
   static @Nullable FormatDefect checkEnvelope(Transaction envelope, Contents contents) {
     int metadataBytes = envelope.getMetadata().getSerializedSize();
+    boolean isRetry = envelope.hasFirstAttempt();
+    int maxOperationCount =
+        isRetry ? Limits.MAX_OPERATIONS_PER_RETRY : Limits.MAX_OPERATIONS_PER_TRANSACTION;
+    int maxByteCount = isRetry ? Limits.MAX_RETRY_BYTES : Limits.MAX_TRANSACTION_BYTES;
     if (contents.operationCount == 0) {
       return FormatDefect.ofMalformed("transaction has no operations");
     } else if (envelope.getBase() < 0) {
       return FormatDefect.ofMalformed("base is not a timestamp");
-    } else if (contents.operationCount > Limits.MAX_OPERATIONS_PER_TRANSACTION) {
+    } else if (contents.operationCount > maxOperationCount) {
       return FormatDefect.ofExceededLimit(
-          "operation count", contents.operationCount, Limits.MAX_OPERATIONS_PER_TRANSACTION);
-    } else if (contents.byteCount > Limits.MAX_TRANSACTION_BYTES) {
+          "operation count", contents.operationCount, maxOperationCount);
+    } else if (contents.byteCount > maxByteCount) {
       return FormatDefect.ofExceededLimit(
-          "transaction size in bytes", contents.byteCount, Limits.MAX_TRANSACTION_BYTES);
+          "transaction size in bytes", contents.byteCount, maxByteCount);
     } else if (metadataBytes > Limits.MAX_METADATA_BYTES) {
       return FormatDefect.ofExceededLimit(
           "metadata size in bytes", metadataBytes, Limits.MAX_METADATA_BYTES);
@@ -73,7 +77,7 @@ public final class TransactionFormat {
           contents.nestedFieldCount,
           Limits.MAX_NESTED_FIELDS_PER_TRANSACTION);
     }
-    return contents.hasGivenId && !envelope.hasFirstAttempt()
+    return contents.hasGivenId && !isRetry
         ? FormatDefect.ofMalformed("only a retry can give the ID of an inserted node")
         : null;
   }

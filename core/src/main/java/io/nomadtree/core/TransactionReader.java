@@ -137,7 +137,7 @@ public final class TransactionReader {
       DecodedOperation operation = reader.readOperation(count++);
       input.exitMessage(outerLimit);
       // The rest of an oversized transaction would only take memory.
-      if (count > Limits.MAX_OPERATIONS_PER_TRANSACTION) {
+      if (count > Limits.MAX_OPERATIONS_PER_RETRY) {
         return;
       }
       addDefect(operations.size(), reader.getDefect());

@@ -7,16 +7,22 @@ import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.Retry;
+import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which nodes a retry uses after redirects and skipped inserts. */
 class RetryRedirectTest extends OfficeTestBase {
@@ -61,12 +67,156 @@ class RetryRedirectTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deviceRetryInheritsRedirectOfACommittedDependency() {
     rep.retry(createRetry(omitDependentFromRedirectedRetry()));
     rep.sync(SYNC_TIMEOUT);
 
     assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  @Test
+  void deviceRetryInheritsRedirectOfAnOfficeRetry() {
+    TransactionId order = queueOrder();
+    TransactionId refund = queueRefund("order");
+    refuseOrderAndRefund();
+    sendRetry(order, ",'redirects':{'%s':'%s'}".formatted(acme, cole));
+    restockCole();
+
+    rep.retry(createRetry(refund));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  @Test
+  void deviceRetryInheritsRedirectOfAPendingRetry() {
+    TransactionId order = queueOrder();
+    TransactionId refund = queueRefund("order");
+    refuseOrderAndRefund();
+
+    rep.retry(createRetry(order).redirect(acme, cole));
+    rep.retry(createRetry(refund).skipOperation(2));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  @Test
+  void deviceRetryInheritsRedirectThroughADismissedDependency() {
+    TransactionId order = queueOrder();
+    TransactionId parcel =
+        queueTransaction(
+            tx -> tx.insert(tx.resolve(topPath + "/west/acme/order"), "parcel", Map.of()));
+    TransactionId refund = queueRefund("order/parcel");
+    refuseOrderAndRefund();
+    rep.dismiss(parcel);
+    rep.sync(SYNC_TIMEOUT);
+    rep.retry(createRetry(order).redirect(acme, cole));
+    restockCole();
+
+    rep.retry(createRetry(refund).skipOperation(0));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  @Test
+  void administratorDeviceInheritsRedirectOfACommittedDependency() {
+    TransactionId refund = omitDependentFromRedirectedRetry();
+    Device office = openDevice(admin);
+    var request =
+        FindTransactionsRequest.newBuilder().setAuthor(testName + "west").setUnresolvedOnly(true);
+
+    try (var client = new ServerClient(ClientOptions.of(cluster.getUrls(), admin.token()))) {
+      office.retry(Retry.of(refund, client.findTransactions(request.build())));
+    }
+    office.sync(SYNC_TIMEOUT);
+
+    assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  /** The inherited redirects include that of the ensured node, which has to follow its parent. */
+  @ParameterizedTest
+  @CsvSource({"acme,dale,true", "cole,dale,true", "acme,acme,true", "acme,dale,false"})
+  void requestedRedirectOverridesInheritedOneOfAnEnsuredNode(
+      String from, String to, boolean isOfficeRetry) {
+    admin.commit(formatInsert("~/west", "dale", "{}"), formatSet("~/west/cole", "samples", 1));
+    rep.sync(SYNC_TIMEOUT);
+    TransactionId order =
+        queueTransaction(
+            tx -> {
+              tx.insert(tx.ensure(acme, "orders"), "order", Map.of());
+              tx.add(acme, "stock", -5, Bounds.atLeast(0));
+            });
+    TransactionId refund =
+        queueTransaction(
+            tx -> {
+              NodeId orderNode = tx.resolve(topPath + "/west/acme/orders/order");
+              tx.insert(
+                  tx.ensure(acme, "orders"),
+                  "refund",
+                  Map.of("order", NodeReference.live(orderNode)));
+              tx.add(cole, "samples", -1, Bounds.atLeast(0));
+            });
+    admin.commit(formatSet("~/west/acme", "stock", 0), formatSet("~/west/cole", "samples", 0));
+    rep.sync(SYNC_TIMEOUT);
+    rep.retry(createRetry(order).redirect(acme, cole));
+    restockCole();
+    NodeId source = NodeId.parse(admin.getId("~/west/" + from));
+    NodeId target = NodeId.parse(admin.getId("~/west/" + to));
+
+    if (isOfficeRetry) {
+      sendRetry(refund, ",'skip':[2],'redirects':{'%s':'%s'}".formatted(source, target));
+    } else {
+      rep.retry(createRetry(refund).redirect(source, target));
+      rep.sync(SYNC_TIMEOUT);
+    }
+
+    JsonNode orders = admin.get("/v1/tree?node=~/west/%s/orders", to).at("/node/children");
+    assertThat(admin.summarize(orders, "/name")).containsExactly("refund");
+  }
+
+  @Test
+  void retryOfADependentFailsOnAPinOfASkippedInsert() {
+    TransactionId order = queueOrder();
+    NodeId orderNode = rep.read(reader -> reader.getNode(topPath + "/west/acme/order").id());
+    TransactionId invoice =
+        queueTransaction(
+            tx -> tx.insert(cole, "invoice", Map.of("order", NodeReference.pinned(orderNode))));
+    admin.commit(formatSet("~/west/acme", "stock", 0));
+    rep.sync(SYNC_TIMEOUT);
+    rep.retry(createRetry(order).skipOperation(0).skipOperation(1));
+    rep.sync(SYNC_TIMEOUT);
+
+    rep.retry(createRetry(invoice));
+
+    assertThat(rep.sync(SYNC_TIMEOUT).verdicts())
+        .map(Verdict::getGuardFailure)
+        .containsExactly(GuardFailure.NODE_MISSING);
+    assertThat(admin.summarize(sendRetry(invoice, "").get("conflicts"), "/guardFailure"))
+        .containsExactly("NODE_MISSING");
+  }
+
+  @Test
+  void grantOnAnUnnamedTargetDoesNotCoverItsSibling() {
+    admin.commit(
+        "{'op':'insert','parent':'~/east/bolt'}", "{'op':'insert','parent':'~/east/bolt'}");
+    JsonNode accounts = admin.get("/v1/tree?node=~/east/bolt").at("/node/children");
+    NodeId sibling = NodeId.parse(accounts.at("/1/id").asText());
+    TransactionId order =
+        queueTransaction(
+            tx -> {
+              tx.insert(acme, "order", Map.of());
+              tx.add(sibling, "stock", 1);
+            });
+    admin.commit("{'op':'delete','node':'~/west/acme'}");
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode reply =
+        sendRetry(order, ",'redirects':{'%s':'%s'}".formatted(acme, accounts.at("/0/id").asText()));
+
+    assertThat(admin.summarize(reply.get("verdicts"), "/operationIndex", "/error/code"))
+        .containsExactly("2 NOT_AUTHORIZED");
   }
 
   @Test
@@ -89,7 +239,6 @@ class RetryRedirectTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void officeRetryHasAGrantOnAnUnnamedTarget() {
     TransactionId order = queueTransaction(tx -> tx.insert(acme, "order", Map.of()));
     admin.commit(
@@ -123,6 +272,27 @@ class RetryRedirectTest extends OfficeTestBase {
     admin.commit(formatSet("~/west/cole", "samples", 1));
     rep.sync(SYNC_TIMEOUT);
     return refund;
+  }
+
+  /** Queues a dependent of the work that inserts {@code parentPath}, which is relative to acme. */
+  private TransactionId queueRefund(String parentPath) {
+    return queueTransaction(
+        tx -> {
+          tx.insert(tx.resolve(topPath + "/west/acme/" + parentPath), "line", Map.of());
+          tx.add(acme, "refund", 7);
+          tx.add(cole, "stock", -6, Bounds.atLeast(0));
+        });
+  }
+
+  /** After the order, the stock of cole is too low for the refund, so a retry leaves that out. */
+  private void refuseOrderAndRefund() {
+    admin.commit(formatSet("~/west/acme", "stock", 0));
+    rep.sync(SYNC_TIMEOUT);
+  }
+
+  private void restockCole() {
+    admin.commit(formatSet("~/west/cole", "samples", 1), formatSet("~/west/cole", "stock", 20));
+    rep.sync(SYNC_TIMEOUT);
   }
 
   private TransactionId queueOrder() {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules on a running cluster. conformance/rules.json has the meaning of each kind of rule. */
 class RulesTest extends OfficeTestBase {
@@ -129,7 +128,6 @@ class RulesTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void removalThatIsRetriedBeforeTheMigrationKeepsWaiting() {
     Device rep = openDevice(west);
     TransactionId id =
@@ -146,6 +144,28 @@ class RulesTest extends OfficeTestBase {
         formatSet("~/west/acme", "mobile", "'1'"), formatSet("~/west/acme", "phone", null));
     admin.post("/v1/inbox/retry", "{'transaction':'%s'}", TransactionIds.format(id));
     assertThat(readField("mobile")).isEmpty();
+  }
+
+  @Test
+  void resetOfACounterThatIsRetriedBeforeTheMigrationKeepsWaiting() {
+    Device rep = openDevice(west);
+    TransactionId id =
+        rep.transact(tx -> tx.set(tx.resolve(topPath + "/west/acme"), "stock", 0)).id();
+    setRules("{'path':'~/*/*','fields':{'stock':{'renamedTo':'units'}}}");
+    rep.sync(SYNC_TIMEOUT);
+    Retry early = Retry.of(id, rep.getRefusals());
+    rep.previewRetry(early).forEach(early::consent);
+    rep.retry(early);
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(
+        "{'op':'add','node':'~/west/acme','field':'units','delta':10}",
+        formatSet("~/west/acme", "stock", null));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(rep.getRefusals()).hasSize(1);
+    rep.retry(Retry.of(id, rep.getRefusals()));
+    rep.sync(SYNC_TIMEOUT);
+    assertThat(readField("units")).isEqualTo("0");
   }
 
   @Test

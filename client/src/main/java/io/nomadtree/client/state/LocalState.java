@@ -245,6 +245,13 @@ public final class LocalState implements AutoCloseable {
                         .build());
           }
           latestAttempts.keySet().removeAll(resolvedIds);
+          DependencyGraph graph = getOutbox().createDependencyGraph();
+          latestAttempts.replaceAll(
+              (id, record) ->
+                  record.toBuilder()
+                      .addAllDependencyRedirects(
+                          graph.listRedirects(record.getTransaction().getId()))
+                      .build());
           return new ArrayList<>(latestAttempts.values());
         });
   }

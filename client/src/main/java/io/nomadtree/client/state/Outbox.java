@@ -3,6 +3,7 @@ package io.nomadtree.client.state;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.client.store.ResolvedWork;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.GuardFailure;
@@ -15,8 +16,10 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -182,13 +185,17 @@ final class Outbox {
    */
   void storeVerdicts(List<OutboxEntry> decided, List<Resolution> resolutions) {
     NavigableMap<Long, OutboxEntry> newUnresolved = new TreeMap<>(unresolved);
-    Set<TransactionId> resolvedIds = new HashSet<>();
-    resolutions.forEach(resolution -> resolvedIds.add(resolution.getTransaction()));
+    Map<TransactionId, Resolution> resolutionsByWork = new HashMap<>();
+    resolutions.forEach(each -> resolutionsByWork.put(each.getTransaction(), each));
+    Set<TransactionId> resolvedIds = new HashSet<>(resolutionsByWork.keySet());
     DeviceState.Builder state = store.readState().toBuilder();
     for (OutboxEntry entry : decided) {
       if (getVerdict(entry).getStatus() == VerdictStatus.COMMITTED) {
         newUnresolved.remove(entry.sequence());
-        resolvedIds.addAll(getResolvedIds(entry.transaction()));
+        for (TransactionId id : getResolvedIds(entry.transaction())) {
+          resolvedIds.add(id);
+          resolutionsByWork.put(id, summarizeResolution(entry.transaction()));
+        }
       } else {
         newUnresolved.put(entry.sequence(), entry);
         if (isSuperseded(entry)) {
@@ -202,7 +209,18 @@ final class Outbox {
       }
     }
     newUnresolved.values().removeIf(entry -> Resolutions.isDismissal(entry.transaction()));
+    List<ResolvedWork> resolvedWork = new ArrayList<>(state.getResolvedWorkList());
+    if (!resolutionsByWork.isEmpty()) {
+      resolvedWork.addAll(
+          DependencyGraph.summarizeResolvedWork(newUnresolved.values(), resolutionsByWork));
+    }
     removeResolved(newUnresolved.values(), resolvedIds);
+    // The dependencies of an entry are unknown until its verdict.
+    long decidedSequence = decided.isEmpty() ? 0 : decided.get(decided.size() - 1).sequence();
+    if (pending.higherKey(decidedSequence) == null) {
+      resolvedWork = DependencyGraph.selectDependencies(resolvedWork, newUnresolved.values());
+    }
+    state.clearResolvedWork().addAllResolvedWork(resolvedWork);
     state.clearUnresolvedSequences().addAllUnresolvedSequences(newUnresolved.keySet());
     store.writeEntries(state.build(), decided);
     unresolved = newUnresolved;
@@ -212,6 +230,18 @@ final class Outbox {
         uncovered.put(entry.sequence(), entry);
       }
     }
+  }
+
+  private static Resolution summarizeResolution(Transaction committed) {
+    return Resolution.newBuilder()
+        .setDismissed(Resolutions.isDismissal(committed))
+        .addAllRedirects(committed.getRedirectsList())
+        .build();
+  }
+
+  DependencyGraph createDependencyGraph() {
+    return new DependencyGraph(
+        store.readState().getResolvedWorkList(), getUnresolved(), getPending());
   }
 
   /** Returns whether a retry or dismissal failed because someone else had resolved the work. */

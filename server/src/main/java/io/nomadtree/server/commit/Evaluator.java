@@ -373,6 +373,7 @@ final class Evaluator {
     if (first != null) {
       throw Failure.createRefusal(GuardFailure.ALREADY_RESOLVED, first.getResolvedBy());
     }
+    Transaction retry = chain.getCurrent().envelope;
     Resolution resolution =
         Resolution.newBuilder()
             .setTransaction(id)
@@ -381,6 +382,8 @@ final class Evaluator {
                 writer.toCommittedOperation(ByteString.EMPTY).toBuilder()
                     .setAuthor(upload.request().getSubject()))
             .setDismissed(resolve.getDismissed())
+            .addAllRedirects(
+                id.equals(retry.getFirstAttempt()) ? retry.getRedirectsList() : List.of())
             .build();
     chunkResolutions.put(id, resolution);
     currentResolutions.put(resolution, original.getVerdict().getTimestamp());

@@ -65,10 +65,17 @@ final class RuleEnforcer implements TreeEffects {
     if (renamedFields != null) {
       if (isRenamed(cell) && !isMigration(cell, access)) {
         addIfRenamed(
-            access.node(), cell.name(), checker.getCurrentFieldName(cell.node(), cell.name()));
+            access.node(),
+            cell.name(),
+            checker.getCurrentFieldName(cell.node(), cell.name()),
+            access.isOverwrite() && !Values.isAbsent(tree.getValueOrDigest(cell)));
       }
       for (DecodedOperation.FieldAccess set : access.otherwise()) {
-        addIfRenamed(set.node(), set.field(), checker.getCurrentFieldName(set.node(), set.field()));
+        addIfRenamed(
+            set.node(),
+            set.field(),
+            checker.getCurrentFieldName(set.node(), set.field()),
+            /* hasValue= */ false);
       }
       return;
     }
@@ -96,7 +103,11 @@ final class RuleEnforcer implements TreeEffects {
     } else {
       for (InsertedFields.Cursor cursor = fields.openCursor(); cursor.nextField(); ) {
         String name = cursor.decodeName();
-        addIfRenamed(node, name, checker.getCurrentFieldName(header.parent(), header.name(), name));
+        addIfRenamed(
+            node,
+            name,
+            checker.getCurrentFieldName(header.parent(), header.name(), name),
+            /* hasValue= */ false);
       }
     }
     tree.insert(node, header, fields);
@@ -153,13 +164,14 @@ final class RuleEnforcer implements TreeEffects {
     return access.isOverwrite() && Values.isAbsent(access.operand());
   }
 
-  private void addIfRenamed(NodeId node, String name, String newName) {
+  private void addIfRenamed(NodeId node, String name, String newName, boolean hasValue) {
     if (renamedFields != null && !newName.equals(name)) {
       renamedFields.add(
           RenamedField.newBuilder()
               .setNode(node.toBytes())
               .setName(name)
               .setNewName(newName)
+              .setHasValue(hasValue)
               .build());
     }
   }

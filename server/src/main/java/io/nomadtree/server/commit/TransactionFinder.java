@@ -1,5 +1,7 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.DependencyRedirects;
+import io.nomadtree.core.DependencyRedirects.Work;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.EarlierAttempt;
@@ -43,6 +45,33 @@ public final class TransactionFinder {
     return createPage(records, request.getMaxRecordCount(), false);
   }
 
+  /** Returns the work of {@code attempt}, which has failed, for {@link DependencyRedirects}. */
+  public static Work summarizeWork(TransactionRecord attempt) {
+    if (attempt.hasResolution() && !attempt.getResolution().getDismissed()) {
+      return Work.ofCommitted(attempt.getResolution().getRedirectsList());
+    }
+    List<TransactionId> linkedIds = new ArrayList<>();
+    if (attempt.getVerdict().hasDependsOn()) {
+      linkedIds.add(attempt.getVerdict().getDependsOn());
+    }
+    if (attempt.getTransaction().hasFirstAttempt()) {
+      linkedIds.add(attempt.getTransaction().getFirstAttempt());
+    }
+    return new Work(linkedIds, List.of());
+  }
+
+  private static DependencyRedirects createDependencyRedirects(
+      KeyValueStore store, KeyRange range) {
+    return new DependencyRedirects(
+        id -> {
+          var request = FindTransactionsRequest.newBuilder().setTransaction(id).build();
+          return findOldest(store, range, request).getRecordsList().stream()
+              .map(TransactionFinder::summarizeWork)
+              .findFirst()
+              .orElse(Work.UNKNOWN);
+        });
+  }
+
   /**
    * Adds matches, newest first, until {@code records} exceeds a page. The indexes have only forward
    * cursors, so it bisects an interval whose matches exceed a page. That reads at most one page for
@@ -75,10 +104,11 @@ public final class TransactionFinder {
       KeyValueStore store, KeyRange range, FindTransactionsRequest request) {
     FindTransactionsResponse.Builder response = FindTransactionsResponse.newBuilder();
     TransactionStore transactions = new TransactionStore(store);
+    DependencyRedirects redirects = createDependencyRedirects(store, range);
     if (request.hasTransaction()) {
       StoredTransaction stored = transactions.loadTransaction(request.getTransaction());
       TransactionRecord record =
-          stored == null ? null : loadMatch(store, transactions, stored, request);
+          stored == null ? null : loadMatch(store, transactions, redirects, stored, request);
       return (record == null ? response : response.addRecords(record)).build();
     }
     long byteCount = 0;
@@ -87,7 +117,7 @@ public final class TransactionFinder {
         if (stored.getVerdict().getTimestamp() >= getEndTimestamp(request)) {
           break;
         }
-        TransactionRecord record = loadMatch(store, transactions, stored, request);
+        TransactionRecord record = loadMatch(store, transactions, redirects, stored, request);
         if (record != null && range.contains(stored.getVerdict().getTransaction().getHomeKey())) {
           if (response.getRecordsCount() == request.getMaxRecordCount()
               || byteCount > MAX_PAGE_BYTES) {
@@ -173,6 +203,7 @@ public final class TransactionFinder {
   private static @Nullable TransactionRecord loadMatch(
       KeyValueStore store,
       TransactionStore transactions,
+      DependencyRedirects redirects,
       StoredTransaction stored,
       FindTransactionsRequest request) {
     TransactionRecord.Builder record = createRecord(stored);
@@ -201,6 +232,11 @@ public final class TransactionFinder {
     }
     if (request.getUnresolvedOnly()) {
       addLatestAttempt(store, record);
+    }
+    if (request.getUnresolvedOnly() && request.getWithDependencyRedirects()) {
+      TransactionRecord.Builder latest =
+          record.hasLatestAttempt() ? record.getLatestAttemptBuilder() : record;
+      latest.addAllDependencyRedirects(redirects.listRedirects(latest.getTransaction().getId()));
     }
     return (resolution == null ? record : record.setResolution(resolution)).build();
   }

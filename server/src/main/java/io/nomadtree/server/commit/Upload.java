@@ -38,6 +38,8 @@ record Upload(
     List<Verdict> storedVerdicts,
     List<QueuedTransaction> chunk,
     boolean hasUnknownPredecessor) {
+  /** It bounds a response to about 5 MB of redirects. The next sync gets the other resolutions. */
+  private static final int MAX_RESOLUTION_REDIRECT_COUNT = 100_000;
 
   static Upload load(UploadContext context) {
     UploadRequest request = context.request();
@@ -176,10 +178,15 @@ record Upload(
     outcomes.forEach(
         outcome ->
             batch.addVerdicts(getAuthorVerdict(outcome.verdict(), outcome.isConflictHidden())));
+    int redirectCount = 0;
     for (long nonce : context.request().getUnresolvedNoncesList()) {
       Resolution resolution = context.loadResolution(nonce);
       if (resolution != null) {
         batch.addResolutions(resolution);
+        redirectCount += resolution.getRedirectsCount();
+      }
+      if (redirectCount > MAX_RESOLUTION_REDIRECT_COUNT) {
+        break;
       }
     }
     RuleSet rules = context.getRules().getSource();

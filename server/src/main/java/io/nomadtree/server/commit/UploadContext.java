@@ -108,7 +108,7 @@ record UploadContext(
     return transactions.loadTransaction(createId(nonce));
   }
 
-  /** Returns null if it is not resolved. Another subject does not learn who resolved it. */
+  /** Returns null if it is not resolved. Another subject does not learn who resolved it, or how. */
   @Nullable Resolution loadResolution(long nonce) {
     TransactionId firstAttempt = transactions.loadFirstAttempt(createId(nonce));
     Resolution resolution = transactions.loadResolution(firstAttempt);
@@ -121,6 +121,7 @@ record UploadContext(
     }
     return resolution.toBuilder()
         .setResolvedBy(resolution.getResolvedBy().toBuilder().clearAuthor())
+        .clearRedirects()
         .build();
   }
 

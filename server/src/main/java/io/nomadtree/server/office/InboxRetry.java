@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Amendments;
+import io.nomadtree.core.DependencyRedirects;
+import io.nomadtree.core.DependencyRedirects.Work;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Replayer;
@@ -16,11 +18,13 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
@@ -34,6 +38,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -129,15 +134,13 @@ final class InboxRetry {
     resolveRedirects();
 
     // The listing is that of a retry which consents to nothing, not even to the found value.
-    TransactionRecord.Builder unconsented = attempt.toBuilder();
+    TransactionRecord refusal =
+        attempt.toBuilder().addAllDependencyRedirects(loadDependencyRedirects()).build();
+    TransactionRecord.Builder unconsented = refusal.toBuilder();
     unconsented.getVerdictBuilder().clearFoundValue();
-    Replayer replayer =
-        new Replayer(
-            DependencyRedirects.mergeRedirects(cluster, attempt, firstAttempt, redirects),
-            RetryQueue.RANDOM);
     Amendments amendments = new Amendments(attempt.getTransaction());
     skippedIndexes.forEach(index -> amendments.replaceOperation(index, _ -> {}));
-    List<RetryConflict> conflicts = queueAttempt(replayer, unconsented.build(), amendments);
+    List<RetryConflict> conflicts = queueAttempt(unconsented.build(), amendments);
     String base = formatBase(conflicts);
     reply.put("base", base);
     if (!consents.isEmpty() && !base.equals(request.getText("base"))) {
@@ -152,13 +155,11 @@ final class InboxRetry {
           amendments.addConsent(token);
         }
       }
-      conflicts =
-          queueAttempt(replayer, acceptsFoundValue ? attempt : unconsented.build(), amendments);
+      conflicts = queueAttempt(acceptsFoundValue ? refusal : unconsented.build(), amendments);
     }
     ConflictFormatter formatter = new ConflictFormatter(cluster, timestamp);
     listed.addAll(formatter.formatConflicts(attempt.getTransaction(), conflicts));
     if (conflicts.isEmpty()) {
-      dependentReplayer = replayer;
       dependentIds.addAll(listDependents());
       queueDependents(formatter, listed);
     }
@@ -178,10 +179,24 @@ final class InboxRetry {
     }
   }
 
-  private List<RetryConflict> queueAttempt(
-      Replayer replayer, TransactionRecord record, Amendments amendments) {
+  private List<RetryConflict> queueAttempt(TransactionRecord record, Amendments amendments) {
+    Replayer replayer = new Replayer(redirects, RetryQueue.RANDOM);
+    dependentReplayer = replayer;
     return queue.addRetry(
         attempt.getTransaction(), draft -> replayer.replayAmended(record, amendments, draft));
+  }
+
+  private List<Redirect> loadDependencyRedirects() {
+    Function<TransactionId, Work> loader =
+        id ->
+            TransactionListing.findTransactions(
+                    cluster, FindTransactionsRequest.newBuilder().setTransaction(id))
+                .getRecordsList()
+                .stream()
+                .map(TransactionFinder::summarizeWork)
+                .findFirst()
+                .orElse(Work.UNKNOWN);
+    return new DependencyRedirects(loader).listRedirects(attempt.getTransaction().getId());
   }
 
   private String formatBase(List<RetryConflict> conflicts) {
