@@ -4,6 +4,7 @@ import { join, resolve } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { describeError, NomadtreeError } from "./model/errors.js";
 import { DirectoryCache } from "./store/directory-cache.js";
+import { openDatabase, readValue, type Database } from "./store/level-recovery.js";
 import { repairDatabase } from "./store/level-repair.js";
 import { deleteUnfinishedTables } from "./store/level-tables.js";
 import { LocalLocks } from "./store/local-locks.js";
@@ -22,11 +23,13 @@ const ALREADY_OPEN = "another device has it open";
  * one sync of the log. Only one instance, in one process, can have a directory open.
  */
 export class DirectoryStorage extends LocalLocks implements Storage {
-  readonly #database: ClassicLevel<string, Uint8Array>;
+  readonly #database: Database;
   readonly #reserve: SpaceReserve;
   readonly #copies: DirectoryCache;
   /** LevelDB fails every write after a failed one, until it is opened again. */
   #needsReopening = false;
+  /** Concurrent calls share it, because no write may precede the recovery of the log. */
+  #reopening: Promise<void> | undefined;
 
   private constructor(
     private readonly directory: string,
@@ -50,18 +53,20 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   static async open(directory: string): Promise<DirectoryStorage> {
     const path = resolve(directory);
     let lock: ProcessLock | undefined;
+    let storage: DirectoryStorage | undefined;
     try {
       await mkdir(path, { recursive: true });
       lock = ProcessLock.tryAcquire(path);
       if (!lock) {
         throw new Error(ALREADY_OPEN);
       }
-      const storage = new DirectoryStorage(path, lock, await repairDatabase(path));
-      await storage.#reserve.runOpen(() => storage.#openDatabase());
+      storage = new DirectoryStorage(path, lock, await repairDatabase(path));
+      await storage.#openDatabase();
       lock.deleteStaleFiles();
       await storage.#reserve.tryRefill();
       return storage;
     } catch (error) {
+      await storage?.close();
       lock?.release();
       const cause = ((error as Error).cause ?? error) as NodeJS.ErrnoException;
       const reason = cause.code === "LEVEL_LOCKED" ? ALREADY_OPEN : describeError(cause);
@@ -71,9 +76,8 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     }
   }
 
-  /** LevelDB's `get` trusts a table's filter, and the order of tables, which a repair loses. */
-  async read(key: string): Promise<Uint8Array | undefined> {
-    return (await this.readRange(key, `${key}\0`, 1))[0];
+  read(key: string): Promise<Uint8Array | undefined> {
+    return this.#callDatabase(() => readValue(this.#database, key));
   }
 
   readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
@@ -106,32 +110,44 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   }
 
   async close(): Promise<void> {
+    await this.#reopening?.catch(() => undefined);
     this.#needsReopening = false;
     await this.#database.close();
     this.lock.release();
   }
 
-  async #openDatabase(): Promise<void> {
-    try {
-      await this.#database.open();
-    } catch (error) {
-      if (!isOutOfSpace(error)) {
-        throw error;
+  #openDatabase(): Promise<void> {
+    return this.#reserve.runOpen(async () => {
+      // Otherwise a new instance opens by itself, before its logs are linked.
+      await this.#database.close();
+      try {
+        await openDatabase(this.#database);
+      } catch (error) {
+        if (!isOutOfSpace(error)) {
+          throw error;
+        }
+        await deleteUnfinishedTables(this.directory);
+        await openDatabase(this.#database);
       }
-      await deleteUnfinishedTables(this.directory);
-      await this.#database.open();
+    });
+  }
+
+  async #reopenDatabase(): Promise<void> {
+    try {
+      await this.#openDatabase();
+      this.#needsReopening = false;
+    } finally {
+      this.#reopening = undefined;
     }
   }
 
   #callDatabase<T>(action: () => Promise<T>, options?: WriteOptions): Promise<T> {
     const runAction = async () => {
       if (this.#needsReopening) {
-        await this.#database.close();
-        await this.#reserve.runOpen(() => this.#openDatabase());
-        this.#needsReopening = false;
+        await (this.#reopening ??= this.#reopenDatabase());
       }
       return action().catch((error: unknown) => {
-        this.#needsReopening = this.#database.status === "open";
+        this.#needsReopening ||= this.#database.status === "open";
         throw error;
       });
     };

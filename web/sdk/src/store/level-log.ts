@@ -47,15 +47,24 @@ export async function repairLogs(directory: string): Promise<boolean> {
 
 /** Returns undefined if one of them is damaged. */
 export function readIntactRecords(log: Buffer): Buffer[] | undefined {
+  const isIntact = [...listSpans(log)].every(({ type }) => type !== undefined);
+  return isIntact ? readRecoverableRecords(log) : undefined;
+}
+
+/** Returns the records that have no damaged or missing fragment. */
+export function readRecoverableRecords(log: Buffer): Buffer[] {
   const records = [];
-  const fragments = [];
+  let fragments: Buffer[] | undefined;
   for (const { start, end, type } of listSpans(log)) {
-    if (type === undefined) {
-      return undefined;
+    if (type === RecordType.FULL || type === RecordType.FIRST) {
+      fragments = [];
+    } else if (type !== RecordType.MIDDLE && type !== RecordType.LAST) {
+      fragments = undefined;
     }
-    fragments.push(log.subarray(start + HEADER_BYTES, end));
-    if (type === RecordType.FULL || type === RecordType.LAST) {
-      records.push(Buffer.concat(fragments.splice(0)));
+    fragments?.push(log.subarray(start + HEADER_BYTES, end));
+    if (fragments && (type === RecordType.FULL || type === RecordType.LAST)) {
+      records.push(Buffer.concat(fragments));
+      fragments = undefined;
     }
   }
   return records;

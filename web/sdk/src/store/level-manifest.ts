@@ -22,6 +22,8 @@ const LARGEST_KEY = Buffer.concat([Buffer.of(0xff), SMALLEST_KEY]);
 export interface Manifest {
   /** The first log that is in no table, or 0 for all logs. */
   readonly logNumber: number;
+  /** No write in a table has a higher sequence number. */
+  readonly lastSequence: number;
   /** The size in bytes of each table, by its file number. */
   readonly tableSizes: ReadonlyMap<number, number>;
 }
@@ -32,6 +34,7 @@ export async function readManifest(directory: string): Promise<Manifest | undefi
   const name = /^(MANIFEST-\d+)\n$/.exec(current?.toString("latin1") ?? "")?.[1];
   const content = name === undefined ? undefined : await readIfPresent(join(directory, name));
   let logNumber;
+  let lastSequence = 0;
   const tableSizes = new Map<number, number>();
   for (const record of (content && readIntactRecords(content)) ?? []) {
     // An edit lists its deletions first, so a table that changes its level stays.
@@ -42,6 +45,8 @@ export async function readManifest(directory: string): Promise<Manifest | undefi
         reader.pos += firstValue;
       } else if (tag === Tag.LOG_NUMBER) {
         logNumber = firstValue;
+      } else if (tag === Tag.LAST_SEQUENCE) {
+        lastSequence = firstValue;
       } else if (tag === Tag.COMPACT_POINTER) {
         reader.bytes();
       } else if (tag === Tag.DELETED_FILE) {
@@ -53,7 +58,7 @@ export async function readManifest(directory: string): Promise<Manifest | undefi
       }
     }
   }
-  return logNumber === undefined ? undefined : { logNumber, tableSizes };
+  return logNumber === undefined ? undefined : { logNumber, lastSequence, tableSizes };
 }
 
 /**
@@ -62,8 +67,7 @@ export async function readManifest(directory: string): Promise<Manifest | undefi
  */
 export async function writeManifest(
   directory: string,
-  { logNumber, tableSizes }: Manifest,
-  lastSequence: bigint,
+  { logNumber, lastSequence, tableSizes }: Manifest,
   unusedFileNumber: number,
 ): Promise<void> {
   const edit = new BinaryWriter();

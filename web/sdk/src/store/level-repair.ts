@@ -33,15 +33,14 @@ export async function repairDatabase(directory: string): Promise<boolean> {
     hasLoss ||= hasLostBlock;
   }
   if (!listed || [...tableSizes].some(([key, size]) => listed.tableSizes.get(key) !== size)) {
-    let lastSequence = 0n;
+    let lastSequence = 0;
     for (const [, path] of liveTables) {
-      const sequence = await readLastSequence(path);
-      lastSequence = sequence > lastSequence ? sequence : lastSequence;
+      lastSequence = Math.max(lastSequence, Number(await readLastSequence(path)));
     }
     const logNumber = listed?.logNumber ?? 0;
     const lastNumber = Math.max(0, ...mapFiles(directory, names, /^(?:MANIFEST-)?(\d+)/).keys());
     await checkUnlocked(directory);
-    await writeManifest(directory, { logNumber, tableSizes }, lastSequence, lastNumber + 1);
+    await writeManifest(directory, { logNumber, lastSequence, tableSizes }, lastNumber + 1);
   }
   return hasLoss;
 }

@@ -26,11 +26,15 @@ export class ProcessLock {
   /** Returns undefined if `directory` has an owner in this process. */
   static tryAcquire(directory: string): ProcessLock | undefined {
     const lock = new ProcessLock(directory);
-    if (lock.#listOtherFiles().some(isOpen)) {
-      lock.release();
-      return undefined;
+    let isOwner = false;
+    try {
+      isOwner = !lock.#listOtherFiles().some(isOpen);
+      return isOwner ? lock : undefined;
+    } finally {
+      if (!isOwner) {
+        lock.release();
+      }
     }
-    return lock;
   }
 
   /** The caller has excluded other processes. */

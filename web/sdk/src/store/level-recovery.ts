@@ -1,0 +1,104 @@
+/**
+ * If LevelDB cannot open or read a log, as at the descriptor limit, it deletes the log and reports
+ * success. classic-level has no option against that. So each log keeps a second name until its
+ * writes are in the database.
+ */
+import { copyFile, link, readdir, readFile, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { BinaryReader } from "@bufbuild/protobuf/wire";
+import type { ClassicLevel } from "classic-level";
+import { readRecoverableRecords } from "./level-log.js";
+import { readManifest } from "./level-manifest.js";
+
+export type Database = ClassicLevel<string, Uint8Array>;
+
+const LINK_SUFFIX = ".recovering";
+/** The format of a batch is that of LevelDB's db/write_batch.cc. */
+const BATCH_HEADER_BYTES = 12;
+const PUT_TYPE = 1;
+
+/** If it fails, `database` is closed, and the next call finds the same writes. */
+export async function openDatabase(database: Database): Promise<void> {
+  const directory = database.location;
+  await deleteOutdatedLinks(directory);
+  await linkLiveLogs(directory);
+  await database.open();
+  try {
+    await deleteOutdatedLinks(directory);
+    const links = await listLinks(directory);
+    await repeatSkippedWrites(database, await readBatches(links));
+    await deleteFiles(links);
+  } catch (error) {
+    await database.close();
+    throw error;
+  }
+}
+
+/** LevelDB's `get` trusts a table's filter, and the order of tables, which a repair loses. */
+export async function readValue(database: Database, key: string): Promise<Uint8Array | undefined> {
+  return (await database.values({ gte: key, lte: key, limit: 1 }).all())[0];
+}
+
+async function linkLiveLogs(directory: string): Promise<void> {
+  const firstLiveNumber = (await readManifest(directory))?.logNumber ?? Infinity;
+  for (const name of await readdir(directory)) {
+    if (/^\d+\.log$/.test(name) && parseInt(name) >= firstLiveNumber) {
+      const path = join(directory, name);
+      await rm(path + LINK_SUFFIX, { force: true });
+      // Not every file system has links. Another process can have the log open, and delete it.
+      await link(path, path + LINK_SUFFIX).catch(() => copyFile(path, path + LINK_SUFFIX));
+    }
+  }
+}
+
+/** An open that lost against another process has left links, which that process has overtaken. */
+async function deleteOutdatedLinks(directory: string): Promise<void> {
+  const links = await listLinks(directory);
+  const lastSequence = (await readBatches(links))
+    .map((batch) => Number(batch.readBigUInt64LE()) + batch.readUInt32LE(8) - 1)
+    .reduce((left, right) => Math.max(left, right), 0);
+  if (links.length > 0 && ((await readManifest(directory))?.lastSequence ?? 0) > lastSequence) {
+    await deleteFiles(links);
+  }
+}
+
+async function repeatSkippedWrites(database: Database, batches: Buffer[]): Promise<void> {
+  const expectedValues = new Map<string, Uint8Array | undefined>();
+  for (const batch of batches) {
+    const reader = new BinaryReader(batch.subarray(BATCH_HEADER_BYTES));
+    while (reader.pos < reader.len) {
+      const isPut = reader.uint32() === PUT_TYPE;
+      expectedValues.set(reader.string(), isPut ? reader.bytes() : undefined);
+    }
+  }
+  const operations = [];
+  for (const [key, value] of expectedValues) {
+    const stored = await readValue(database, key);
+    if (value && (!stored || Buffer.compare(stored, value) !== 0)) {
+      operations.push({ type: "put" as const, key, value });
+    } else if (!value && stored) {
+      operations.push({ type: "del" as const, key });
+    }
+  }
+  await database.batch(operations, { sync: true });
+}
+
+/** Returns their paths, from the oldest log on. */
+async function listLinks(directory: string): Promise<string[]> {
+  return (await readdir(directory))
+    .filter((name) => name.endsWith(LINK_SUFFIX))
+    .sort((left, right) => parseInt(left) - parseInt(right))
+    .map((name) => join(directory, name));
+}
+
+async function readBatches(paths: string[]): Promise<Buffer[]> {
+  const logs = await Promise.all(paths.map((path) => readFile(path)));
+  return logs.flatMap(readRecoverableRecords).filter(({ length }) => length >= BATCH_HEADER_BYTES);
+}
+
+/** It deletes them in order, so that those that a crash leaves have the newest values. */
+async function deleteFiles(paths: string[]): Promise<void> {
+  for (const path of paths) {
+    await rm(path, { force: true });
+  }
+}

@@ -1,0 +1,116 @@
+/** LevelDB deletes a log that it cannot open. The storage must still have each of its writes. */
+import { readdirSync } from "node:fs";
+import { link, readdir, rm, symlink } from "node:fs/promises";
+import { join } from "node:path";
+import { ClassicLevel } from "classic-level";
+import { afterEach, expect, test, vi } from "vitest";
+import { DirectoryStorage } from "../src/node.js";
+import { createDirectory } from "./store-files.js";
+
+vi.mock("node:fs", { spy: true });
+afterEach(() => vi.restoreAllMocks());
+
+async function listLogs(directory: string): Promise<string[]> {
+  const names = (await readdir(directory)).filter((name) => name.endsWith(".log"));
+  return names.map((name) => join(directory, name));
+}
+
+/** LevelDB's next open fails to open the logs. With `isInterrupted`, nothing runs after it. */
+function failNextLogOpen(isInterrupted = false): void {
+  const spy = vi.spyOn(ClassicLevel.prototype, "open");
+  spy.mockImplementation(async function (this: ClassicLevel) {
+    spy.mockRestore();
+    for (const log of await listLogs(this.location)) {
+      await rm(log);
+      await symlink("missing", log);
+    }
+    await this.open();
+    if (isInterrupted) {
+      await this.close();
+      throw new Error("interrupted");
+    }
+  });
+}
+
+function writeValue(storage: DirectoryStorage, key: string, text?: string): Promise<void> {
+  return storage.write(new Map([[key, text === undefined ? undefined : Buffer.from(text)]]));
+}
+
+async function readTexts(storage: DirectoryStorage): Promise<string[]> {
+  return (await storage.readRange("a", "z")).map((value) => Buffer.from(value).toString());
+}
+
+const LONG_TEXT = "long".repeat(10_000);
+
+/** Its log replaces one value of a table, deletes another, and adds one that spans two blocks. */
+async function createStorage(directory: string): Promise<DirectoryStorage> {
+  const earlier = await DirectoryStorage.open(directory);
+  await writeValue(earlier, "a", "old");
+  await writeValue(earlier, "b", "deleted");
+  await earlier.close();
+  const storage = await DirectoryStorage.open(directory);
+  await writeValue(storage, "a", "new");
+  await writeValue(storage, "b");
+  await writeValue(storage, "c", LONG_TEXT);
+  return storage;
+}
+
+test.each([false, true])("keeps a log that fails to open (interrupted: %s)", async (interrupts) => {
+  const directory = await createDirectory();
+  await (await createStorage(directory)).close();
+
+  failNextLogOpen(interrupts);
+  if (interrupts) {
+    await expect(DirectoryStorage.open(directory)).rejects.toThrow(/interrupted/);
+  }
+  const storage = await DirectoryStorage.open(directory);
+
+  expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+  await storage.close();
+});
+
+test("keeps a log that fails to open after a failed call, beside concurrent calls", async () => {
+  const storage = await createStorage(await createDirectory());
+  vi.spyOn(ClassicLevel.prototype, "batch").mockRejectedValueOnce(new Error("failed write"));
+  await expect(writeValue(storage, "d", "lost")).rejects.toThrow(/failed write/);
+
+  failNextLogOpen();
+  await Promise.all([writeValue(storage, "a", "newest"), readTexts(storage)]);
+
+  expect(await readTexts(storage)).toEqual(["newest", LONG_TEXT]);
+  await storage.close();
+});
+
+test("does not repeat an old log that a refused open has linked", async () => {
+  const directory = await createDirectory();
+  const owner = await createStorage(directory);
+  for (const log of await listLogs(directory)) {
+    await link(log, `${log}.recovering`);
+  }
+  await owner.eraseDeleted();
+  await writeValue(owner, "a", "newest");
+  await owner.eraseDeleted();
+  await owner.close();
+
+  const storage = await DirectoryStorage.open(directory);
+
+  expect(await readTexts(storage)).toEqual(["newest", LONG_TEXT]);
+  await storage.close();
+});
+
+test.each([1, 2])("opens again after listing %i of the lock files has failed", async (number) => {
+  const directory = await createDirectory();
+  await (await createStorage(directory)).close();
+  if (number === 2) {
+    vi.mocked(readdirSync).mockReturnValueOnce([]);
+  }
+  vi.mocked(readdirSync).mockImplementationOnce(() => {
+    throw new Error("too many open files");
+  });
+  await expect(DirectoryStorage.open(directory)).rejects.toThrow(/too many open files/);
+
+  const storage = await DirectoryStorage.open(directory);
+
+  expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+  await storage.close();
+});
