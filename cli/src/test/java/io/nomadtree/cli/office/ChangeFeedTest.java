@@ -152,6 +152,40 @@ class ChangeFeedTest extends OfficeTestBase {
   }
 
   @Test
+  void reportsASubtreeThatReplacesAnotherInOneMerge() {
+    String from =
+        admin.commit(
+            formatInsert("~/west/acme", "orders", "{}"),
+            formatInsert("~/west/acme", "acme", "{}"),
+            formatInsert("~/west/acme/acme", "orders", "{}"));
+    String former = admin.getId("~/west/acme/orders");
+    String entering = admin.getId("~/west/acme/acme/orders");
+    admin.commit("{'op':'merge','node':'~/west/acme','into':'~/west','withChildren':true}");
+
+    JsonNode effects =
+        west.get("/v1/feed?from=%s&path=~/west/acme/orders", from).at("/events/0/effects");
+
+    assertThat(west.summarize(effects, "/node", "/previousPath", "/path"))
+        .contains(entering + " null ~/west/acme/orders");
+    assertThat(effects.findValuesAsText("node")).containsExactlyInAnyOrder(former, entering);
+  }
+
+  @Test
+  void showsTheTimestampsOfPinnedReferences() {
+    String reference = "{'ref':'~/west/acme','pinned':true}";
+    String from = admin.commit(formatSet("~/west/acme", "price", 10));
+    admin.commit(
+        formatInsert("~/west", "line", "{'product':" + reference + "}"),
+        formatSet("~/west/acme", "quote", reference));
+    JsonNode history = admin.get("/v1/history?node=~/west/line");
+    String expected = history.at("/versions/0/fields/product/after/pinnedTimestamp").textValue();
+
+    JsonNode effects = admin.get("/v1/feed?from=%s&path=~/west", from).at("/events/0/effects");
+
+    assertThat(effects.findValuesAsText("pinnedTimestamp")).containsExactly(expected, expected);
+  }
+
+  @Test
   void omitsARepeatedDeleteWhosePathNowBelongsToAnotherNode() {
     Device rep = openDevice(west);
     rep.transact(edit -> edit.delete(edit.resolve(topPath + "/west/acme")));

@@ -218,7 +218,8 @@ public final class TransactionJson {
     ObjectNode fields = json.putObject("fields");
     insert
         .getFieldsList()
-        .forEach(field -> fields.set(field.getName(), formatValue(field.getValue())));
+        .forEach(
+            field -> fields.set(field.getName(), ValueJson.formatDetailedValue(field.getValue())));
   }
 
   private static void addAddition(ObjectNode json, Add add) {
@@ -257,6 +258,6 @@ public final class TransactionJson {
   private static void addSetField(ObjectNode json, SetField set) {
     json.put("node", formatNode(set.getNode()))
         .put("field", set.getField())
-        .set("value", formatValue(set.getValue()));
+        .set("value", ValueJson.formatDetailedValue(set.getValue()));
   }
 }

@@ -30,7 +30,8 @@ record AncestorEffects(
       NodeId before = changesAncestor ? findTop(tree) : null;
       tree.applyOperation(effect.operation(), effect.createdNode());
       NodeId after = changesAncestor ? findTop(tree) : null;
-      NodeId affectedTop = before == null ? after : after == null ? before : null;
+      // A merge's moves precede its endings, so a new top can enter before the former one ends.
+      NodeId affectedTop = after == null ? before : after.equals(before) ? null : after;
       marked.add(
           new Effect(
               effect.index(),
