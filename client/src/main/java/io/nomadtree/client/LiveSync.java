@@ -5,6 +5,7 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.client.connection.WatchCall;
 import io.nomadtree.client.state.ChangeCause;
+import io.nomadtree.client.state.Listeners;
 import io.nomadtree.client.state.LocalState;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.core.NomadtreeException;
@@ -222,8 +223,11 @@ public final class LiveSync implements AutoCloseable {
         try {
           loop.run();
           return;
-        } catch (RuntimeException e) {
-          reportFailure(e);
+        } catch (InterruptedException e) {
+          throw e;
+        } catch (Exception e) {
+          // A supplier in Kotlin throws checked exceptions without declaring them.
+          reportFailure(e instanceof RuntimeException failure ? failure : new RuntimeException(e));
           if (!waitAfterFailure()) {
             return;
           }
@@ -244,7 +248,7 @@ public final class LiveSync implements AutoCloseable {
       close();
     }
     if (isNew) {
-      failureListener.accept(failure);
+      Listeners.callListener(failureListener, failure);
     }
   }
 

@@ -23,7 +23,7 @@ public final class Listeners<T> {
    * A listener's exception goes to the thread's uncaught exception handler. If it propagated, a
    * saved order would look unsaved to the caller, who would place it again.
    */
-  static <E extends @Nullable Object> void callListener(Consumer<E> listener, E event) {
+  public static <E extends @Nullable Object> void callListener(Consumer<E> listener, E event) {
     try {
       listener.accept(event);
     } catch (Throwable e) {

@@ -99,8 +99,9 @@ public final class LocalState implements AutoCloseable {
   private String findSubject() {
     try {
       return TokenSubjects.parseSubject(options.getToken());
-    } catch (RuntimeException e) {
-      // A supplier can fail while the device is offline, which must not stop a save.
+    } catch (Exception e) {
+      // A supplier can fail while the device is offline, which must not stop a save. Kotlin code
+      // throws checked exceptions without declaring them.
       return "";
     }
   }

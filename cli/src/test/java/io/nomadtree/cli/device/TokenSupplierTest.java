@@ -1,0 +1,74 @@
+package io.nomadtree.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.Device;
+import io.nomadtree.client.connection.ClientOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Kotlin code throws checked exceptions without declaring them. */
+class TokenSupplierTest extends TabletTestBase {
+  private volatile boolean isOffline;
+
+  @Test
+  void aCheckedExceptionStopsNoOpenAndNoSave() {
+    openSyncedTablet();
+    isOffline = true;
+
+    reopenTablet();
+    tablet.transact(formatInsert("~/west/acme", "order", "{}"));
+
+    isOffline = false;
+    tablet.syncCommit();
+  }
+
+  @Test
+  void liveSyncOutlastsACheckedExceptionAndAFailingListener() {
+    openSyncedTablet();
+    isOffline = true;
+    CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+    CompletableFuture<Object> verdict = new CompletableFuture<>();
+    tablet.device().addVerdictListener(verdict::complete);
+    tablet.transact(formatInsert("~/west/acme", "order", "{}"));
+
+    try (var _ =
+        tablet
+            .device()
+            .startLiveSync(
+                error -> {
+                  failure.complete(error);
+                  throw new IllegalStateException("the listener fails");
+                })) {
+      assertThat(failure).succeedsWithin(Duration.ofSeconds(60));
+      assertThat(failure.join()).hasCauseInstanceOf(IOException.class);
+      isOffline = false;
+      tablet.transact(formatInsert("~/west/acme", "later", "{}"));
+
+      assertThat(verdict).succeedsWithin(Duration.ofSeconds(90));
+    }
+  }
+
+  private void openSyncedTablet() {
+    signIn("ana", "~/west");
+    reopenTablet();
+    tablet.execute("{'command':'subscribe','paths':['~']}");
+    tablet.sync();
+  }
+
+  private void reopenTablet() {
+    closeTablet();
+    ClientOptions options =
+        ClientOptions.of(
+            shared.cluster()::getUrls,
+            () -> isOffline ? throwUndeclared(new IOException("offline")) : token);
+    tablet = new JsonDevice(Device.open(directory.resolve("tablet"), options), "/" + testName);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <E extends Exception> String throwUndeclared(Exception failure) throws E {
+    throw (E) failure;
+  }
+}
