@@ -3,6 +3,7 @@ import { App } from "./components/app.js";
 import { SignInPage } from "./components/sign-in-page.js";
 import { formatError } from "../../site-support/errors.js";
 import { installDoubleTapGuard } from "./double-tap.js";
+import { restoreItems } from "./durable-items.js";
 import { SessionContext } from "./hooks.js";
 import { openSession, signIn } from "./session.js";
 import "./style.css";
@@ -46,6 +47,8 @@ installDoubleTapGuard();
 addEventListener("hashchange", () => {
   void consumeSignInLink().then((isSignedIn) => isSignedIn && location.reload());
 });
+// If IndexedDB is unavailable, the page reports it when the store fails to open.
+await restoreItems().catch(() => undefined);
 await consumeSignInLink();
 render(await createPage(), document.body);
 if ("serviceWorker" in navigator) {

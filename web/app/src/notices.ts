@@ -51,6 +51,14 @@ export function recordNotices(device: Device, repName: string): void {
     const text = describeFallbacks(transaction, fallbackIndexes);
     if (text !== "") {
       addNotice(transaction, "committed", text);
+      return;
+    }
+    // After a restore, a resend can commit without the hold or backorder of its first commit.
+    const former = listNotices(repName).find(
+      ({ transactionId }) => transactionId === getFirstAttempt(transaction),
+    );
+    if (former?.state === "committed" && !former.retryTimestamp) {
+      acknowledgeNotice(repName, former);
     }
   };
   const recordResolution = (transaction: Transaction, { resolvedBy, dismissed }: Resolution) => {
@@ -65,12 +73,8 @@ export function recordNotices(device: Device, repName: string): void {
     }
   };
 
-  // Verdict listeners run before change listeners, so this list still has a verdict's transaction.
-  let pending = device.getPendingTransactions();
-  device.addChangeListener(() => (pending = device.getPendingTransactions()));
-  device.addVerdictListener((verdict) => {
-    const transaction = pending.find(({ id }) => id === verdict.transaction);
-    if (transaction && verdict.status === "committed") {
+  device.addVerdictListener((verdict, transaction) => {
+    if (verdict.status === "committed") {
       recordFallbacks(transaction, verdict);
     }
   });
@@ -129,6 +133,9 @@ export function acknowledgeNotice(repName: string, notice: Notice): void {
 }
 
 function listOtherNotices(repName: string, excludedId: TransactionId): Notice[] {
-  const notices = (readStoredState(repName, NOTICES_NAME) ?? []) as Notice[];
-  return notices.filter(({ transactionId }) => transactionId !== excludedId);
+  return listNotices(repName).filter(({ transactionId }) => transactionId !== excludedId);
+}
+
+function listNotices(repName: string): Notice[] {
+  return (readStoredState(repName, NOTICES_NAME) ?? []) as Notice[];
 }

@@ -1,6 +1,7 @@
 /** Who is signed in. A real app would get its tokens from an identity provider. */
 import { Device, parseSubject } from "@nomadtree/sdk";
 import { IndexedDbStorage } from "@nomadtree/sdk/browser";
+import { waitForItems, writeItem } from "./durable-items.js";
 import { recordNotices } from "./notices.js";
 
 export interface Session {
@@ -59,7 +60,7 @@ export async function signOut(session: Session): Promise<void> {
   const repNames = Object.keys(localStorage)
     .filter((key) => key.startsWith(TOKEN_PREFIX))
     .map((key) => key.slice(TOKEN_PREFIX.length));
-  repNames.forEach((repName) => localStorage.removeItem(getTokenKey(repName)));
+  repNames.forEach((repName) => writeItem(getTokenKey(repName), null));
   await session.device.close();
   for (const repName of new Set([session.repName, ...repNames])) {
     const device = await openDevice(repName);
@@ -91,7 +92,11 @@ export async function openSession(): Promise<Session | undefined> {
 }
 
 async function openDevice(repName: string): Promise<Device> {
-  return Device.open(await IndexedDbStorage.open(repName), {
+  const storage = await IndexedDbStorage.open(repName);
+  // A notice must be on disk before the refusal that it replaces is deleted.
+  const write = storage.write.bind(storage);
+  storage.write = (...parameters) => waitForItems().then(() => write(...parameters));
+  return Device.open(storage, {
     urls: [location.origin],
     token: () => localStorage.getItem(getTokenKey(repName)) ?? "",
   });

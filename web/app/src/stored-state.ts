@@ -1,5 +1,6 @@
 /** JSON values in `localStorage`. They belong to one rep, and all of that rep's tabs share them. */
 import { useLayoutEffect, useState } from "preact/hooks";
+import { writeItem } from "./durable-items.js";
 
 const CHANGE_EVENTS = ["storage", "local-write"] as const;
 
@@ -11,11 +12,7 @@ export function readStoredState(repName: string, name: string): unknown {
 
 /** Removes the value if `value` is undefined. */
 export function writeStoredState(repName: string, name: string, value: unknown): void {
-  if (value === undefined) {
-    localStorage.removeItem(getStorageKey(repName, name));
-  } else {
-    localStorage.setItem(getStorageKey(repName, name), JSON.stringify(value));
-  }
+  writeItem(getStorageKey(repName, name), value === undefined ? null : JSON.stringify(value));
   // The browser sends "storage" only to the other tabs.
   dispatchEvent(new Event("local-write"));
 }

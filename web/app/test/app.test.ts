@@ -412,6 +412,41 @@ test.for([
   expect(await office.server.findRefusals({ businessKey: number })).toEqual([]);
 });
 
+test("a notice, a draft and a sign-out outlast a kill that sets localStorage back", async () => {
+  await createAccount("Killed");
+  await createProduct("Killed stock", 5);
+  const ana = await openRepAtAccount("ana", "Killed");
+  await ana.setOnline(false);
+  const number = await ana.placeOrder({ "Killed stock": 2 });
+  await commitInOffice((tx) => tx.delete(tx.resolve("/sales/stock/Killed stock")));
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 needs attention");
+  const flushedItems = await ana.page.evaluate(() => Object.entries<string>(localStorage));
+  const loseLaterItems = async () => {
+    await ana.page.evaluate((items) => {
+      localStorage.clear();
+      items.forEach(([key, value]) => localStorage.setItem(key, value));
+    }, flushedItems);
+    await ana.page.reload();
+  };
+  await ana.page.getByLabel("New note").fill("Half a sentence");
+  await resolveInOffice("dismiss", number, {});
+  await expect
+    .poll(() => ana.page.getByRole("banner").locator(".badge").allInnerTexts(), { timeout: 60_000 })
+    .toEqual(["1 notice"]);
+
+  await loseLaterItems();
+
+  expect(await ana.page.getByLabel("New note").inputValue()).toBe("Half a sentence");
+  await ana.openOutbox();
+  expect(await ana.findCard(number).innerText()).toMatch(/dismissed by admin/);
+  await ana.signOut();
+
+  await loseLaterItems();
+
+  await ana.page.getByLabel("Sign-in link or token").waitFor();
+});
+
 test("products whose stock nodes are deleted go on backorder, in a retry and a new order", async () => {
   await createAccount("No stock");
   await createProduct("Quince", 5);

@@ -234,8 +234,8 @@ export class Device {
   }
 
   /** Adds a listener for each new verdict, and returns a function that removes it. */
-  addVerdictListener(listener: (verdict: Verdict) => void): () => void {
-    return this.#local.verdictListeners.add(listener);
+  addVerdictListener(listener: (verdict: Verdict, transaction: Transaction) => void): () => void {
+    return this.#local.verdictListeners.add((entry) => listener(entry.verdict, entry.transaction));
   }
 
   /**

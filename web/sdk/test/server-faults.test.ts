@@ -92,7 +92,10 @@ test("resends the acknowledged work that a restore has lost, and applies each or
   await runCommand("restore", backup, "--cluster", cluster.directory);
 
   expect(await syncDevice(early)).toEqual(["invalid", "invalid"]);
+  const resent: unknown[] = [];
+  uploader.addVerdictListener((_, transaction) => resent.push(...transaction.operations));
   expect(await syncDevice(uploader)).toEqual(["committed"]);
+  expect(resent).toMatchObject([{ node: acme, field: "total" }]);
   // The retry overwrote the office's edit, so that has no effect when it is resent.
   expect(await syncDevice(rep)).toEqual(["committed", "invalid", "committed", "committed"]);
   await syncDevice(office);

@@ -119,12 +119,12 @@ export class SyncState {
 
   /**
    * @param homeKey that of the upload. A store that was cleared has none, or a new one
-   * @param newVerdicts those of `decided` that the device did not have
+   * @param newlyDecided those of `decided` whose verdict the device did not have
    */
   async storeVerdicts(
     homeKey: bigint,
     decided: readonly DecidedEntry[],
-    newVerdicts: readonly Verdict[],
+    newlyDecided: readonly DecidedEntry[],
     resolutions: ReadonlyMap<TransactionId, Resolution>,
   ): Promise<void> {
     if (resolutions.size > 0) {
@@ -139,7 +139,7 @@ export class SyncState {
         );
       }
       await this.local.outbox.storeVerdicts(decided, resolutions);
-      this.local.publishRebuild("verdictsReceived", [], newVerdicts);
+      this.local.publishRebuild("verdictsReceived", [], newlyDecided);
     });
   }
 

@@ -3,7 +3,7 @@ import type { SyncEnd, SyncFrame, VerdictBatch } from "../generated/nomadtree/v1
 import { NomadtreeError } from "../model/errors.js";
 import type { Verdict } from "../model/transaction.js";
 import type { DownloadPosition, SyncState, Upload } from "../state/sync-state.js";
-import { attachVerdict } from "../store/outbox-entry.js";
+import { attachVerdict, type DecidedEntry } from "../store/outbox-entry.js";
 import { decodeRedirects } from "../wire/transaction-codec.js";
 import { decodeTransactionId } from "../wire/value-codec.js";
 import { decodeCommitted } from "../wire/verdict-codec.js";
@@ -74,7 +74,7 @@ export class SyncStream {
     if (verdicts.length === 0 && resolutions.length === 0) {
       return;
     }
-    const newVerdicts: Verdict[] = [];
+    const newlyDecided: DecidedEntry[] = [];
     const decided = verdicts.map((message, offset) => {
       const id = decodeTransactionId(message.transaction);
       const entry = this.upload.entries[this.#verdictCount + offset];
@@ -83,7 +83,7 @@ export class SyncStream {
       }
       const decidedEntry = attachVerdict(entry, message);
       if (!dequal(decidedEntry.verdict, entry.verdict)) {
-        newVerdicts.push(decidedEntry.verdict);
+        newlyDecided.push(decidedEntry);
       }
       return decidedEntry;
     });
@@ -97,9 +97,9 @@ export class SyncStream {
         },
       ]),
     );
-    await this.state.storeVerdicts(this.upload.request.homeKey, decided, newVerdicts, resolved);
+    await this.state.storeVerdicts(this.upload.request.homeKey, decided, newlyDecided, resolved);
     this.#verdictCount += decided.length;
-    this.newVerdicts.push(...newVerdicts);
+    this.newVerdicts.push(...newlyDecided.map(({ verdict }) => verdict));
   }
 
   /** An uploaded transaction without a verdict may have committed below the watermark. */
