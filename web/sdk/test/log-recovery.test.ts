@@ -1,6 +1,6 @@
 /** LevelDB deletes a log that it cannot open. The storage must still have each of its writes. */
-import { readdirSync } from "node:fs";
-import { link, readdir, rm, symlink } from "node:fs/promises";
+import { readdirSync, rmSync, symlinkSync } from "node:fs";
+import { link } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { afterEach, expect, test, vi } from "vitest";
@@ -10,8 +10,8 @@ import { createDirectory } from "./store-files.js";
 vi.mock("node:fs", { spy: true });
 afterEach(() => vi.restoreAllMocks());
 
-async function listLogs(directory: string): Promise<string[]> {
-  const names = (await readdir(directory)).filter((name) => name.endsWith(".log"));
+function listLogs(directory: string): string[] {
+  const names = readdirSync(directory).filter((name) => name.endsWith(".log"));
   return names.map((name) => join(directory, name));
 }
 
@@ -20,9 +20,9 @@ function failNextLogOpen(isInterrupted = false): void {
   const spy = vi.spyOn(ClassicLevel.prototype, "open");
   spy.mockImplementation(async function (this: ClassicLevel) {
     spy.mockRestore();
-    for (const log of await listLogs(this.location)) {
-      await rm(log);
-      await symlink("missing", log);
+    for (const log of listLogs(this.location)) {
+      rmSync(log);
+      symlinkSync("missing", log);
     }
     await this.open();
     if (isInterrupted) {
@@ -84,7 +84,7 @@ test("keeps a log that fails to open after a failed call, beside concurrent call
 test("does not repeat an old log that a refused open has linked", async () => {
   const directory = await createDirectory();
   const owner = await createStorage(directory);
-  for (const log of await listLogs(directory)) {
+  for (const log of listLogs(directory)) {
     await link(log, `${log}.recovering`);
   }
   await owner.eraseDeleted();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ChangeFeedTest extends OfficeTestBase {
@@ -153,12 +154,16 @@ class ChangeFeedTest extends OfficeTestBase {
 
   @Test
   void reportsASubtreeThatReplacesAnotherInOneMerge() {
+    admin.commit(formatInsert("~/west/acme", "a", "{}"), formatInsert("~/west/acme", "b", "{}"));
+    // The merge moves the children in the order of their IDs, and the inner node must be first.
+    List<String> ids =
+        Stream.of("a", "b").map(name -> admin.getId("~/west/acme/" + name)).sorted().toList();
+    String former = ids.getLast();
     String from =
         admin.commit(
-            formatInsert("~/west/acme", "orders", "{}"),
-            formatInsert("~/west/acme", "acme", "{}"),
-            formatInsert("~/west/acme/acme", "orders", "{}"));
-    String former = admin.getId("~/west/acme/orders");
+            "{'op':'rename','node':'%s','name':'acme'}".formatted(ids.getFirst()),
+            "{'op':'rename','node':'%s','name':'orders'}".formatted(former),
+            formatInsert(ids.getFirst(), "orders", "{}"));
     String entering = admin.getId("~/west/acme/acme/orders");
     admin.commit("{'op':'merge','node':'~/west/acme','into':'~/west','withChildren':true}");
 
