@@ -18,6 +18,8 @@ Buffers above 256 KiB, and such replies above 32 KiB, share three eighths of the
 finds no room drops the round, and continues in pages of 32 KiB. If a large value does not fit even then, it gets
 `OVERLOADED` and resumes later, as does a read.
 
+[A later fix](bug-stalled-downloads-exceed-budget.md) counts buffers from 64 KiB.
+
 ## Cost
 
 While the buffers are full, downloads take more rounds and share fewer pages, and large values wait. Speed was not

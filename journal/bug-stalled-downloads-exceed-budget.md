@@ -1,14 +1,21 @@
-# Stalled downloads of small values exceed the request memory
+# Stalled downloads of small values exceeded the request memory
 
-Found by a model's reading of [the fix for slow readers](bug-slow-readers-exhaust-heap.md). **Open**.
+Found by a model's reading of [the fix for slow readers](bug-slow-readers-exhaust-heap.md).
 
-2,100 stalled first syncs of 40,000 nodes of 200 bytes, each with another scope, raised one node's live heap from 62 MB
-to 1,202 MB. Downloads should hold at most 256 MB. The node had the default heap, kept running, and committed in 27 ms.
-It had no other load, and a saturated node already holds about 1.6 GiB.
+**How it showed.** 2,100 stalled first syncs of 40,000 nodes of 200 bytes, each with another scope, raised one node's live heap
+from 71 MB to 1,203 MB. Downloads should hold about 256 MB.
 
-One cause is that admission does not count buffers of up to 256 KiB, which is 512 MiB for 2,048 downloads.
+**Cause.** A heap dump showed three chunks of 136 kB for each reader, held by slices in the outbound queue of Vert.x. That queue
+counts messages, and reports that it is full only after 16 slices, or 512 KiB. A download therefore released the memory of pages that
+were still on the heap, and computed more. Besides, admission did not count buffers of up to 256 KiB.
 
-A failed attempt: counting buffers from 64 KiB left 1,128 MB, so it was not kept. Most of the heap has another cause,
-which is unknown. The test covers only the uncounted buffers, so measure the heap before closing this.
+**Fix.** `ReplyWriter` has at most two unfinished writes, and copies the remainder of a part when it releases its writer.
+Buffers count from 64 KiB. The same readers now raise the heap of a restarted node from 28 MB to 321 MB, caches included. About 360 of them
+were [evicted](bug-stalled-readers-block-large-values.md).
 
-Test, expected to fail: `AdmissionTest.smallBuffersStayWithinTheMemoryOfDownloads`.
+**Failed attempt.** Counting from 64 KiB alone left 1,128 MB.
+
+**Cost.** With many slow readers, pages shrink earlier, and a value above 64 KiB can get `OVERLOADED`. The median download of 6.4 MB over
+loopback took 27, 27 and 25 ms, against 24, 32 and 23 ms before, in alternating runs on a busy machine.
+
+**Test.** `SyncStreamTest.queuesNoFurtherPageForStalledReader` and `AdmissionTest.smallBuffersStayWithinTheMemoryOfDownloads`.

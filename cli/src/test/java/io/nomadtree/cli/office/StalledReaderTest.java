@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.ArrayList;
@@ -48,7 +49,10 @@ class StalledReaderTest extends LargeDataTestBase {
         servedCount += hasLargeReply(connections.getLast()) ? 1 : 0;
       }
 
-      assertThat(servedCount).isBetween(1, READER_COUNT - 1);
+      assertThat(servedCount).isPositive();
+      assertThat(servedCount < READER_COUNT || isTruncated(connections.getFirst()))
+          .as("a reader was refused or evicted")
+          .isTrue();
       commitTransaction(openDevice(0), transaction -> transaction.set(top, "phone", "1"));
     } finally {
       connections.forEach(HttpURLConnection::disconnect);
@@ -76,6 +80,15 @@ class StalledReaderTest extends LargeDataTestBase {
     connection.setDoOutput(true);
     body.writeTo(connection.getOutputStream());
     return connection;
+  }
+
+  private static boolean isTruncated(HttpURLConnection connection) {
+    try {
+      connection.getInputStream().transferTo(OutputStream.nullOutputStream());
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private static boolean hasLargeReply(HttpURLConnection connection) throws IOException {

@@ -31,6 +31,9 @@ final class Admission {
   private static final int MAX_WORKING_COUNT =
       Math.max(64, 16 * Runtime.getRuntime().availableProcessors());
 
+  /** A reader can lose its buffer to another after the stall timeout divided by this. */
+  private static final int EVICTION_TIMEOUT_DIVISOR = 12;
+
   private final ApiLimits limits;
   private final LongSupplier monotonicMillis;
   private final PermitQueue workQueue;
@@ -41,6 +44,7 @@ final class Admission {
   private final AtomicLong totalReservedBytes = new AtomicLong();
   private final AtomicLong totalDownloadBytes = new AtomicLong();
   private final AtomicLong totalReplyBytes = new AtomicLong();
+  private final ReplyBuffers replyBuffers;
   private final Cache<String, SubjectQuota> quotasBySubject =
       Caffeine.newBuilder()
           .expireAfterAccess(Duration.ofMinutes(10))
@@ -54,6 +58,7 @@ final class Admission {
     workQueue = new PermitQueue(MAX_WORKING_COUNT, maxSyncCount, monotonicMillis);
     downloadQueue = new PermitQueue(maxSyncCount, maxSyncCount, monotonicMillis);
     retrySchedule = new RetrySchedule(monotonicMillis);
+    replyBuffers = new ReplyBuffers(limits.stallTimeoutMillis() / EVICTION_TIMEOUT_DIVISOR);
   }
 
   void exportGauges(NodeMetrics metrics) {
@@ -134,9 +139,15 @@ final class Admission {
     private long bufferBytes;
     private boolean isStream;
     private long queuedBytes;
+    private ReplyBuffers.@Nullable Reader reader;
 
     private Ticket(@Nullable SubjectQuota quota) {
       this.quota = quota;
+    }
+
+    /** Lets other requests evict this one's buffer if {@code reader} stalls. */
+    void setReader(ReplyBuffers.Reader reader) {
+      this.reader = reader;
     }
 
     /** Accounts for {@code byteCount} more bytes of heap, which the caller then allocates. */
@@ -204,8 +215,8 @@ final class Admission {
 
     /**
      * Sets the size of the data that waits for the request's reader, which counts as a download's
-     * memory. Returns false, and changes nothing, if there is no room for it. Some memory remains
-     * for the requests of further downloads.
+     * memory. Returns false, and changes nothing, if there is no room for it even without the
+     * stalled readers. Some memory remains for the requests of further downloads.
      */
     boolean tryReserveBuffer(long byteCount, int maxUncountedBytes) {
       long addedBytes =
@@ -216,7 +227,8 @@ final class Admission {
       }
       // The slow readers of other subjects cannot stop a backup or an export.
       long maxBytes = getCapacityBytes() / 16 * (quota == null ? 7 : 6);
-      if (totalDownloadBytes.addAndGet(addedBytes) > maxBytes && addedBytes > 0) {
+      long excessBytes = totalDownloadBytes.addAndGet(addedBytes) - maxBytes;
+      if (addedBytes > 0 && excessBytes > 0 && !replyBuffers.tryEvictStalled(excessBytes)) {
         totalDownloadBytes.addAndGet(-addedBytes);
         return false;
       }
@@ -224,6 +236,9 @@ final class Admission {
       reservedBytes += addedBytes;
       downloadBytes += addedBytes;
       bufferBytes += addedBytes;
+      if (reader != null) {
+        replyBuffers.setSize(reader, bufferBytes);
+      }
       return true;
     }
 
@@ -243,6 +258,9 @@ final class Admission {
     void release() {
       if (isStream) {
         streamCount.decrementAndGet();
+      }
+      if (reader != null && bufferBytes > 0) {
+        replyBuffers.setSize(reader, 0);
       }
       totalReservedBytes.addAndGet(-reservedBytes);
       totalDownloadBytes.addAndGet(-downloadBytes);

@@ -60,6 +60,7 @@ final class Exchange {
   private final Executor eventLoop;
   private final ScheduledExecutorService timerExecutor;
   private final BodyReader bodyReader;
+  private final StallTimer replyStallTimer;
   private final ReplyWriter writer;
   private BodyFormat replyFormat;
   private Admission.@Nullable Ticket ticket;
@@ -73,11 +74,8 @@ final class Exchange {
         BodyFormat.findByContentType(request.getHeader(HttpHeaders.CONTENT_TYPE))
             .orElse(BodyFormat.JSON);
     bodyReader = new BodyReader(context.owner(), request, resources.limits);
-    writer =
-        new ReplyWriter(
-            request.response(),
-            eventLoop,
-            new StallTimer(context.owner(), request, resources.limits));
+    replyStallTimer = new StallTimer(context.owner(), request, resources.limits);
+    writer = new ReplyWriter(request.response(), eventLoop, replyStallTimer);
     request.pause();
     request.response().putHeader(HttpHeaders.CONTENT_TYPE, replyFormat.getMediaType());
   }
@@ -252,6 +250,7 @@ final class Exchange {
       Principal principal, Supplier<RequestDecoder> decoderSupplier) {
     Admission.Ticket admitted = resources.admission.admitRequest(principal);
     ticket = admitted;
+    admitted.setReader(replyStallTimer);
     resources.connections.beginRequest(request.connection());
     RequestDecoder decoder = decoderSupplier.get();
     return bodyReader

@@ -1,6 +1,7 @@
 package io.nomadtree.server.api;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.Unpooled;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class ReplyWriter {
   private static final int SLICE_BYTES = 32 << 10;
 
+  /**
+   * Vert.x reports a full queue only after 16 writes, and each slice keeps its whole chunk on the
+   * heap (journal/bug-stalled-downloads-exceed-budget.md).
+   */
+  private static final int MAX_UNFINISHED_WRITE_COUNT = 2;
+
   private final HttpServerResponse response;
   private final Executor eventLoop;
   private final StallTimer stallTimer;
@@ -31,6 +38,10 @@ final class ReplyWriter {
   private boolean hasLastPart;
   private boolean isDrainScheduled;
   private @Nullable CompletableFuture<Void> blockedWrite;
+
+  // Only the event loop uses these.
+  private int unfinishedWriteCount;
+  private boolean isWaitingForSocket;
 
   /** Must be called on the event loop. */
   ReplyWriter(HttpServerResponse response, Executor eventLoop, StallTimer stallTimer) {
@@ -90,13 +101,9 @@ final class ReplyWriter {
     while (!completion.isDone() && !response.ended()) {
       if (response.closed()) {
         handleClose();
-      } else if (response.writeQueueFull()) {
+      } else if (unfinishedWriteCount >= MAX_UNFINISHED_WRITE_COUNT) {
         stallTimer.start();
-        response.drainHandler(
-            _ -> {
-              response.drainHandler(null);
-              eventLoop.execute(this::drainPending);
-            });
+        isWaitingForSocket = true;
         return;
       } else if (!writeSlice()) {
         return;
@@ -117,7 +124,9 @@ final class ReplyWriter {
       slice = pending.substring(0, Math.min(pending.size(), SLICE_BYTES));
       pending = pending.substring(slice.size());
       isLastSlice = hasLastPart && pending.isEmpty();
-      if (pending.size() < SLICE_BYTES) {
+      if (pending.size() < SLICE_BYTES && blockedWrite != null) {
+        // The writer now releases the part's memory, which a substring would keep.
+        pending = UnsafeByteOperations.unsafeWrap(pending.toByteArray());
         unblockedWrite = blockedWrite;
         blockedWrite = null;
       }
@@ -128,12 +137,22 @@ final class ReplyWriter {
       if (!response.headWritten()) {
         response.setChunked(true);
       }
-      var _ = response.write(wrapBytes(slice)).onSuccess(_ -> stallTimer.recordProgress());
+      unfinishedWriteCount++;
+      var _ = response.write(wrapBytes(slice)).onComplete(_ -> finishWrite());
     }
     if (unblockedWrite != null) {
       unblockedWrite.complete(null);
     }
     return true;
+  }
+
+  private void finishWrite() {
+    unfinishedWriteCount--;
+    stallTimer.recordProgress();
+    if (isWaitingForSocket) {
+      isWaitingForSocket = false;
+      eventLoop.execute(this::drainPending);
+    }
   }
 
   private void endResponse(Buffer lastSlice) {

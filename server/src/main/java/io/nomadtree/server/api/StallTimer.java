@@ -4,15 +4,18 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.TimeUnit;
 
-/** Aborts a connection whose client neither sends nor reads. It runs on the event loop. */
-final class StallTimer {
+/**
+ * Aborts a connection whose client neither sends nor reads. It runs on the event loop, except for
+ * the methods of {@link ReplyBuffers.Reader}.
+ */
+final class StallTimer implements ReplyBuffers.Reader {
   private static final long NO_TIMER = -1;
 
   private final Vertx vertx;
   private final HttpServerRequest request;
   private final long timeoutMillis;
-  private long timerId = NO_TIMER;
-  private long lastProgressNanos;
+  private volatile long timerId = NO_TIMER;
+  private volatile long lastProgressNanos;
 
   StallTimer(Vertx vertx, HttpServerRequest request, ApiLimits limits) {
     this.vertx = vertx;
@@ -39,12 +42,24 @@ final class StallTimer {
     }
   }
 
+  @Override
+  public long getStalledMillis() {
+    return timerId == NO_TIMER
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
+  }
+
+  @Override
+  public void abortConnection() {
+    ConnectionTable.abortConnection(request.connection());
+  }
+
   private void checkProgress() {
-    long stalledMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
+    long stalledMillis = getStalledMillis();
     if (stalledMillis < timeoutMillis) {
       timerId = vertx.setTimer(timeoutMillis - stalledMillis, _ -> checkProgress());
       return;
     }
-    ConnectionTable.abortConnection(request.connection());
+    abortConnection();
   }
 }

@@ -34,8 +34,8 @@ final class SyncPermits {
   /** A queued sync starts only if its client waits for this long, or half of its timeout. */
   private static final long MIN_REMAINING_MILLIS = 2000;
 
-  /** The download permit covers one usual page. */
-  static final int MAX_UNCOUNTED_BUFFER_BYTES = 256 << 10;
+  /** The download permit covers one page of the reduced size. */
+  static final int MAX_UNCOUNTED_BUFFER_BYTES = 64 << 10;
 
   private final Admission admission;
   private final Admission.Ticket ticket;

@@ -10,7 +10,6 @@ import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final Principal REP = new Principal("a", false, List.of(), List.of(), List.of());
@@ -22,7 +21,6 @@ class AdmissionTest {
       new Admission(new ApiLimits(1, 2, 3_600_000, 16, 10, 3, 0, 0), () -> nowMillis);
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void smallBuffersStayWithinTheMemoryOfDownloads() {
     ApiLimits limits = new ApiLimits(0, 0, 0, 0, 0, 0, 0, 0);
     Admission defaultAdmission = new Admission(limits, () -> nowMillis);

@@ -30,6 +30,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
 class SyncStreamTest {
@@ -128,6 +130,51 @@ class SyncStreamTest {
       var next = api.sendRequest(createSync());
       api.service.syncCalls.take().result().complete(null);
       assertThat(next.get().statusCode()).isEqualTo(200);
+    }
+  }
+
+  /** The two sockets take about 200 KiB. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void queuesNoFurtherPageForStalledReader() throws Exception {
+    api = new ApiFixture(new ApiLimits(0, 0, 0, 0, 0, 0, 1000, 0));
+    try (Socket _ = api.sendSyncHeaders(api.token, 0)) {
+      SyncCall call = api.service.syncCalls.take();
+
+      assertThatThrownBy(() -> call.sink().send(createChunk(512 << 10)).get())
+          .hasMessageContaining("connection is closed");
+      call.result().completeExceptionally(failure);
+    }
+  }
+
+  /** The stall timeout of 60 s, which also frees the buffers, exceeds that of the test. */
+  @Test
+  @Timeout(45)
+  void givesTheBufferOfOneStalledReaderToAnother() throws Exception {
+    api = new ApiFixture(new ApiLimits(0, 0, 0, 16, 0, 0, 0, 0));
+    SyncFrame page = createChunk(3 << 20);
+    List<Socket> sockets = new ArrayList<>();
+    List<SyncCall> calls = new ArrayList<>();
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    try {
+      for (int index = 0; index < 3; index++) {
+        sockets.add(api.sendSyncHeaders(api.token, 0));
+        calls.add(api.service.syncCalls.take());
+        while (!calls.getLast().sink().tryReserveChunks(List.of(page.getChunk()))) {
+          Thread.sleep(50);
+        }
+        writes.add(calls.getLast().sink().send(page));
+      }
+
+      CompletableFuture.anyOf(writes.get(0), writes.get(1)).exceptionally(_ -> null).get();
+      int keptIndex = writes.get(0).isDone() ? 1 : 0;
+      assertThat(writes.get(1 - keptIndex)).isCompletedExceptionally();
+      assertThat(sockets.get(keptIndex).getInputStream().readNBytes(3 << 20)).hasSize(3 << 20);
+    } finally {
+      calls.forEach(call -> call.result().completeExceptionally(failure));
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
@@ -238,6 +285,10 @@ class SyncStreamTest {
 
   private HttpRequest.Builder createSync() {
     return api.createRequest("/v1/sync", REQUEST);
+  }
+
+  private static SyncFrame createChunk(int byteCount) {
+    return SyncFrame.newBuilder().setChunk(ByteString.copyFrom(new byte[byteCount])).build();
   }
 
   private static void sendUntilFailure(SyncCall call, AtomicLong acceptedBytes) throws Exception {
