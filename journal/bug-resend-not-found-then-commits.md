@@ -12,6 +12,8 @@ resend, and it is the usual repair of an order whose account arrives later. The 
 
 - Storing the 404 under the key makes that repair fail for ever.
 - Storing it for a time makes the repair fail for that time, and a copy in a paused node's socket can outlast any time.
+- Resolving the paths as of the arrival of the request's headers would pass the test, whose copy stalls in its body. It does nothing for a copy that stalls
+  earlier, nor for one that resolved a path before a rename, and commits after the resend's 404.
 
 A request with `base` has no such race, since every copy resolves its paths in one snapshot.
 

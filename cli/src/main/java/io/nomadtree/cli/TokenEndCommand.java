@@ -50,7 +50,14 @@ final class TokenEndCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode reply = new JsonClient(connection.resolve()).post("/v1/tokens/end", createRequest());
+    JsonClient client = new JsonClient(connection.resolve());
+    ObjectNode request = createRequest();
+    if (selection.subject != null) {
+      // After a failover, the first copy can still arrive, and must not end a later token.
+      JsonNode planned = client.post("/v1/tokens/end", request.deepCopy().put("dryRun", true));
+      request.set("issuedBefore", planned.get("issuedBefore"));
+    }
+    JsonNode reply = client.post("/v1/tokens/end", request);
     String subject = reply.get("subject").textValue();
     spec.commandLine()
         .getOut()

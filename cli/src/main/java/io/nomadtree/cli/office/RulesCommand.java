@@ -2,6 +2,7 @@ package io.nomadtree.cli.office;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,7 +31,12 @@ public final class RulesCommand {
           Path file,
       @Mixin ConnectionOptions connection)
       throws IOException, InterruptedException {
-    JsonNode reply = new JsonClient(connection.resolve()).post("/v1/rules/set", readDocument(file));
+    JsonNode document = readDocument(file);
+    if (document instanceof ObjectNode request) {
+      // After a failover, the first copy can still arrive, even after a later command.
+      request.put("idempotencyKey", UUID.randomUUID().toString());
+    }
+    JsonNode reply = new JsonClient(connection.resolve()).post("/v1/rules/set", document);
     spec.commandLine().getOut().println(describeVersion(reply));
   }
 

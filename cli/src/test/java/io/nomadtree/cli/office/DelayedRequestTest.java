@@ -2,11 +2,23 @@ package io.nomadtree.cli.office;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import io.nomadtree.cli.CommandResult;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DelayedRequestTest extends OfficeTestBase {
@@ -20,6 +32,59 @@ class DelayedRequestTest extends OfficeTestBase {
   @Test
   void commitsNoEarlierCopyOfARequestWithABase() throws IOException {
     assertEarlierCopyFails(admin.get("/v1/tree?node=~").get("timestamp").asText());
+  }
+
+  @Test
+  void lateCopyOfRulesSetDoesNotReplaceLaterRules(@TempDir Path directory) throws IOException {
+    String rules = "{'rules':[{'path':'~/east','sealed':true}]}";
+    Path file = Files.writeString(directory.resolve("rules.json"), admin.expand(rules));
+    String body = recordLastRequest(directory, "rules", "set", file);
+    JsonNode later = admin.post("/v1/rules/set", "{'rules':[]}");
+
+    admin.post("/v1/rules/set", "%s", body);
+
+    assertThat(admin.get("/v1/rules")).isEqualTo(later);
+    assertFails(() -> admin.post("/v1/rules/set", "%s", body.replace("east", "west")), "ID_REUSED");
+  }
+
+  @Test
+  void lateCopyOfTokenEndDoesNotEndTheReplacement(@TempDir Path directory) throws IOException {
+    String body = recordLastRequest(directory, "token", "end", "--subject", testName + "west");
+    var replacement = new ApiCaller(west.url(), issueToken("west", Duration.ofHours(1)), topPath);
+
+    admin.post("/v1/tokens/end", "%s", body);
+
+    assertFails(() -> west.getId("~/west"), "has ended");
+    assertThatCode(() -> replacement.getId("~/west")).doesNotThrowAnyException();
+  }
+
+  /** Runs a command through a proxy, and returns the body of its last request. */
+  private String recordLastRequest(Path directory, Object... command) throws IOException {
+    AtomicReference<String> lastBody = new AtomicReference<>();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/v1/",
+        exchange -> {
+          lastBody.set(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          JsonNode reply = admin.post(exchange.getRequestURI().getPath(), "%s", lastBody.get());
+          exchange.getResponseHeaders().set("Content-Type", "application/json");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(reply.toString().getBytes(UTF_8));
+          exchange.close();
+        });
+    proxy.start();
+    try {
+      String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+      Path tokenFile = Files.writeString(directory.resolve("token"), admin.token());
+      CommandResult.runCommand(
+              Stream.concat(Stream.of(command), Stream.of("--url", url, "--token-file", tokenFile))
+                  .toArray())
+          .assertSuccess();
+      return lastBody.get();
+    } finally {
+      proxy.stop(0);
+    }
   }
 
   private void assertEarlierCopyFails(String base) throws IOException {

@@ -1,6 +1,10 @@
 package io.nomadtree.server.office;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
@@ -27,8 +31,10 @@ import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredRules;
+import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rules.RuleParser;
 import io.nomadtree.server.shard.InstalledRules;
+import io.nomadtree.server.shard.TransactionStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -50,26 +56,36 @@ final class RuleRequests {
 
   private RuleRequests() {}
 
-  /** Commits the next version to the tree, and returns once every shard enforces it. */
+  /**
+   * Commits the next version to the tree, and returns once every shard enforces it. Another copy of
+   * a request with a key installs the same version, which replaces no later one.
+   */
   static ObjectNode setRules(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
     cluster.checkAdministrator();
-    request.allowKeys("rules");
+    request.allowKeys("rules", "idempotencyKey");
     // This form expands no exponent, which the parser has yet to limit.
-    int length = request.formatCanonical().length();
+    ObjectNode content = Json.createObject().set("rules", request.getValue("rules"));
+    int length = new Arguments(content, "the request").formatCanonical().length();
     if (length > MAX_DOCUMENT_LENGTH) {
       throw new NomadtreeException(
           ErrorCode.LIMIT_EXCEEDED,
           "the rules have %d characters; the limit is %d".formatted(length, MAX_DOCUMENT_LENGTH));
     }
     RuleSet parsed = RuleParser.parseRules(request.getList("rules"));
-    String document = Json.format(Json.createObject().set("rules", request.getValue("rules")));
-    int installedVersion = getNewest(listInstalled(cluster)).getRules().getVersion();
-    RuleSet.Builder rules =
-        commitDocument(
-            cluster,
-            keys.deriveId(cluster, UUID.randomUUID().toString()),
-            document,
-            installedVersion);
+    String document = Json.format(content);
+    String key = request.getText("idempotencyKey", UUID.randomUUID().toString());
+    TransactionId id = keys.deriveId(cluster, "rules\n" + key);
+    if (cluster.findTransaction(id) == null) {
+      uploadDocument(cluster, id, document);
+    }
+    StoredTransaction commit = Objects.requireNonNull(cluster.findTransaction(id));
+    checkCommit(commit, key, document);
+    if (!commit.getContentHash().isEmpty()) {
+      // Pruning has removed the operations of the first copy.
+      return readRules(cluster);
+    }
+    cluster.waitUntilApplied(commit);
+    RuleSet.Builder rules = describeCommit(commit);
     StoredRules stored =
         StoredRules.newBuilder().setRules(rules.mergeFrom(parsed)).setDocument(document).build();
     cluster.callAll(InspectionRequest.newBuilder().setInstallRules(stored));
@@ -89,12 +105,9 @@ final class RuleRequests {
     return new InstalledRules(stored).selectRules(Grants.toGrantSet(cluster.principal()));
   }
 
-  /**
-   * Returns the version and the commit. A restore can leave the shards with a newer version than
-   * the tree.
-   */
-  private static RuleSet.Builder commitDocument(
-      ClusterAccess cluster, TransactionId id, String document, int installedVersion) {
+  /** A restore can leave the shards with a newer version than the tree. */
+  private static void uploadDocument(ClusterAccess cluster, TransactionId id, String document) {
+    int installedVersion = getNewest(listInstalled(cluster)).getRules().getVersion();
     DraftTree tree = new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
     ServerDraft draft = new ServerDraft(cluster, id, tree);
     draft.append(
@@ -115,9 +128,24 @@ final class RuleRequests {
             .build());
     draft.append(createSet(VERSION, Values.ofDecimal(BigDecimal.valueOf(version))));
     draft.append(createSet("document", Values.ofText(document)));
-    Transaction transaction =
-        draft.getTransaction().setMetadata(Metadata.newBuilder().setLabel("rules")).build();
-    Verdict verdict = cluster.uploadTransactions(List.of(transaction)).getFirst();
+    Metadata.Builder metadata =
+        Metadata.newBuilder().setLabel("rules").setRequestHash(hashDocument(document));
+    cluster.uploadTransactions(List.of(draft.getTransaction().setMetadata(metadata).build()));
+  }
+
+  private static ByteString hashDocument(String document) {
+    return ByteString.copyFrom(Hashes.createSha256().digest(document.getBytes(UTF_8)));
+  }
+
+  /** Throws unless {@code stored} has committed {@code document}. */
+  private static void checkCommit(StoredTransaction stored, String key, String document) {
+    Metadata metadata = TransactionStore.parseTransaction(stored).getMetadata();
+    if (!metadata.getRequestHash().equals(hashDocument(document))) {
+      throw new NomadtreeException(
+          ErrorCode.ID_REUSED,
+          "idempotencyKey \"%s\" was used before with other rules".formatted(key));
+    }
+    Verdict verdict = stored.getVerdict();
     if (verdict.getStatus() == VerdictStatus.REFUSED) {
       throw new NomadtreeException(
           ErrorCode.GUARD_FALSE_AT_BASE,
@@ -127,16 +155,27 @@ final class RuleRequests {
     if (verdict.hasError()) {
       throw new NomadtreeException(verdict.getError());
     }
+  }
+
+  private static RuleSet.Builder describeCommit(StoredTransaction stored) {
+    Transaction transaction = TransactionStore.parseTransaction(stored);
+    Value version =
+        transaction.getOperationsList().stream()
+            .map(Operation::getSet)
+            .filter(set -> set.getField().equals(VERSION))
+            .findFirst()
+            .orElseThrow()
+            .getValue();
     return RuleSet.newBuilder()
-        .setVersion(version)
+        .setVersion(Values.toNumber(version).intValue())
         .setCommit(
             CommittedOperation.newBuilder()
-                .setTransaction(id)
+                .setTransaction(transaction.getId())
                 .setOperationIndex(transaction.getOperationsCount() - 1)
-                .setCommitTimestamp(verdict.getTimestamp())
+                .setCommitTimestamp(stored.getVerdict().getTimestamp())
                 .setKind(OperationKind.SET)
                 .setNode(RuleParser.NODE.toBytes())
-                .setAuthor(cluster.principal().subject()));
+                .setAuthor(stored.getAuthor()));
   }
 
   /** Returns 0 for a value that only a direct edit of the node can have written. */

@@ -19,7 +19,7 @@ final class TokenRequests {
 
   private TokenRequests() {}
 
-  /** Returns once no node accepts the tokens. */
+  /** Returns once no node accepts the tokens. A dry run only reports the cutoff. */
   static ObjectNode endTokens(ClusterAccess cluster, Arguments request) {
     cluster.checkAdministrator();
     TokenEnding ending = parseEnding(cluster, request);
@@ -28,8 +28,10 @@ final class TokenRequests {
           "subject \"%s\" is the caller's own; use an administrator token of another subject"
               .formatted(ending.getSubject()));
     }
-    cluster.callAll(InspectionRequest.newBuilder().setEndTokens(ending));
-    cluster.sleep(EndedTokens.PROPAGATION_MILLIS);
+    if (!request.getFlag("dryRun")) {
+      cluster.callAll(InspectionRequest.newBuilder().setEndTokens(ending));
+      cluster.sleep(EndedTokens.PROPAGATION_MILLIS);
+    }
     return Json.createObject()
         .put("subject", ending.getSubject())
         .put(
