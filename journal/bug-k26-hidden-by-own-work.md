@@ -39,6 +39,18 @@ Three narrower candidates were tried later, on the same seeds. None was built.
 
 In both examples no commit after the base touches the field, so promise 3 forbids the refusal.
 
+A third attempt asked for more evidence in place of a dependency, again on the same seeds.
+
+| Candidate | Result | Why it fails |
+|---|---|---|
+| `edit_needs_observed_value`: a pending edit must have observed the value that is overwritten | Hidden overwrites fall from 48 to 40, and 54 fewer transactions commit | It keeps the reported case, in which the failed edit did observe the value |
+| `ending_needs_carried_data`: a delete or merge discards only facts that it observed | Needless failures on partial replicas rise from 66 to 767, and `invalid` verdicts by 769 | A rep who does not carry old orders can delete no account, and no commit can be named as the cause |
+
+No rule on the server can close the edit's case and keep promise 3. Take two orders, of which the first is refused for its stock. Each sets a field
+of its account, from 10 to 5 and from 5 to 0. If the field is a balance that the app computed from the displayed value, the second order must fail.
+If it is the number of the last order, the second must commit, because no commit conflicts with it. Both apps upload the same bytes. Only the
+app knows the difference, and `readValidated` is how it says so. With that read, the second order depends on the first.
+
 ## Fix
 
 By clause (c), a delete or merge of a node that its view lacked depends on any failed pending predecessor with a delete or merge.
