@@ -125,6 +125,23 @@ class UnicodeNameTest extends OfficeTestBase {
     assertThat(listChildNames(office, "")).containsExactly(NFD, "east", "west");
   }
 
+  @Test
+  void nfcSubscriptionGetsWhatIsWrittenAtItsPathBesideAStoredNfdName() {
+    NodeId top = NodeId.parse(admin.getId("~"));
+    Device office = openDevice(admin);
+    Ensure.Builder ensure = Ensure.newBuilder().setParent(top.toBytes()).setName(NFD);
+    office.transact(edit -> edit.append(Operation.newBuilder().setEnsure(ensure).build()));
+    syncWithoutRefusals(office);
+    Device rep = openDevice(createCaller(NFC));
+    rep.subscribe(topPath + "/" + NFC);
+
+    admin.commit(formatEnsure("~", NFC), formatInsert("~/" + NFC, "order", "{}"));
+    syncWithoutRefusals(rep);
+
+    var order = rep.read(view -> view.findNode(topPath + "/" + NFC + "/order"));
+    assertThat(order).isNotNull();
+  }
+
   private ApiCaller createCaller(String territory) {
     return new ApiCaller(admin.url(), issueToken(territory, Duration.ofHours(1)), topPath);
   }
