@@ -206,6 +206,33 @@ final class Chain {
     return creation.kind() == OperationKind.INSERT && creation.transaction().equals(entry);
   }
 
+  /** Returns whether {@code fact} is a field that others have only changed back. */
+  boolean isReverted(Fact fact) {
+    FactHistory history = tree.getHistory(fact);
+    return fact.aspect() == Fact.Aspect.FIELD
+        && !isReplayed()
+        && ModelValues.areEqual(history.getValue(), history.getValueAt(getBase()))
+        && ModelValues.areEqual(history.getValue(), history.getValueAt(effectiveBase))
+        && tree.getNode(fact.nodeId()).getCreation().getTimestamp() <= effectiveBase
+        && listOwnOperations().stream().noneMatch(own -> own.namesAny(Set.of(fact)));
+  }
+
+  /**
+   * Returns whether {@code fact} is a pinned reference whose timestamp the view can have lacked.
+   */
+  boolean isRepinned(Fact fact) {
+    if (isReplayed()
+        || fact.aspect() != Fact.Aspect.FIELD
+        || !tree.getHistory(fact).getValue().getReference().getPinned()) {
+      return false;
+    }
+    return (!isUnchanged(fact, effectiveBase) && !isReverted(fact))
+        || listOwnOperations().stream()
+            .filter(own -> own.namesAny(Set.of(fact)))
+            .limit(1)
+            .anyMatch(OwnOperation::hasFailed);
+  }
+
   /** Returns the newest operation of a failed pending predecessor that names one of the facts. */
   @Nullable OwnOperation findFailedWriter(Set<Fact> facts, Predicate<Operation> isWriter) {
     if (failedOperations == null) {

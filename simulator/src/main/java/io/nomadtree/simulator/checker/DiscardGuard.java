@@ -71,7 +71,7 @@ final class DiscardGuard {
     ByteString hash = Objects.requireNonNullElse(discardedHash, getObservedHash());
     if (hash.equals(ModelHashes.hashLosses(losses))
         || hash.equals(ModelHashes.hashAbbreviatedLosses(losses))
-        || hash.equals(ModelHashes.hashLosses(losses, chain.getTransaction().getBase()))) {
+        || matchesWithoutTimestamps(hash)) {
       reliesOnReceipt |= discardedHash != null;
       return null;
     }
@@ -86,7 +86,7 @@ final class DiscardGuard {
       facts =
           discardedFacts.stream()
               .filter(fact -> !chain.isUnchanged(fact, chain.getEffectiveBase()))
-              .filter(fact -> !isReverted(fact))
+              .filter(fact -> !chain.isReverted(fact))
               .toList();
     }
     if (!facts.isEmpty()) {
@@ -114,14 +114,10 @@ final class DiscardGuard {
     return cause == null ? null : FailedGuard.ofOwnCause(cause);
   }
 
-  private boolean isReverted(Fact fact) {
-    FactHistory history = tree.getHistory(fact);
-    return fact.aspect() == Fact.Aspect.FIELD
-        && !chain.isReplayed()
-        && ModelValues.areEqual(history.getValue(), history.getValueAt(chain.getBase()))
-        && ModelValues.areEqual(history.getValue(), history.getValueAt(chain.getEffectiveBase()))
-        && tree.getNode(fact.nodeId()).getCreation().getTimestamp() <= chain.getEffectiveBase()
-        && chain.listOwnOperations().stream().noneMatch(own -> own.namesAny(Set.of(fact)));
+  private boolean matchesWithoutTimestamps(ByteString hash) {
+    readsHistory = true;
+    return hash.equals(ModelHashes.hashLosses(losses, chain.getBase()))
+        && discardedFacts.stream().noneMatch(chain::isRepinned);
   }
 
   private void addLoss(ModelNode node, boolean losesPosition) {

@@ -326,6 +326,10 @@ final class Evaluation {
     }
     GuardFailure kind =
         isSuperseded ? null : field.checkValue(node.getField(field.field()).getValue());
+    if (kind == null && field.lacksPinnedTimestamp()) {
+      readsHistory = true;
+      kind = chain.isRepinned(fact) ? GuardFailure.PREDICATE_FALSE : null;
+    }
     runsFallback = kind != null && kind != GuardFailure.WRONG_TYPE && !otherwise.isEmpty();
     checkFallbackNodes();
     if (!runsFallback && kind != null) {

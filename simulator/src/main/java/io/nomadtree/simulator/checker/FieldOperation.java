@@ -71,6 +71,13 @@ record FieldOperation(Operation operation, ByteString nodeId, String field, Valu
     return operation.hasSet() || operation.hasRepoint();
   }
 
+  /** Returns whether this is an expect of a pinned reference that has recorded only its base. */
+  boolean lacksPinnedTimestamp() {
+    Value expected = operation.getExpect().getEquals();
+    return ModelValues.getPinnedTimestamp(expected) != 0
+        && !expected.getReference().getIsObserved();
+  }
+
   /** Returns why an add, max, min or expect fails on {@code value}, or null. */
   @Nullable GuardFailure checkValue(Value value) {
     if (operation.hasExpect()) {
