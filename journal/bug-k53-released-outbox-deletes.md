@@ -15,6 +15,6 @@ that the checker expected to commit. Its receipt had a hash, which no longer mat
 A signed resend now needs its hash, so neither reaches the rule.
 
 **What remains.** Deletes behind an own `otherwise`, or behind a placement below an existing descendant, and merges that copied fields.
-The IDs of ensures that were forwarded before 0.2.0 have had no attempt. Long texts are in [their own entry](bug-large-delete-hash-not-compared.md).
+Long texts are in [their own entry](bug-large-delete-hash-not-compared.md).
 
 **Test.** `ReleasedOutboxScriptTest`, whose `deletesAccountBehindQueuedFallback` is expected to fail, and `ReleasedOutboxTest`.

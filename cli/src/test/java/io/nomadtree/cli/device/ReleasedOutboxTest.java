@@ -32,25 +32,9 @@ class ReleasedOutboxTest extends RestoreTestBase {
   @Test
   void uploadsWholeAndCommitsEveryOrder() throws Exception {
     Path files = FormatFixtures.extract("outbox-1", directory.resolve("files"));
-    startCluster(createLayout(1, 3), new ClusterOrigin(true, null));
-    runRestore(files.resolve("backup")).assertSuccess();
-    Map<String, String> outcomes = new LinkedHashMap<>();
     Map<String, String> ids = new LinkedHashMap<>();
 
-    try (JsonDevice rep =
-        new JsonDevice(Device.open(files.resolve("store"), createOptions(REP)), "")) {
-      rep.device()
-          .getPendingTransactions()
-          .forEach(
-              pending ->
-                  ids.put(
-                      pending.getMetadata().getBusinessKey(),
-                      TransactionIds.format(pending.getId())));
-      rep.sync();
-      ids.forEach((key, id) -> outcomes.put(key, describeOutcome(rep, id)));
-    }
-
-    assertThat(outcomes)
+    assertThat(uploadOutbox(files, ids))
         .containsExactly(
             entry("during-sync", "committed"),
             entry("inherited-base", "committed"),
@@ -86,6 +70,52 @@ class ReleasedOutboxTest extends RestoreTestBase {
     assertThat(office.getChildNames("/west/acme/orders/corrected")).isEmpty();
     assertThat(office.getChildNames("/west/dale/orders")).contains("copy-old");
     assertThat(office.getField("/west/dale/totals", "count")).isEqualTo("3");
+  }
+
+  /**
+   * Commit f144a83 has forwarded the ensure of bolt's "orders" in "first" to cole, and the reply
+   * was lost. The later transactions name the ID that the rep derived, or one that derives from it.
+   */
+  @Test
+  void forwardsTheIdOfAnEnsureThatTheReleasedServerForwarded() throws Exception {
+    Path files = FormatFixtures.extract("forwarded-ensure-1", directory.resolve("files"));
+
+    assertThat(uploadOutbox(files, new LinkedHashMap<>()))
+        .containsExactly(
+            entry("first", "committed"),
+            entry("second", "committed"),
+            entry("third", "committed"),
+            entry("fourth", "committed"),
+            entry("edit", "NODE_MISSING"));
+    JsonDevice office = openDevice("office");
+    assertThat(office.getChildNames("/west/cole/orders"))
+        .containsExactly("first", "month", "second");
+    assertThat(office.getChildNames("/west/cole/orders/month")).containsExactly("fourth", "third");
+    assertThat(office.getField("/west/cole/orders", "count")).isEqualTo("1");
+  }
+
+  /**
+   * Restores the backup in {@code files}, and syncs its store. Returns the outcomes by business
+   * key, and adds the transaction IDs to {@code ids}.
+   */
+  private Map<String, String> uploadOutbox(Path files, Map<String, String> ids) throws Exception {
+    startCluster(createLayout(1, 3), new ClusterOrigin(true, null));
+    runRestore(files.resolve("backup")).assertSuccess();
+    Map<String, String> outcomes = new LinkedHashMap<>();
+
+    try (JsonDevice rep =
+        new JsonDevice(Device.open(files.resolve("store"), createOptions(REP)), "")) {
+      rep.device()
+          .getPendingTransactions()
+          .forEach(
+              pending ->
+                  ids.put(
+                      pending.getMetadata().getBusinessKey(),
+                      TransactionIds.format(pending.getId())));
+      rep.sync();
+      ids.forEach((key, id) -> outcomes.put(key, describeOutcome(rep, id)));
+    }
+    return outcomes;
   }
 
   private void retryWithConsent(String id) throws Exception {

@@ -69,7 +69,7 @@ final class NodeResolver {
     }
   }
 
-  private boolean hasNeverExisted(NodeId node) {
+  boolean hasNeverExisted(NodeId node) {
     NodeHistory history = tree.getHistory(node);
     if (history.isEmpty()) {
       tree.confirmAbsent(node);
@@ -93,6 +93,12 @@ final class NodeResolver {
   /** Returns the live node that an operation on {@code node} goes to, and records a redirect. */
   NodeId forward(
       NodeId node, Grants.Right right, String childName, ResendForwarding.Effect effect) {
+    OwnOperation ensure = findUnstoredForwarding(node);
+    if (ensure != null) {
+      NodeId target = forward(ensure.getSubject(), right, childName, effect);
+      chain.addRedirect(node, target);
+      return target;
+    }
     if (findEnd(node, right, childName) == null) {
       resendForwarding.checkTarget(node, List.of(), node, effect);
       return node;
@@ -110,6 +116,20 @@ final class NodeResolver {
     }
     chain.addRedirect(node, target);
     return target;
+  }
+
+  /**
+   * Returns the own forwarded ensure that requested {@code node}, if nothing is stored under that
+   * ID. Before data format 4, only the verdict of such an ensure recorded its target.
+   */
+  private @Nullable OwnOperation findUnstoredForwarding(NodeId node) {
+    if (!node.isEnsured() || chain.isReplayed() || resend.hasReceipt() || !hasNeverExisted(node)) {
+      return null;
+    }
+    return chain.findLastCommitted(
+        Fact.ofExistence(node),
+        chain.getBase(),
+        own -> own.getKind() == OperationKind.ENSURE && !own.getSubject().equals(node));
   }
 
   /** Returns the first of {@code mergedNodes} whose merge is above the base, or null. */

@@ -120,6 +120,10 @@ record PositionGuards(
   private void forwardEnsuredId(NodeId requestedParent, String name, NodeId node, Writer writer) {
     NodeId requested = NodeId.ofEnsured(requestedParent, name);
     chain.addRedirect(requested, node);
+    if (resolver.hasNeverExisted(requestedParent)) {
+      // A stored forwarding needs a stored parent. The chain forwards this ID, as it did that one.
+      return;
+    }
     NodeHistory history = tree.getHistory(requested);
     if (history.isEmpty()) {
       tree.confirmAbsent(requested);

@@ -1,0 +1,15 @@
+# Orders behind an ensure that 0.1.0 had forwarded were refused
+
+Part of K53. Found by a model's reading of the limits.
+
+**How it showed.** A server of 0.1.0 forwarded a rep's `ensure` of `orders` to a merge's survivor, and the reply was lost. After the upgrade, the rep's
+later orders under the ID that it had derived were refused with `NODE_MISSING`.
+
+**Cause.** 0.1.0 found that ID's target in the verdicts of the chain. Later releases store a forwarding under the ID, and read only that.
+
+**Fix.** If nothing is stored under an ensured ID, the resolver takes the target of the chain's own forwarded `ensure` of it. An `ensure` below such an ID
+stores no forwarding either, because readers of a forwarding follow its parent. Storing the missing one afterwards was rejected: it would carry the later timestamp, which the search for a cause relies on.
+
+**Cost.** Such work needs a grant on the survivor, and a resend or retry of it still needs a redirect. So does an ID that had a deleted node. Each of these fails visibly, as before.
+
+**Test.** `ReleasedOutboxTest.forwardsTheIdOfAnEnsureThatTheReleasedServerForwarded`, on a backup and a store that commit f144a83 wrote. It was seen to fail before the fix.
