@@ -44,6 +44,19 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
         && !history.differsFrom(fact, chain.getBase());
   }
 
+  /**
+   * Returns whether the view can have displayed another pinned timestamp than {@code field} has.
+   * The history decides that for an operation that has recorded none.
+   */
+  boolean canBeRepinned(Fact field) {
+    if (chain.isReplayed()) {
+      return false;
+    }
+    List<OwnOperation> operations = chain.listOperationsInView(field);
+    return (!operations.isEmpty() && operations.getLast().hasFailed())
+        || !(isUnchanged(field, chain.getEffectiveBase()) || isReverted(field));
+  }
+
   private boolean isSeen(FactHistory.Version version) {
     return isPredictable(version.writer()) && chain.findLink(version.writer()) != null;
   }

@@ -49,12 +49,12 @@ record DiscardGuard(
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
       boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
       requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
-      recordHash(() -> readSubtree(root, 0), observed);
     } catch (FailedGuard | Failure failure) {
       if (!hasHash(root, observed.hash())) {
         throw failure;
       }
     }
+    recordHash(() -> readSubtree(root, 0), observed);
     if (access.isLimitedToOwnWrites()) {
       author.requireOwnWrites(listFacts(readSubtree(root, 0)));
     }
@@ -77,7 +77,7 @@ record DiscardGuard(
     }
   }
 
-  /** A resend cannot repeat the proof from history, so its receipt says what was discarded. */
+  /** A resend has no history to complete its hash, so its receipt says what was discarded. */
   private void recordHash(Supplier<DiscardedFacts> discarded, Observed observed) {
     try {
       ByteString hash =
@@ -98,7 +98,24 @@ record DiscardGuard(
       return false;
     }
     DiscardedFacts facts = loadTexts(discarded);
-    return hash.equals(facts.computeHash(0)) || hash.equals(facts.computeHash(chain.getBase()));
+    return hash.equals(facts.computeHash(0))
+        || (hash.equals(facts.computeHash(chain.getBase())) && !hasRepinnedField(facts));
+  }
+
+  private boolean hasRepinnedField(DiscardedFacts discarded) {
+    List<Fact> repinned = new ArrayList<>();
+    MissingFact.forEach(
+        discarded.losses(),
+        loss ->
+            MissingFact.forEach(
+                loss.fields().entrySet(),
+                field -> {
+                  Fact fact = Fact.ofField(loss.node(), field.getKey());
+                  if (field.getValue().getReference().getPinned() && author.canBeRepinned(fact)) {
+                    repinned.add(fact);
+                  }
+                }));
+    return !repinned.isEmpty();
   }
 
   /**
@@ -157,8 +174,8 @@ record DiscardGuard(
       requireHistoryIntact();
       requireListedNamesakes(plan, discarded, observed);
       requireShown(plan.pairs().getFirst().source(), discarded, observed);
-      recordHash(() -> discarded, observed);
     }
+    recordHash(() -> discarded, observed);
     if (access.isLimitedToOwnWrites()) {
       author.requireOwnWrites(listFacts(discarded));
     }

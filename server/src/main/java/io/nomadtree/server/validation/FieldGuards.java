@@ -69,7 +69,7 @@ record FieldGuards(
       }
     }
 
-    GuardFailure failure = checkGuard(field, current);
+    GuardFailure failure = checkGuard(field, cell, current);
     if (failure == null) {
       if (field.kind() != OperationKind.EXPECT) {
         if (order.resend.hasReceipt() && changesValue(field, current, operand)) {
@@ -92,6 +92,15 @@ record FieldGuards(
     }
   }
 
+  /** Returns whether an expect of a pinned reference has its base in place of the timestamp. */
+  private static boolean lacksPinnedTimestamp(DecodedOperation.FieldAccess field) {
+    Value expected = field.kind() == OperationKind.EXPECT ? field.expected() : null;
+    return expected != null
+        && expected.getReference().getPinned()
+        && expected.getReference().getPinnedTimestamp() != 0
+        && !expected.getReference().getIsObserved();
+  }
+
   private static boolean changesValue(
       DecodedOperation.FieldAccess write, Value current, Value operand) {
     return !TextDigests.areEqual(
@@ -109,12 +118,19 @@ record FieldGuards(
         : TextDigests.getHash(current).equals(field.observedHash());
   }
 
-  private static @Nullable GuardFailure checkGuard(
-      DecodedOperation.FieldAccess field, Value current) {
-    if (!TextDigests.isDigest(current)) {
-      return field.checkGuard(current);
+  private @Nullable GuardFailure checkGuard(
+      DecodedOperation.FieldAccess field, Cell cell, Value current) {
+    if (TextDigests.isDigest(current)) {
+      return field.isOverwrite() || hasObserved(field, current)
+          ? null
+          : GuardFailure.PREDICATE_FALSE;
     }
-    return field.isOverwrite() || hasObserved(field, current) ? null : GuardFailure.PREDICATE_FALSE;
+    GuardFailure failure = field.checkGuard(current);
+    return failure == null
+            && lacksPinnedTimestamp(field)
+            && author.canBeRepinned(Fact.ofField(cell.node(), cell.name()))
+        ? GuardFailure.PREDICATE_FALSE
+        : failure;
   }
 
   /**
@@ -136,7 +152,7 @@ record FieldGuards(
     }
     Cell cell = new Cell(field.node(), field.field());
     effects.lockField(cell, field);
-    if (checkGuard(field, readValue(field, cell)) == null) {
+    if (checkGuard(field, cell, readValue(field, cell)) == null) {
       return true;
     }
     // A lock that it shares with additions would hide those that are in progress.

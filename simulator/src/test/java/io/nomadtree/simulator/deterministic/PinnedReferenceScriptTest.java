@@ -68,6 +68,22 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void deleteOfAnEarlierSdkThatCommittedByItsHashCommitsAfterARestore() {
+    BackupOperator.Backup backup = createBackup();
+    renewTerms();
+    sync(rep);
+    TransactionId delete = queueDeleteWithoutTimestamps();
+    commit(office, tx -> tx.rename(contact, "other"));
+    commit(office, tx -> tx.rename(contact, "contact"));
+    assertCommitted(delete);
+
+    restoreBackup(backup);
+    List.of(office, rep, rep).forEach(this::sync);
+
+    assertThat(findId("/west/acme/contact")).isNull();
+  }
+
+  @Test
   void renewalRefusesTheDeleteOfAnEarlierSdk() {
     assertRefused(queueDeleteWithoutTimestamps(), GuardFailure.UNSEEN_CHANGE, renewTerms());
   }
@@ -91,10 +107,39 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void renewalThatPinsNoLaterThanTheBaseRefusesTheExpectOfAnEarlierSdk() {
     assertRefused(
         queueUnobservedExpect(), GuardFailure.PREDICATE_FALSE, commit(office, this::pinTerms));
+  }
+
+  @Test
+  void renewalThatPinsNoLaterThanTheBaseRefusesTheDeleteOfAnEarlierSdk() {
+    assertRefused(
+        queueDeleteWithoutTimestamps(), GuardFailure.UNSEEN_CHANGE, commit(office, this::pinTerms));
+  }
+
+  @Test
+  void expectOfAnEarlierSdkCommitsBehindAnOwnRenewal() {
+    queue(this::pinTerms);
+
+    assertCommitted(queueUnobservedExpect());
+  }
+
+  @Test
+  void expectOfAnEarlierSdkDependsOnAFailedOwnRenewal() {
+    TransactionId renewal = queueRefused(this::pinTerms);
+
+    assertDepends(queueUnobservedExpect(), renewal);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retryOfTheDeleteOfAnEarlierSdkListsARenewalThatPinsNoLaterThanTheBase() {
+    TransactionId delete = queueDeleteWithoutTimestamps();
+    commit(office, this::pinTerms);
+    sync(rep);
+
+    assertThat(rep.getDevice().previewRetry(createRetry(delete))).hasSize(1);
   }
 
   /** Returns an order that was refused for its stock, which has been replenished since. */
