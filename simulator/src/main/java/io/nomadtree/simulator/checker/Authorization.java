@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.simulator.checker.Evaluation.Requirement;
 import io.nomadtree.simulator.checker.Grants.Permission;
 import java.util.ArrayList;
@@ -49,12 +50,30 @@ final class Authorization {
   private final TransactionEntry entry;
   private final List<Grants> sentGrants;
 
+  /** That of the first attempt, if the transaction presents it as its pinned base. */
+  private final long base;
+
+  /** The base that the work was made on, if a restore can have lost it, or else 0. */
+  private final long lostBase;
+
   Authorization(HistoryIndex history, ModelTree tree, Chain chain) {
     this.history = history;
     this.tree = tree;
     this.chain = chain;
     entry = chain.getEntry();
     sentGrants = entry.getSenders().stream().map(TransactionEntry.Sender::grants).toList();
+    Receipt pending =
+        entry.listPresentedReceipts().stream()
+            .filter(receipt -> receipt.getPinnedBase() != 0)
+            .findFirst()
+            .orElse(null);
+    if (pending != null) {
+      base = pending.getPinnedBase();
+      lostBase = pending.getPendingBase();
+    } else {
+      base = chain.getBase();
+      lostBase = chain.hasLostView() ? chain.getTransaction().getBase() : 0;
+    }
   }
 
   /** Returns whether the token allows the operation on the current tree, which needs no pin. */
@@ -138,7 +157,6 @@ final class Authorization {
 
   /** Returns whether a pin covers the base, provided that the pin has not ended. */
   private Certainty checkPin() {
-    long base = chain.getBase();
     return Certainty.of(
         base != 0,
         !listPinnedGrants().isEmpty()
@@ -150,20 +168,27 @@ final class Authorization {
     return entry.getSenders().stream()
         .flatMap(
             sender ->
-                sender.device().listGrantsUpTo(chain.getBase()).stream()
+                sender.device().listGrantsUpTo(base).stream()
                     .filter(grants -> grants.getAuthor().equals(sender.grants().getAuthor())))
         .toList();
   }
 
   private Certainty checkAtBase(Evaluation evaluation, Requirement requirement) {
-    long base = chain.getBase();
+    Certainty atBase = checkOnTree(evaluation, requirement, 0);
+    return lostBase == 0
+        ? atBase
+        : atBase.or(checkOnTree(evaluation, requirement, lostBase).and(Certainty.POSSIBLY));
+  }
+
+  /** The tree is that at the base, with the signed resends up to {@code resendLimit}. */
+  private Certainty checkOnTree(Evaluation evaluation, Requirement requirement, long resendLimit) {
     if (base == 0) {
       return Certainty.NO;
     }
     List<Grants> pinnedGrants = listPinnedGrants();
     Certainty byToken = Certainty.NO;
     Certainty byRecordedGrants = Certainty.NO;
-    List<String> path = findPathAtBase(requirement.node(), new HashSet<>());
+    List<String> path = findPathAtBase(requirement.node(), resendLimit, new HashSet<>());
     if (path != null) {
       byToken = checkGrants(sentGrants, sentGrants, requirement, path);
       byRecordedGrants =
@@ -180,7 +205,7 @@ final class Authorization {
         .filter(PositionVersion::opensInterval)
         .limit(1)
         .map(PositionVersion::write)
-        .anyMatch(write -> write.getTimestamp() > chain.getBase() && chain.isOwn(write));
+        .anyMatch(write -> write.getTimestamp() > base && chain.isOwn(write));
   }
 
   /** Without a current grant, an operation overwrites, moves or ends only its chain's writes. */
@@ -228,7 +253,7 @@ final class Authorization {
   private boolean isMovedByChain(ModelNode node) {
     return tree
         .getHistory(Fact.of(node.getId(), Fact.Aspect.PARENT))
-        .getVersionsAbove(chain.getBase())
+        .getVersionsAbove(base)
         .stream()
         .map(Version::write)
         .anyMatch(write -> write.kind() == OperationKind.MOVE && chain.isOwn(write));
@@ -236,7 +261,7 @@ final class Authorization {
 
   /** Returns the parent at the base, or else at the node's creation. */
   private ModelNode getParentAtBase(ModelNode node) {
-    return Objects.requireNonNull(getPositionAt(node, chain.getBase()).parent());
+    return Objects.requireNonNull(getPositionAt(node, base).parent());
   }
 
   private List<Fact> listOverwrittenFacts(ModelNode node) {
@@ -272,23 +297,36 @@ final class Authorization {
    * Returns the path at the base. A node that was created above it is where the author aimed it,
    * and otherwise has no path.
    */
-  private @Nullable List<String> findPathAtBase(ModelNode node, Set<ModelNode> visitedNodes) {
+  private @Nullable List<String> findPathAtBase(
+      ModelNode node, long resendLimit, Set<ModelNode> visitedNodes) {
     if (node.getParent() == null) {
       return new ArrayList<>();
     }
-    Position position =
-        node.isEnsured() ? node.getPosition() : node.findPositionAt(chain.getBase());
+    Position position = node.isEnsured() ? node.getPosition() : node.findPositionAt(base);
+    position =
+        node.streamVersions()
+            .filter(version -> isResendUpTo(version.write(), resendLimit))
+            .findFirst()
+            .map(PositionVersion::position)
+            .orElse(position);
     if (position == null) {
       position = findAimedPosition(node);
     }
     List<String> path =
         position == null || !visitedNodes.add(node)
             ? null
-            : findPathAtBase(Objects.requireNonNull(position.parent()), visitedNodes);
+            : findPathAtBase(Objects.requireNonNull(position.parent()), resendLimit, visitedNodes);
     if (position != null && path != null) {
       path.add(position.name());
     }
     return path;
+  }
+
+  private boolean isResendUpTo(Write write, long resendLimit) {
+    Receipt receipt = write.getTimestamp() > base ? write.transaction().getReceipt() : null;
+    return receipt != null
+        && !receipt.getSignature().isEmpty()
+        && receipt.getTimestamp() <= resendLimit;
   }
 
   /** Returns the position that the own insert, or else the first own move, named. */

@@ -137,7 +137,9 @@ final class Evaluation {
 
   /** Returns the operation with the IDs and values that are used. */
   private Operation evaluateGuard() throws InapplicableException {
-    if (resend != null && !operation.hasResolve() && resend.lacksEnding()) {
+    if (resend != null
+        && !operation.hasResolve()
+        && (resend.lacksEnding() || resend.lacksFormerNode())) {
       throw abort(FailedGuard.of(GuardFailure.GUARD_FAILURE_UNSPECIFIED, List.of()));
     }
     if (resend != null && isSettled(resend)) {

@@ -40,7 +40,11 @@ record ReceiptChecker(Epochs epochs, Findings findings) {
 
   private static boolean areEquivalent(Receipt left, Receipt right) {
     return left.getSignature().isEmpty() == right.getSignature().isEmpty()
-        && left.toBuilder().setSignature(right.getSignature()).build().equals(right);
+        && left.toBuilder()
+            .clearSignature()
+            .clearOrigins()
+            .build()
+            .equals(right.toBuilder().clearSignature().clearOrigins().build());
   }
 
   private static boolean describesCommit(

@@ -52,6 +52,17 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
                         || (node.isLive() && isEarlier(node.getCreation())));
   }
 
+  /** Returns whether an insert that the first commit would prevent is still missing. */
+  boolean lacksFormerNode() {
+    return getReceiptIndex() == 0
+        && receipt.getFormerNodesList().stream()
+            .map(tree::findNode)
+            .anyMatch(
+                node ->
+                    node == null
+                        || node.streamVersions().noneMatch(PositionVersion::opensInterval));
+  }
+
   /** Returns whether a merge lacks a namesake of its first commit, or has a new inserted one. */
   boolean hasOtherNamesakes(Expansion expansion) {
     Set<List<ByteString>> expected =
