@@ -116,7 +116,7 @@ test("resends the acknowledged work that a restore has lost, and applies each or
   expect(listNodes(office, top)).toEqual(listNodes(rep, top));
 });
 
-test("retries the attempt that had committed before a restore, and not a later refused one", async () => {
+test("repeats the dismissal, and the retry that had committed, once their refusals are back", async () => {
   let cluster = await startOwnCluster("--nodes", "1");
   const { office, openRep, acme, bolt } = await createTree({
     urls: () => cluster.urls,
@@ -137,6 +137,11 @@ test("retries the attempt that had committed before a restore, and not a later r
   expect(await syncDevice(office)).toEqual(["committed"]);
   await office.retry(id, { replacements: new Map([[0, null]]) }, refusals);
   expect(await syncDevice(office)).toEqual(["refused"]);
+  const dismissed = await rep.transact((tx) => tx.set(acme, "phone", "rep"));
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "office"));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  await office.dismiss(dismissed.id, rep.getRefusals());
+  expect(await syncDevice(office)).toEqual(["committed"]);
 
   cluster = await startOwnCluster(
     "--nodes",
@@ -146,10 +151,13 @@ test("retries the attempt that had committed before a restore, and not a later r
     cluster.directory,
   );
   await runCommand("restore", backup, "--cluster", cluster.directory);
-  for (const device of [office, rep, office]) {
+  await syncDevice(office);
+  expect(office.getRefusals()).toHaveLength(1);
+  for (const device of [rep, office, rep]) {
     await syncDevice(device);
   }
 
+  expect(rep.getRefusals()).toEqual([]);
   expect(readField(office, acme, "total")).toBe("5");
   expect(readField(office, bolt, "phone")).toBe("office");
 });

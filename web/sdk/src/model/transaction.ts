@@ -126,9 +126,13 @@ export function isBaseLost(verdict: Verdict): boolean {
   return verdict.status === "invalid" && verdict.error.code === "BASE_LOST";
 }
 
-/** A dismissal holds no work, so a failed one needs no resolution of its own. */
-export function isDismissal({ operations }: Transaction): boolean {
-  return operations.length === 1 && operations[0]?.op === "resolve" && operations[0].dismissed;
+/**
+ * A dismissal holds no work, so a failed one needs no resolution of its own. Its automatic retry is
+ * a dismissal too.
+ */
+export function isDismissal({ operations, firstAttempt }: Transaction): boolean {
+  const last = operations.at(-1);
+  return operations.length <= (firstAttempt ? 2 : 1) && last?.op === "resolve" && last.dismissed;
 }
 
 /** Returns the transactions that `transaction` retries or dismisses. */

@@ -88,6 +88,7 @@ export class Outbox {
     const graph = new DependencyGraph(this.store.state.resolvedWork, this.unresolved, this.pending);
     return this.unresolved.flatMap(({ transaction, verdict }) => {
       if (
+        isDismissal(transaction) ||
         verdict.status === "committed" ||
         this.pendingResolutions.has(getFirstAttempt(transaction))
       ) {
@@ -154,8 +155,10 @@ export class Outbox {
     resolutions: ReadonlyMap<TransactionId, ResolutionSummary>,
   ): Promise<void> {
     const { state } = this.store;
-    const failed = mergeEntries(this.unresolved, decided).filter(
-      ({ transaction, verdict }) => verdict.status !== "committed" && !isDismissal(transaction),
+    const failed = removeFinishedDismissals(
+      mergeEntries(this.unresolved, decided).filter(
+        ({ verdict }) => verdict.status !== "committed",
+      ),
     );
     const unresolved = removeResolved(failed, [
       ...resolutions.keys(),
@@ -240,6 +243,27 @@ function listResolvedIds({ transaction, verdict }: DecidedEntry): TransactionId[
   }
   const isSuperseded = verdict.operationIndex === 0 && verdict.guardFailure === "ALREADY_RESOLVED";
   return isSuperseded ? getResolvedIds(transaction).slice(0, 1) : [];
+}
+
+/** Keeps only the dismissals that a restore has lost, while their refusals are not back. */
+function removeFinishedDismissals(failed: readonly DecidedEntry[]): DecidedEntry[] {
+  const finishedIds = new Set(
+    failed
+      .filter(
+        ({ transaction, verdict, verdictMessage }) =>
+          isDismissal(transaction) &&
+          !(
+            verdictMessage.receipt?.timestamp &&
+            verdict.status === "invalid" &&
+            verdict.error.code === "NOT_FOUND"
+          ),
+      )
+      .map(({ transaction }) => getFirstAttempt(transaction)),
+  );
+  return failed.filter(
+    ({ transaction }) =>
+      !isDismissal(transaction) || !finishedIds.has(getFirstAttempt(transaction)),
+  );
 }
 
 function listOwnResolutions({ transaction, verdict }: DecidedEntry) {

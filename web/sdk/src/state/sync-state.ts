@@ -11,7 +11,12 @@ import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
 import { parseSubject, type SubjectSelection } from "../model/token-subject.js";
-import { getFirstAttempt, type Resolution, type Verdict } from "../model/transaction.js";
+import {
+  getFirstAttempt,
+  isDismissal,
+  type Resolution,
+  type Verdict,
+} from "../model/transaction.js";
 import { addAutomaticRetry, listLostWork } from "../retry/automatic-retries.js";
 import { listLatestAttempts } from "../retry/refusals.js";
 import { ignoreStoreFailure } from "../store/device-store.js";
@@ -266,7 +271,7 @@ export class SyncState {
   #publishResolutions(resolutions: ReadonlyMap<TransactionId, Resolution>): void {
     for (const { transaction } of listLatestAttempts(this.local.outbox.unresolved)) {
       const resolution = resolutions.get(getFirstAttempt(transaction));
-      if (resolution) {
+      if (resolution && !isDismissal(transaction)) {
         this.local.resolutionListeners.publish({ transaction, ...resolution });
       }
     }

@@ -171,10 +171,14 @@ public final class Resolutions {
         || error.getCode() == ErrorCode.UNSUPPORTED_VERSION;
   }
 
-  /** A dismissal holds no work, so a failed one needs no resolution of its own. */
+  /**
+   * A dismissal holds no work, so a failed one needs no resolution of its own. Its automatic retry
+   * is a dismissal too.
+   */
   public static boolean isDismissal(Transaction transaction) {
-    return transaction.getOperationsCount() == 1
-        && transaction.getOperations(0).getResolve().getDismissed();
+    int count = transaction.getOperationsCount();
+    return (count == 1 || (count == 2 && transaction.hasFirstAttempt()))
+        && transaction.getOperations(count - 1).getResolve().getDismissed();
   }
 
   /** Returns the only operation of the dismissal of all attempts of {@code attempt}'s work. */

@@ -234,6 +234,9 @@ public final class LocalState implements AutoCloseable {
           Set<TransactionId> resolvedIds = getOutbox().getPendingResolutions();
           Map<TransactionId, TransactionRecord> latestAttempts = new LinkedHashMap<>();
           for (OutboxEntry entry : getOutbox().getUnresolved()) {
+            if (Resolutions.isDismissal(entry.transaction())) {
+              continue;
+            }
             latestAttempts.merge(
                 Resolutions.getFirstAttempt(entry.transaction()),
                 TransactionRecord.newBuilder()

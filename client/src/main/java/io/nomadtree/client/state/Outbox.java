@@ -6,6 +6,7 @@ import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.ResolvedWork;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Receipt;
@@ -208,7 +209,7 @@ final class Outbox {
             entry.sequence() < getLastDecidedSequence() ? entry.sequence() + 1 : 0);
       }
     }
-    newUnresolved.values().removeIf(entry -> Resolutions.isDismissal(entry.transaction()));
+    removeFinishedDismissals(newUnresolved.values());
     List<ResolvedWork> resolvedWork = new ArrayList<>(state.getResolvedWorkList());
     if (!resolutionsByWork.isEmpty()) {
       resolvedWork.addAll(
@@ -230,6 +231,23 @@ final class Outbox {
         uncovered.put(entry.sequence(), entry);
       }
     }
+  }
+
+  /** Keeps only the dismissals that a restore has lost, while their refusals are not back. */
+  private static void removeFinishedDismissals(Collection<OutboxEntry> failed) {
+    Set<TransactionId> finishedIds = new HashSet<>();
+    for (OutboxEntry entry : failed) {
+      Verdict verdict = getVerdict(entry);
+      if (Resolutions.isDismissal(entry.transaction())
+          && (verdict.getReceipt().getTimestamp() == 0
+              || verdict.getError().getCode() != ErrorCode.NOT_FOUND)) {
+        finishedIds.add(Resolutions.getFirstAttempt(entry.transaction()));
+      }
+    }
+    failed.removeIf(
+        entry ->
+            Resolutions.isDismissal(entry.transaction())
+                && finishedIds.contains(Resolutions.getFirstAttempt(entry.transaction())));
   }
 
   private static Resolution summarizeResolution(Transaction committed) {
