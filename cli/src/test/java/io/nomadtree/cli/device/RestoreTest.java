@@ -26,6 +26,7 @@ import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -386,6 +387,54 @@ class RestoreTest extends RestoreTestBase {
 
     assertThat(rep.getChildNames("/dora")).containsExactly("order");
     assertThat(rep.getField("/acme", "total")).isEqualTo("1");
+  }
+
+  @Test
+  void retryByTheServerKeepsTheOrderOfAnEpochThatOnlyDevicesKnow() throws IOException {
+    String ensure = "{'op':'ensure','parent':'/acme','name':'notes'}";
+    office.commit(ensure);
+    Path backup = createBackup("backup");
+    restoreCluster(backup, LAYOUT);
+    office.sync();
+    office.commit("{'op':'delete','node':'/acme/notes'}");
+    rep.sync();
+    rep.commit(ensure);
+    restoreCluster(backup, LAYOUT);
+    rep.sync();
+
+    CommandResult.runCommand("transactions", "retry-base-lost", "--cluster", clusterDirectory);
+    office.sync();
+    rep.sync();
+
+    assertThat(rep.getChildNames("/acme")).containsExactly("notes");
+  }
+
+  /** Each version stores its author, so a long subject makes them exceed the limit on facts. */
+  @Test
+  void resendCommitsBehindMoreAdditionsThanACommitCanLoad() throws IOException {
+    Path backup = createBackup("backup");
+    rep.commit(formatAdd(1));
+    restoreCluster(backup, LAYOUT);
+    JsonDevice seller = openDevice("s".repeat(250));
+    for (int i = 0; i < 45; i++) {
+      seller.commit(Collections.nCopies(10_000, formatAdd(1)).toArray(String[]::new));
+    }
+
+    assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("committed");
+    assertThat(rep.getField("/acme", "total")).isEqualTo("450001");
+  }
+
+  @Test
+  void resendDoesNotWaitForAFormerNodeThatNoDeviceRetains() throws Exception {
+    Path backup = createBackup("backup");
+    commitJsonTransaction(
+        formatInsert("/acme", "draft", "{}"), "{'op':'delete','node':'/acme/draft'}");
+    rep.sync();
+    rep.commit(formatInsert("/acme", "draft", "{}"));
+
+    restoreCluster(backup, LAYOUT);
+
+    assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("committed");
   }
 
   @Test

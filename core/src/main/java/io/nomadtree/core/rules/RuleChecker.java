@@ -227,9 +227,7 @@ public final class RuleChecker {
   private void checkCopy(
       FieldConstraint constraint, NodeId node, Value value, Reference reference) {
     CopySource copy = constraint.field.getCopyOf();
-    if (!reference.getPinned()
-        || !(matchesSource(constraint, value, reference, /* isAtBase= */ false)
-            || matchesSource(constraint, value, reference, /* isAtBase= */ true))) {
+    if (!reference.getPinned() || !isCopy(constraint, value, reference)) {
       checkProblem(
           constraint,
           node,
@@ -243,9 +241,25 @@ public final class RuleChecker {
     }
   }
 
+  private boolean isCopy(FieldConstraint constraint, Value value, Reference reference) {
+    if (matchesSource(
+            constraint, value, reference, tree.getSourceTimestamp(reference, /* isAtBase= */ false))
+        || matchesSource(
+            constraint,
+            value,
+            reference,
+            tree.getSourceTimestamp(reference, /* isAtBase= */ true))) {
+      return true;
+    }
+    List<Long> substitutes =
+        tree.findSubstituteTimestamps(reference, constraint.field.getCopyOf().getField(), value);
+    return substitutes == null
+        || substitutes.stream()
+            .anyMatch(timestamp -> matchesSource(constraint, value, reference, timestamp));
+  }
+
   private boolean matchesSource(
-      FieldConstraint constraint, Value value, Reference reference, boolean isAtBase) {
-    long timestamp = tree.getSourceTimestamp(reference, isAtBase);
+      FieldConstraint constraint, Value value, Reference reference, long timestamp) {
     String field = constraint.field.getCopyOf().getField();
     RuleTree.Source source = tree.findSource(NodeId.of(reference.getNode()), field, timestamp);
     if (source == null) {

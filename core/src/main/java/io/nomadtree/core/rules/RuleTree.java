@@ -3,6 +3,7 @@ package io.nomadtree.core.rules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,15 @@ public interface RuleTree {
 
   /** Returns the pinned timestamp of {@code reference}, or else the base. */
   long getSourceTimestamp(Reference reference, boolean isAtBase);
+
+  /**
+   * If a restore has lost the base of the work, returns timestamps since the backup at which {@code
+   * field} of the target of {@code reference} had {@code value}. Otherwise the list is empty.
+   */
+  default @Nullable List<Long> findSubstituteTimestamps(
+      Reference reference, String field, Value value) {
+    return List.of();
+  }
 
   @Nullable Source findSource(NodeId node, String field, long timestamp);
 

@@ -5,8 +5,10 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.commit.PathGrants.Position;
+import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -15,6 +17,7 @@ import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,14 @@ final class Authorizer implements AccessCheck {
   /** The recorded grants on the tree at the base. Null also if they equal the token's. */
   private @Nullable PathGrants recordedAtBase;
 
+  /** For a retry that presents a {@link Receipt#getPinnedBase}, that of its first attempt. */
   private long base = -1;
+
+  private boolean isPinProven;
+
+  /** The base that the work was made on, if a restore can have lost it, or else 0. */
+  private long lostBase;
+
   private int structureVersion;
 
   private boolean isSignedResend;
@@ -68,12 +78,21 @@ final class Authorizer implements AccessCheck {
   }
 
   @SuppressWarnings("ReferenceEquality") // PinnedGrants returns the token's instance if it can.
-  void begin(long transactionBase, boolean hasSignedReceipt) {
+  void begin(QueuedTransaction queued, boolean hasSignedReceipt) {
+    Receipt pending =
+        Objects.requireNonNullElse(queued.pendingReceipt(), Receipt.getDefaultInstance());
+    boolean hasProof = pending.getPinnedBase() != 0;
+    long transactionBase = hasProof ? pending.getPinnedBase() : selectBase(queued);
+    lostBase =
+        hasProof
+            ? pending.getPendingBase()
+            : chain.hasLostView() ? queued.getEnvelope().getBase() : 0;
     isSignedResend = hasSignedReceipt;
     usedRecordedGrants = false;
-    if (transactionBase != base) {
+    if (transactionBase != base || hasProof != isPinProven) {
       base = transactionBase;
-      pinned = upload.getPinnedGrants(base);
+      isPinProven = hasProof;
+      pinned = upload.getPinnedGrants(base, isPinProven);
       Grants recorded = pinned.grants();
       currentAtBase =
           recorded == null ? null : new PathGrants(upload.grants(), this::getPositionAtBase);
@@ -82,6 +101,22 @@ final class Authorizer implements AccessCheck {
               ? null
               : new PathGrants(recorded, this::getPositionAtBase);
     }
+  }
+
+  /** A forced rejoin lowers the base, but can keep a pin and a tree that cover the original one. */
+  private long selectBase(QueuedTransaction queued) {
+    long original = queued.getEnvelope().getBase();
+    return original > queued.base()
+            && upload.epochs().hasForcedRejoin()
+            && original <= upload.request().getKnownPast()
+            && upload.getPinnedGrants(queued.base(), /* isPinProven= */ false).grants() == null
+        ? original
+        : queued.base();
+  }
+
+  /** Returns the base that authorizes the current transaction, or 0 if no pin covers it. */
+  long getPinnedBase() {
+    return pinned.grants() == null ? 0 : base;
   }
 
   boolean hasUsedRecordedGrants() {
@@ -121,7 +156,36 @@ final class Authorizer implements AccessCheck {
     return isGrantedAtBase(node, childName, right)
         || lockedCurrent.allows(node, childName, right)
         || isInsertedByCurrentTransaction(node)
-        || isAllowedAsOwnPendingNode(node, right);
+        || isAllowedAsOwnPendingNode(node, right)
+        || isGrantedAtLostBase(node, childName, right);
+  }
+
+  /** It comes last, because it takes locks on the ancestors. */
+  private boolean isGrantedAtLostBase(NodeId node, String childName, Grants.Right right) {
+    Grants recorded = pinned.grants();
+    if (lostBase == 0 || recorded == null) {
+      return false;
+    }
+    boolean isGranted =
+        new PathGrants(upload.grants(), this::getPositionAtLostBase).allows(node, childName, right)
+            || isAllowedByWithdrawnGrant(
+                new PathGrants(recorded, this::getPositionAtLostBase), node, childName, right);
+    usedRecordedGrants |= isGranted;
+    return isGranted;
+  }
+
+  /** Applies the signed resends that had committed at or below the lost base. */
+  private @Nullable Position getPositionAtLostBase(NodeId node) {
+    for (Header header : tree.getHistory(node).headers().reversed()) {
+      StoredOriginalCommit original = header.writer().original();
+      if (header.writer().timestamp() > base
+          && original != null
+          && original.getIsSigned()
+          && original.getTimestamp() <= lostBase) {
+        return new Position(header.parent(), header.name());
+      }
+    }
+    return getPositionAtBase(node);
   }
 
   @Override
@@ -149,7 +213,7 @@ final class Authorizer implements AccessCheck {
     }
     clearStaleMemos();
     boolean isTokenGrant = currentAtBase != null && currentAtBase.allows(node, childName, right);
-    if (!isTokenGrant && !isAllowedByWithdrawnGrant(node, childName, right)) {
+    if (!isTokenGrant && !isAllowedByWithdrawnGrant(recordedAtBase, node, childName, right)) {
       return false;
     }
     try {
@@ -170,8 +234,9 @@ final class Authorizer implements AccessCheck {
     return true;
   }
 
-  private boolean isAllowedByWithdrawnGrant(NodeId node, String childName, Grants.Right right) {
-    if (recordedAtBase == null || !recordedAtBase.allows(node, childName, right)) {
+  private boolean isAllowedByWithdrawnGrant(
+      @Nullable PathGrants recorded, NodeId node, String childName, Grants.Right right) {
+    if (recorded == null || !recorded.allows(node, childName, right)) {
       return false;
     }
     NodeId edited = right == Grants.Right.WRITE ? findEditedNode() : null;

@@ -139,7 +139,7 @@ final class Evaluator {
   Outcome evaluate(QueuedTransaction queued, long timestamp) {
     Transaction transaction = queued.getEnvelope();
     TransactionId id = transaction.getId();
-    resend.beginTransaction(queued.receipt());
+    resend.beginTransaction(queued.receipt(), queued.pendingBase());
     Writer writer =
         new Writer(
             id.getHomeKey(),
@@ -148,7 +148,7 @@ final class Evaluator {
             0,
             OperationKind.OPERATION_KIND_UNSPECIFIED,
             findAuthor(transaction),
-            resend.findOriginalCommit(queued.transaction(), queued.pendingBase()));
+            resend.findOriginalCommit(queued.transaction()));
     Chain.Link link =
         chain.begin(
             queued.transaction(), timestamp, upload.request().getSubject(), writer.author());
@@ -214,8 +214,11 @@ final class Evaluator {
 
   private void addReceipt(QueuedTransaction queued, Verdict.Builder verdict) {
     ReceiptSigner signer = upload.receipts();
-    Receipt presented = queued.receipt();
     boolean isCommitted = verdict.getStatus() == VerdictStatus.COMMITTED;
+    Receipt presented =
+        queued.receipt() == null || isCommitted
+            ? queued.receipt()
+            : upload.addOrigin(queued.receipt());
     if (presented != null && resend.isSigned()) {
       verdict.setReceipt(
           isCommitted
@@ -226,13 +229,35 @@ final class Evaluator {
     } else if (isCommitted && signer.canSign()) {
       Receipt created = resend.createReceipt(verdict, upload.listMissingOrigins());
       verdict.setReceipt(signer.signCommit(created, queued.transaction()));
-    } else if (!isCommitted && awaitsOtherResends(queued, verdict.getError().getCode())) {
-      verdict.setReceipt(Receipt.newBuilder().setPendingBase(queued.pendingBase()));
+    } else if (!isCommitted && queued.pendingReceipt() != null) {
+      verdict.setReceipt(
+          queued.pendingReceipt().getPinnedBase() != 0
+              ? queued.pendingReceipt()
+              : Receipt.newBuilder().setPendingBase(queued.pendingBase()).build());
+    } else if (!isCommitted && awaitsOtherResends(queued, verdict)) {
+      verdict.setReceipt(createPendingReceipt(queued));
     }
   }
 
+  /** The device's pin advances before the retries, so the receipt records what it covers now. */
+  private Receipt createPendingReceipt(QueuedTransaction queued) {
+    Receipt pending = Receipt.newBuilder().setPendingBase(queued.pendingBase()).build();
+    return queued.rejection() == null
+            && upload.receipts().canSign()
+            && authorizer.getPinnedBase() != 0
+        ? upload
+            .receipts()
+            .signPinnedBase(pending, authorizer.getPinnedBase(), queued.transaction())
+        : pending;
+  }
+
   /** Returns whether work that has never committed is retried automatically. */
-  private boolean awaitsOtherResends(QueuedTransaction queued, ErrorCode code) {
+  private boolean awaitsOtherResends(QueuedTransaction queued, Verdict.Builder verdict) {
+    ErrorCode code = verdict.getError().getCode();
+    if ((verdict.hasDependsOn() || code == ErrorCode.HISTORY_PRUNED)
+        && chain.hasWaitingPredecessor(verdict.getDependsOn())) {
+      return true;
+    }
     return switch (code) {
       case BASE_LOST -> true;
       case RULE_VIOLATED, NOT_FOUND -> chain.hasLostView();
@@ -260,7 +285,7 @@ final class Evaluator {
               + TransactionIds.format(transaction.getId())
               + " is part of the ID of an existing node");
     }
-    authorizer.begin(chain.getBase(), resend.isSigned());
+    authorizer.begin(queued, resend.isSigned());
     boolean isIncomplete = false;
     for (int index = 0; index < queued.operations().size(); index++) {
       DecodedOperation operation = queued.operations().get(index);

@@ -12,6 +12,7 @@ import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.TreeKeys;
+import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.TreeFacts;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ final class Facts {
   final EntryTable<NodeState> nodes;
   final EntryTable<FieldState> fields;
   final Map<Query.PastField, FieldFact> pastFields = new LinkedHashMap<>();
+  final Map<Query.WriterSummary, List<Writer>> writerSummaries = new HashMap<>();
   final Map<Cell, TreeFacts.Slot> slots = new HashMap<>();
   final Map<Needs.Since, SubtreeFact> subtrees = new HashMap<>();
   final Map<Needs.Since, ChildrenFact> children = new HashMap<>();

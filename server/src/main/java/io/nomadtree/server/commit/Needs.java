@@ -190,6 +190,14 @@ final class Needs {
         addField(field, 1, NodeHistory.LATEST);
       }
     }
+    facts
+        .writerSummaries
+        .keySet()
+        .removeIf(
+            summary ->
+                isUnstable(
+                    facts.getField(
+                        facts.getNode(summary.getNode()), summary.range().cell().name())));
     for (Query.PastField past : List.copyOf(facts.pastFields.keySet())) {
       if (isUnstable(facts.getField(facts.getNode(past.cell().node()), past.cell().name()))) {
         facts.pastFields.remove(past);

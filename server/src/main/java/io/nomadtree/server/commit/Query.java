@@ -1,11 +1,18 @@
 package io.nomadtree.server.commit;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Cell;
 
 /** An item of a round that one shard answers in place; see {@link QueryKind}. */
 sealed interface Query
-    permits NodeState, FieldState, Facts.BlockState, Query.PastField, Query.Ensure, Query.Slot {
+    permits NodeState,
+        FieldState,
+        Facts.BlockState,
+        Query.PastField,
+        Query.WriterSummary,
+        Query.Ensure,
+        Query.Slot {
   /** Returns a node of the partition that has the answer. */
   NodeId getNode();
 
@@ -14,6 +21,14 @@ sealed interface Query
     @Override
     public NodeId getNode() {
       return cell.node();
+    }
+  }
+
+  /** The writers of a field in a range of timestamps. */
+  record WriterSummary(WriterSummaryQuery range) implements Query {
+    @Override
+    public NodeId getNode() {
+      return range.cell().node();
     }
   }
 

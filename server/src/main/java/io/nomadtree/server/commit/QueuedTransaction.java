@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param operations empty if it is rejected
  * @param rejection why it is invalid whatever the tree holds, or null
  * @param receipt the verified receipt of a commit that a restore has lost, or null
+ * @param pendingReceipt the verified receipt that an earlier attempt got without a commit, or null
  * @param pendingBase as in {@link Receipt}, or 0 unless the work was pending at a restore
  * @param omitsOptionalFacts whether an attempt that could read optional facts has passed a limit
  */
@@ -33,6 +34,7 @@ record QueuedTransaction(
     List<DecodedOperation> operations,
     @Nullable Failure rejection,
     @Nullable Receipt receipt,
+    @Nullable Receipt pendingReceipt,
     long pendingBase,
     boolean omitsOptionalFacts) {
 
@@ -46,15 +48,19 @@ record QueuedTransaction(
     Receipt presented = context.request().getReceiptsMap().get(envelope.getId().getNonce());
     boolean isOfLostEpoch =
         context.epochs().getSharedThrough(envelope.getEpoch()) != Epochs.UNLIMITED;
+    Receipt pending =
+        presented == null || presented.getTimestamp() != 0 || !context.epochs().isRestored()
+            ? null
+            : context.receipts().verifyPending(presented, transaction);
     return new QueuedTransaction(
         transaction,
         base,
         rejection == null ? transaction.operations() : List.of(),
         rejection,
         context.receipts().verifyReceipt(presented, transaction),
+        pending,
         Math.max(
-            isOfLostEpoch ? envelope.getBase() : 0,
-            presented == null ? 0 : presented.getPendingBase()),
+            isOfLostEpoch ? envelope.getBase() : 0, pending == null ? 0 : pending.getPendingBase()),
         /* omitsOptionalFacts= */ false);
   }
 
@@ -73,12 +79,19 @@ record QueuedTransaction(
 
   QueuedTransaction reject(Failure failure) {
     return new QueuedTransaction(
-        transaction, base, List.of(), failure, receipt, pendingBase, omitsOptionalFacts);
+        transaction,
+        base,
+        List.of(),
+        failure,
+        receipt,
+        pendingReceipt,
+        pendingBase,
+        omitsOptionalFacts);
   }
 
   QueuedTransaction withoutOptionalFacts() {
     return new QueuedTransaction(
-        transaction, base, operations, rejection, receipt, pendingBase, true);
+        transaction, base, operations, rejection, receipt, pendingReceipt, pendingBase, true);
   }
 
   /** Its author may have repeated the work since it failed, so it must not commit now. */

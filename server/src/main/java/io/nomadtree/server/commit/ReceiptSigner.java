@@ -49,6 +49,30 @@ final class ReceiptSigner {
         .build();
   }
 
+  /** Returns {@code pending} with the proof that a pin covered {@code base} at this attempt. */
+  Receipt signPinnedBase(Receipt pending, long base, DecodedTransaction transaction) {
+    Receipt pinned = pending.toBuilder().setPinnedBase(base).build();
+    return pinned.toBuilder()
+        .setPinnedBaseSignature(computeSignature(pinned, encodeWork(transaction)))
+        .build();
+  }
+
+  /**
+   * Returns the fields of work that has never committed, without a pinned base that is unproven.
+   */
+  Receipt verifyPending(Receipt receipt, DecodedTransaction transaction) {
+    Receipt pending = Receipt.newBuilder().setPendingBase(receipt.getPendingBase()).build();
+    if (receipt.getPinnedBase() == 0 || !canSign() || !transaction.defects().isEmpty()) {
+      return pending;
+    }
+    Receipt expected = signPinnedBase(pending, receipt.getPinnedBase(), transaction);
+    return MessageDigest.isEqual(
+            receipt.getPinnedBaseSignature().toByteArray(),
+            expected.getPinnedBaseSignature().toByteArray())
+        ? expected
+        : pending;
+  }
+
   /**
    * Returns null unless a restore has lost the commit, and removes a signature that is not valid.
    */

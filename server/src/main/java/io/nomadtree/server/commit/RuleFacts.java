@@ -5,12 +5,14 @@ import io.nomadtree.core.rules.RuleTree;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.rules.SourceLoader;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.ResendOrder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,21 @@ record RuleFacts(
         header = history.isEmpty() ? tree.getHeader(node) : history.headers().getFirst();
       }
       return new Position(header.parent(), header.name());
+    } catch (MissingFact _) {
+      return null;
+    }
+  }
+
+  @Override
+  public @Nullable List<Long> findSubstituteTimestamps(
+      Reference reference, String field, Value value) {
+    try {
+      if (order.findLostBackup() == Epochs.UNLIMITED) {
+        return List.of();
+      }
+      Cell source = new Cell(NodeId.of(reference.getNode()), field);
+      tree.readLocked(source);
+      return order.listSubstituteTimestamps(source, value, sources.getKnownPast());
     } catch (MissingFact _) {
       return null;
     }

@@ -14,6 +14,7 @@ import io.nomadtree.server.shard.PackedLocks;
 import io.nomadtree.server.shard.PackedReader;
 import io.nomadtree.server.shard.PackedWriter;
 import io.nomadtree.server.shard.QueryKind;
+import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.TreeFacts;
@@ -69,6 +70,10 @@ final class ShardRound {
       case Query.Slot slot -> {
         writeItem(QueryKind.SLOT, slot.cell().node());
         encodedItems.writeText(slot.cell().name());
+      }
+      case Query.WriterSummary summary -> {
+        QueryKind.WRITER_SUMMARY.writeTo(encodedItems);
+        summary.range().writeTo(encodedItems);
       }
       case Query.PastField past -> writeField(new FieldQuery(past.cell(), past.timestamp(), 1));
     }
@@ -148,6 +153,8 @@ final class ShardRound {
         }
       }
       case Query.Slot slot -> readSlot(slot.cell(), input);
+      case Query.WriterSummary summary ->
+          facts.writerSummaries.put(summary, WriterSummaryQuery.readAnswer(input));
       case Query.PastField past -> facts.pastFields.put(past, FieldFact.read(input, batchNumber));
     }
   }

@@ -4,6 +4,7 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -135,11 +136,12 @@ record UploadContext(
         && transaction.getEpoch() != epochs.getCurrent();
   }
 
-  /** Returns what the device's pin recorded for {@code base}. */
-  PinnedGrants getPinnedGrants(long base) {
+  /** Returns what the device's pin recorded for {@code base}, as in {@link PinnedGrants#find}. */
+  PinnedGrants getPinnedGrants(long base, boolean isPinProven) {
     return PinnedGrants.find(
         device == null ? null : GrantHistory.applyCursor(device, request),
         base,
+        isPinProven,
         state.getCounters().getHorizon(),
         request.getGrants(),
         grants);
@@ -171,6 +173,24 @@ record UploadContext(
       updated.setSyncedAt(currentTimestamp);
     }
     return Objects.equals(updated.build(), device) ? null : updated.build();
+  }
+
+  /**
+   * Returns {@code receipt} with what this request shows of its epoch, if the cluster does not know
+   * that epoch. A retry by the server has no device to send the origins.
+   */
+  Receipt addOrigin(Receipt receipt) {
+    if (state.getEpochs().getSharedThrough(receipt.getEpoch()) != 0) {
+      return receipt;
+    }
+    return receipt.toBuilder()
+        .clearOrigins()
+        .addOrigins(
+            EpochOrigin.newBuilder()
+                .setEpoch(receipt.getEpoch())
+                .setParentEpoch(epochs.getCurrent())
+                .setTimestamp(epochs.getSharedThrough(receipt.getEpoch())))
+        .build();
   }
 
   /** Returns the cluster's origins that the request lacks, oldest first. */

@@ -21,6 +21,7 @@ import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.TextDigests;
+import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
@@ -467,6 +468,12 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   @Override
   public @Nullable FieldVersion findVersionAt(Cell cell, long timestamp) {
     return findStoredVersion(getField(cell), timestamp, 0);
+  }
+
+  @Override
+  public List<Writer> summarizeWriters(WriterSummaryQuery range) {
+    Query.WriterSummary query = new Query.WriterSummary(range);
+    return require(facts.writerSummaries, query, () -> needs.addQuery(query));
   }
 
   @Override

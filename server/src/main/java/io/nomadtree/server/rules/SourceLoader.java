@@ -26,6 +26,10 @@ public final class SourceLoader {
     this.knownPast = knownPast;
   }
 
+  public long getKnownPast() {
+    return knownPast;
+  }
+
   /** Returns null if it takes {@link #loadMissing} first. */
   public RuleTree.@Nullable Source findSource(NodeId node, String field, long timestamp) {
     RuleTree.Source source = cache.find(node, field, timestamp);

@@ -95,6 +95,15 @@ public final class Epochs {
     }
   }
 
+  /** Returns the newest restored backup below {@code timestamp}, or else {@link #UNLIMITED}. */
+  public long findBackupBelow(long timestamp) {
+    return state.getOriginsList().stream()
+        .mapToLong(EpochOrigin::getTimestamp)
+        .filter(backup -> backup < timestamp)
+        .max()
+        .orElse(UNLIMITED);
+  }
+
   /** Returns whether one shard can have lost its part of transactions that others have kept. */
   public boolean hasForcedRejoin() {
     return isRestored() && state.getOriginsList().stream().anyMatch(EpochOrigin::getIsForcedRejoin);

@@ -135,6 +135,7 @@ final class FactReader {
       case SIZE_LIMIT -> maxAnswerBytes = input.readInt();
       case HISTORY -> readHistory(input.readNode());
       case FIELD -> readField(FieldQuery.read(input), answers);
+      case WRITER_SUMMARY -> WriterSummaryQuery.read(input).writeAnswer(reader, answers);
       case BLOCK -> answers.writeBoolean(reader.hasBlock(input.readNode()));
       case SLOT -> readSlot(input.readNode(), input.readText());
       case ENSURE -> {

@@ -26,6 +26,9 @@ public enum QueryKind {
    */
   SLOT,
 
+  /** A {@link WriterSummaryQuery} follows. */
+  WRITER_SUMMARY,
+
   /** A size in bytes follows. It has no answer, and fails the query if all answers exceed it. */
   SIZE_LIMIT;
 

@@ -55,7 +55,7 @@ public record Writer(
   }
 
   /** Reads a serialized {@link StoredWriter}. */
-  static Writer read(WireReader stored) {
+  public static Writer read(WireReader stored) {
     long homeKey = 0;
     long nonce = 0;
     long timestamp = 0;

@@ -4,6 +4,7 @@ import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
@@ -321,6 +322,18 @@ public final class Chain {
       }
     }
     return lowest;
+  }
+
+  /**
+   * Returns whether a failed pending predecessor awaits other resends. Unless {@code id} is the
+   * default instance, it must be that transaction.
+   */
+  public boolean hasWaitingPredecessor(TransactionId id) {
+    loadPending();
+    return failedLinks.reversed().stream()
+        .takeWhile(this::isPending)
+        .filter(link -> id.getNonce() == 0 || link.envelope.getId().equals(id))
+        .anyMatch(link -> link.failure != null && Resolutions.isBaseLost(link.failure));
   }
 
   boolean hasFailedPendingPredecessor() {

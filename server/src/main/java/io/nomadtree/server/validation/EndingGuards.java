@@ -172,6 +172,7 @@ final class EndingGuards {
     references.check(subtree.references(), source -> isInside(source, root, partitions));
     discards.checkSubtree(root, observed);
     order.requireNotReopened(root);
+    order.recordFormerDescendants(root);
     for (NodeId top : subtree.partitionTops()) {
       effects.replaceHeader(top, tree.getHeader(top).toTombstone(writer, root, into));
     }

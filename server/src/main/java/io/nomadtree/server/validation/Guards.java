@@ -73,6 +73,7 @@ public final class Guards {
     chain.setOperationIndex(writer.operationIndex());
     resolver.beginOperation();
     order.requireEndings();
+    order.requireFormerNodes();
     switch (operation) {
       case DecodedOperation.Insertion insertion -> positions.insert(insertion, writer);
       case DecodedOperation.Ensuring ensure -> positions.ensure(ensure, writer);

@@ -255,6 +255,9 @@ record PositionGuards(
       throw new FailedGuard(
           GuardFailure.NAME_TAKEN, "name \"" + name + "\" is taken under node " + parent, facts);
     }
+    if (slot.child() != null && !claimant.equals(slot.child())) {
+      order.recordFormerHolder(Objects.requireNonNull(slot.child()));
+    }
   }
 
   /** Bounds the walks of {@link Ancestry}, which stay within one partition. */

@@ -56,11 +56,14 @@ public final class Resend {
   /** Marks the writes that cannot return after a restore. No receipt has its epoch. */
   private static final StoredOriginalCommit UNRETAINED = StoredOriginalCommit.getDefaultInstance();
 
+  static final int MAX_FORMER_NODE_COUNT = 256;
+
   private final Chain chain;
   final Epochs epochs;
   final CommutingRuns runs;
   private final Map<Integer, ByteString> discardedHashes = new TreeMap<>();
   private final Set<NodeId> endedNodes = new TreeSet<>();
+  private final Set<NodeId> formerNodes = new TreeSet<>();
   private final List<Redirect> namesakes = new ArrayList<>(0);
   private final List<Integer> supersededIndexes = new ArrayList<>(0);
   private final List<Integer> recomputedIndexes = new ArrayList<>(0);
@@ -69,6 +72,7 @@ public final class Resend {
   private Map<Integer, List<Redirect>> redirectsByIndex = Map.of();
   private Map<Integer, List<Redirect>> namesakesByIndex = Map.of();
   private @Nullable Receipt receipt;
+  private long pendingBase;
 
   public Resend(Chain chain, Epochs epochs, CommutingRuns runs) {
     this.chain = chain;
@@ -76,11 +80,18 @@ public final class Resend {
     this.runs = runs;
   }
 
-  /** {@code verified} is null unless the transaction is a resend, and has no invalid signature. */
-  public void beginTransaction(@Nullable Receipt verified) {
+  /**
+   * Resets the state for the chain's next transaction.
+   *
+   * @param verified null unless the transaction is a resend, and has no invalid signature
+   * @param claimedBase the {@code pending_base} of {@link Receipt}, or 0
+   */
+  public void beginTransaction(@Nullable Receipt verified, long claimedBase) {
+    pendingBase = claimedBase;
     receipt = verified;
     discardedHashes.clear();
     endedNodes.clear();
+    formerNodes.clear();
     namesakes.clear();
     supersededIndexes.clear();
     recomputedIndexes.clear();
@@ -96,19 +107,16 @@ public final class Resend {
     }
   }
 
-  /**
-   * Returns what the transaction's versions store of its receipt, or null.
-   *
-   * @param pendingBase as in {@link Receipt}, or 0
-   */
-  public @Nullable StoredOriginalCommit findOriginalCommit(
-      DecodedTransaction transaction, long pendingBase) {
+  /** Returns what the transaction's versions store of its receipt, or null. */
+  public @Nullable StoredOriginalCommit findOriginalCommit(DecodedTransaction transaction) {
     Transaction envelope = transaction.envelope();
     if (receipt == null && pendingBase != 0) {
       return StoredOriginalCommit.newBuilder().setBase(pendingBase).build();
     }
     if (receipt == null) {
-      return envelope.getStoreSecret() == 0 && transaction.hasEnding() ? UNRETAINED : null;
+      return envelope.getStoreSecret() == 0 && (isRecording() || transaction.hasEnding())
+          ? UNRETAINED
+          : null;
     }
     return StoredOriginalCommit.newBuilder()
         .setEpoch(receipt.getEpoch())
@@ -136,6 +144,7 @@ public final class Resend {
       }
     }
     endedNodes.forEach(node -> created.addEndedNodes(node.toBytes()));
+    formerNodes.forEach(node -> created.addFormerNodes(node.toBytes()));
     return created.addAllNamesakes(namesakes).addAllOrigins(origins).build();
   }
 
@@ -154,6 +163,11 @@ public final class Resend {
   /** Records that the current operation writes another value than its operand. */
   void recordRecomputed() {
     recomputedIndexes.add(chain.getOperationIndex());
+  }
+
+  /** Returns an upper bound of the base that the work had before a restore, or 0. */
+  long getClaimedBase() {
+    return receipt == null ? pendingBase : receipt.getTimestamp();
   }
 
   boolean hasReceipt() {
@@ -240,6 +254,23 @@ public final class Resend {
     } else if (!end.isForwarding() && end.writer().timestamp() != chain.getCurrent().timestamp) {
       endedNodes.add(node);
     }
+  }
+
+  /** Records {@code node} if a restore can lose its {@code creator}, and a device can resend it. */
+  void recordFormerNode(NodeId node, Writer creator) {
+    if (formerNodes.size() < MAX_FORMER_NODE_COUNT
+        && creator.timestamp() > epochs.getState().getBackupHorizon()
+        && creator.timestamp() != chain.getCurrent().timestamp
+        && !Objects.equals(creator.original(), UNRETAINED)) {
+      formerNodes.add(node);
+    }
+  }
+
+  /** Returns the nodes that must have existed before the current operation. */
+  List<NodeId> listFormerNodes() {
+    return receipt == null || getReceiptIndex() != 0
+        ? List.of()
+        : receipt.getFormerNodesList().stream().map(NodeId::of).toList();
   }
 
   /** Returns whether merges forwarded the current operation from {@code node} at first. */

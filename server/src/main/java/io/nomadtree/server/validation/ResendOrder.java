@@ -7,7 +7,9 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.shard.CommutingRuns;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.TextDigests;
+import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
@@ -16,7 +18,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Gives an operation of a resend its original position among the writes since the backup, by the
@@ -35,6 +40,9 @@ public final class ResendOrder {
 
   /** A shorter history is read again. */
   private static final int MIN_SUMMARIZED_VERSION_COUNT = 8;
+
+  /** The shard summarizes the older ones. This many arrive in the second page of a field. */
+  private static final int MAX_LOADED_VERSION_COUNT = 16;
 
   private static final Comparator<Writer> ORIGINAL_ORDER =
       Comparator.<Writer>comparingLong(
@@ -72,6 +80,66 @@ public final class ResendOrder {
             GuardFailure.GUARD_FAILURE_UNSPECIFIED,
             "the delete or merge of node " + node + " has not been resent");
       }
+    }
+  }
+
+  /** Throws until the inserts are back that the resend would leave without a parent or name. */
+  void requireFormerNodes() {
+    List<NodeId> nodes = resend.listFormerNodes();
+    if (nodes.isEmpty()) {
+      return;
+    }
+    tree.requireHistories(nodes);
+    for (NodeId node : nodes) {
+      if (tree.getHistory(node).isEmpty()) {
+        throw Failure.createBaseLost(
+            GuardFailure.GUARD_FAILURE_UNSPECIFIED,
+            "the insert of node " + node + " has not been resent");
+      }
+    }
+  }
+
+  /** Records for the receipt that {@code holder} has left a name which the operation takes. */
+  void recordFormerHolder(NodeId holder) {
+    recordFormerNodes(() -> List.of(holder));
+  }
+
+  /** Records for the receipt which nodes have left the subtree of the live {@code root}. */
+  void recordFormerDescendants(NodeId root) {
+    recordFormerNodes(
+        () -> {
+          long since = Math.max(resend.epochs.getState().getBackupHorizon(), tree.getHorizon());
+          Set<NodeId> members = tree.getSubtree(root, 0).fieldsByNode().keySet();
+          Set<NodeId> former = new TreeSet<>();
+          if (members.size() <= Resend.MAX_FORMER_NODE_COUNT) {
+            MissingFact.forEach(
+                members, member -> former.addAll(tree.getChildren(member, since).changed()));
+          }
+          former.removeAll(members);
+          return former.stream().limit(Resend.MAX_FORMER_NODE_COUNT).toList();
+        });
+  }
+
+  private void recordFormerNodes(Supplier<List<NodeId>> reader) {
+    if (!resend.isRecording()) {
+      return;
+    }
+    try {
+      var _ =
+          tree.readOptionalFacts(
+              () -> {
+                MissingFact.forEach(
+                    reader.get(),
+                    node -> {
+                      // A failed transaction of the chunk leaves its children listed.
+                      if (!tree.getHistory(node).isEmpty()) {
+                        resend.recordFormerNode(node, tree.getHeader(node).creator());
+                      }
+                    });
+                return null;
+              });
+    } catch (Failure _) {
+      // The subtree is larger than any that a commit can read.
     }
   }
 
@@ -118,9 +186,30 @@ public final class ResendOrder {
       return false;
     }
     List<Writer> writers = listEndings(cell.node());
-    listVersions(cell, resend.getBackupTimestamp())
-        .forEach(version -> writers.add(version.writer()));
+    writers.addAll(listOtherWriters(cell, OperationKind.EXPECT));
     return areOrdered(writers);
+  }
+
+  /** Returns the restored backup that lacks the base of the work, or {@link Epochs#UNLIMITED}. */
+  public long findLostBackup() {
+    return resend.epochs.findBackupBelow(resend.getClaimedBase());
+  }
+
+  /**
+   * Returns the first and last timestamp of each interval between {@link #findLostBackup} and
+   * {@code limit} in which {@code cell} had {@code value}. The current one has no last timestamp.
+   */
+  public List<Long> listSubstituteTimestamps(Cell cell, Value value, long limit) {
+    List<Long> timestamps = new ArrayList<>();
+    long last = limit;
+    for (FieldVersion version : listVersions(cell, Math.max(findLostBackup(), tree.getHorizon()))) {
+      long first = version.writer().timestamp();
+      if (first <= last && TextDigests.areEqual(version.value(), value)) {
+        timestamps.addAll(last == limit ? List.of(first) : List.of(first, last));
+      }
+      last = Math.min(last, first - 1);
+    }
+    return timestamps;
   }
 
   /** As {@link #keepsRead}, for the children of the live {@code parent}. */
@@ -176,6 +265,9 @@ public final class ResendOrder {
 
   /** Returns {@code value} with the later resends' additions, maxima and minima applied. */
   Value applyLaterWrites(Cell cell, Value value) {
+    if (!hasLater(listOtherWriters(cell, OperationKind.SET), _ -> true)) {
+      return value;
+    }
     List<FieldVersion> later = listVersions(cell, resend.getBackupTimestamp());
     later.removeIf(version -> !resend.isLater(version.writer()));
     later.sort(Comparator.comparing(FieldVersion::writer, ORIGINAL_ORDER));
@@ -265,52 +357,84 @@ public final class ResendOrder {
     return writers;
   }
 
-  /** Returns the writers of {@code cell} since the backup that do not commute with {@code kind}. */
+  /**
+   * Returns the writers of {@code cell} since the backup that do not commute with {@code kind}, or
+   * their representatives.
+   */
   private List<Writer> listOtherWriters(Cell cell, OperationKind kind) {
     long since = resend.getBackupTimestamp();
     if (!FieldRules.isRelative(kind)) {
-      return listVersions(cell, since).stream().map(FieldVersion::writer).toList();
+      return summarizeWriters(cell, since, OperationKind.OPERATION_KIND_UNSPECIFIED);
     }
     CommutingRuns.Key key = new CommutingRuns.Key(resend.epochs.getCurrent(), since, cell, kind);
     CommutingRuns.Summary known =
         Objects.requireNonNullElse(
             resend.runs.findSummary(key), new CommutingRuns.Summary(since, List.of()));
     List<Writer> writers = new ArrayList<>(known.otherWriters());
-    List<FieldVersion> versions = listVersions(cell, known.through());
-    versions.stream()
-        .map(FieldVersion::writer)
-        .filter(writer -> writer.kind() != kind)
-        .forEach(writers::add);
+    List<Writer> recent = summarizeWriters(cell, known.through(), kind);
+    recent.stream().filter(writer -> writer.kind() != kind).forEach(writers::add);
 
     // Writes of another kind have a conflicting lock, so none can still commit below a stored
     // version.
     long chunkTimestamp = chain.getLink(0).timestamp;
-    versions.removeIf(version -> version.writer().timestamp() >= chunkTimestamp);
-    if (versions.size() >= MIN_SUMMARIZED_VERSION_COUNT) {
+    recent.removeIf(writer -> writer.timestamp() >= chunkTimestamp);
+    if (recent.size() >= MIN_SUMMARIZED_VERSION_COUNT) {
       resend.runs.putSummary(
           key,
           new CommutingRuns.Summary(
-              versions.getFirst().writer().timestamp(),
+              recent.getFirst().timestamp(),
               writers.stream().filter(writer -> writer.timestamp() < chunkTimestamp).toList()));
     }
     return writers;
   }
 
+  /**
+   * Returns the newest writers above {@code since}, newest first, and then the representatives of a
+   * {@link WriterSummaryQuery} for the others.
+   */
+  private List<Writer> summarizeWriters(Cell cell, long since, OperationKind omittedKind) {
+    long chunkTimestamp = chain.getLink(0).timestamp;
+    List<Writer> writers = new ArrayList<>();
+    int storedCount = 0;
+    FieldVersion version = tree.findVersion(cell, 0);
+    while (version != null && version.writer().timestamp() > since) {
+      Writer writer = version.writer();
+      writers.add(writer);
+      if (endsRetainedHistory(writer)) {
+        break;
+      }
+      if (writer.timestamp() < chunkTimestamp && ++storedCount == MAX_LOADED_VERSION_COUNT) {
+        for (Writer older :
+            tree.summarizeWriters(
+                new WriterSummaryQuery(cell, since, writer.timestamp(), omittedKind))) {
+          var _ = endsRetainedHistory(older);
+          writers.add(older);
+        }
+        break;
+      }
+      version = tree.findVersion(cell, writers.size());
+    }
+    return writers;
+  }
+
+  /** Returns whether older versions can be pruned, and throws if they can be since the restore. */
+  private boolean endsRetainedHistory(Writer writer) {
+    boolean isPruned =
+        writer.timestamp() <= tree.getHorizon() && writer.kind() != OperationKind.INSERT;
+    if (isPruned && writer.timestamp() > resend.epochs.getRestoredTimestamp()) {
+      throw Failure.createHistoryPruned();
+    }
+    return isPruned;
+  }
+
   /** Returns the versions above {@code since}, newest first. */
   private List<FieldVersion> listVersions(Cell cell, long since) {
-    long restoredTimestamp = resend.epochs.getRestoredTimestamp();
     List<FieldVersion> versions = new ArrayList<>();
     FieldVersion version = tree.findVersion(cell, 0);
     while (version != null && version.writer().timestamp() > since) {
       versions.add(version);
-      long timestamp = version.writer().timestamp();
-      if (timestamp <= tree.getHorizon() && version.writer().kind() != OperationKind.INSERT) {
-        if (timestamp > restoredTimestamp) {
-          throw Failure.createHistoryPruned();
-        }
-        break;
-      }
-      version = tree.findVersion(cell, versions.size());
+      version =
+          endsRetainedHistory(version.writer()) ? null : tree.findVersion(cell, versions.size());
     }
     return versions;
   }

@@ -3,6 +3,7 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.shard.TextDigests;
+import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
@@ -99,6 +100,11 @@ public interface TreeFacts extends Ancestry {
 
   /** Returns the newest version at or below {@code timestamp}, which precedes this commit. */
   @Nullable FieldVersion findVersionAt(Cell cell, long timestamp);
+
+  /** Returns the answer for a {@code range} of stored versions. It can have further writers. */
+  default List<Writer> summarizeWriters(WriterSummaryQuery range) {
+    throw new UnsupportedOperationException("this tree holds no resends");
+  }
 
   /** Returns the names of all fields that the node has ever had. */
   Set<String> listFieldNames(NodeId node);

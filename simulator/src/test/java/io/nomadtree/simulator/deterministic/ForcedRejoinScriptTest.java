@@ -3,6 +3,8 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.store.DeviceState;
+import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
@@ -16,6 +18,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
@@ -360,6 +363,25 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     assertThat(inspectAll(InspectionRequest.newBuilder().setRules(true)))
         .extracting(response -> response.getRules().getRules().getVersion())
         .containsOnly(7);
+  }
+
+  @Test
+  void commitsAPendingOrderOfAnAccountThatWasReassigned() {
+    NodeId territory = insertNamed(1, "territory");
+    NodeId account = insertNamed(office, 1, territory, "account");
+    MemoryStore store = new MemoryStore();
+    store.writeEntries(DeviceState.newBuilder().setHomeKey(createKey(1)).build(), List.of());
+    rep =
+        fleet.addDevice(
+            new Principal("seller", false, List.of(), List.of("/territory"), List.of()), store);
+    rep.getDevice().subscribe("/");
+    sync(rep);
+    TransactionId order = queue(tx -> tx.insert(account, "4711", Map.of()));
+    commit(office, tx -> tx.move(account, east));
+
+    loseMajorityAndOverride();
+
+    assertCommitted(order);
   }
 
   @Test

@@ -198,6 +198,46 @@ class ResendOrderScriptTest extends ScriptedTestBase {
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
   }
 
+  @Test
+  void insertCommitsBehindALaterDeleteOfItsParent() {
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.insert(acme, "4711", Map.of()));
+    commit(rep, tx -> tx.move(tx.resolve("/west/acme/4711"), bolt));
+    sync(office);
+    commit(office, tx -> tx.delete(acme));
+
+    restoreAndSync(backup);
+
+    assertThat(findId("/east/bolt/4711")).isNotNull();
+  }
+
+  @Test
+  void dismissalWaitsForItsRefusal() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId refused = queueRefused(_ -> {});
+    sync(rep);
+    office.getDevice().dismiss(refused, rep.getDevice().getRefusals());
+    sync(office);
+
+    restoreAndSync(backup);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void insertCommitsBehindALaterInsertOfItsName() {
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.insert(acme, "draft", Map.of()));
+    commit(rep, tx -> tx.rename(tx.resolve("/west/acme/draft"), "4711"));
+    sync(office);
+    commit(office, tx -> tx.insert(acme, "draft", Map.of()));
+
+    restoreAndSync(backup);
+
+    assertThat(findId("/west/acme/4711")).isNotNull();
+    assertThat(findId("/west/acme/draft")).isNotNull();
+  }
+
   /**
    * A change and its reversal are lost. A device that saw both repeats the change, and returns
    * first.

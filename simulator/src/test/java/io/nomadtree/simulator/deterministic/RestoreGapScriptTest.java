@@ -3,31 +3,18 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ReadRequest;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of restores. */
 class RestoreGapScriptTest extends ScriptedTestBase {
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void insertCommitsBehindALaterDeleteOfItsParent() {
-    BackupOperator.Backup backup = createBackup();
-    commit(rep, tx -> tx.insert(acme, "4711", Map.of()));
-    commit(rep, tx -> tx.move(tx.resolve("/west/acme/4711"), bolt));
-    sync(office);
-    commit(office, tx -> tx.delete(acme));
-
-    restoreAndSync(backup);
-
-    assertThat(findId("/east/bolt/4711")).isNotNull();
-  }
-
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void additionCommitsBehindALaterMaximum() {
@@ -38,20 +25,6 @@ class RestoreGapScriptTest extends ScriptedTestBase {
     restoreAndSync(backup);
 
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void dismissalWaitsForItsRefusal() {
-    BackupOperator.Backup backup = createBackup();
-    TransactionId refused = queueRefused(_ -> {});
-    sync(rep);
-    office.getDevice().dismiss(refused, rep.getDevice().getRefusals());
-    sync(office);
-
-    restoreAndSync(backup);
-
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
   }
 
   @Test
@@ -87,6 +60,35 @@ class RestoreGapScriptTest extends ScriptedTestBase {
 
     restoreBackup(backup);
     List.of(warehouse, office, rep, office, rep).forEach(this::sync);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void insertCommitsBehindALaterDeleteOfALargeSubtree() {
+    share(tx -> IntStream.range(0, 300).forEach(_ -> tx.insert(contact, "", Map.of())));
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.insert(acme, "4711", Map.of()));
+    commit(rep, tx -> tx.move(tx.resolve("/west/acme/4711"), bolt));
+    sync(office);
+    commit(office, tx -> tx.delete(acme));
+
+    restoreAndSync(backup);
+
+    assertThat(findId("/east/bolt/4711")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void editCommitsBehindALaterMergeThatCopiedItsNode() {
+    NodeId totals = shareEnsured(acme, "totals");
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.set(totals, "count", 1));
+    sync(office);
+    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+
+    restoreAndSync(backup);
 
     assertThat(rep.getDevice().getRefusals()).isEmpty();
   }

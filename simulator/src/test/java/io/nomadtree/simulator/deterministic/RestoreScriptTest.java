@@ -162,6 +162,20 @@ class RestoreScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void expectationFailsBehindNewWorkThatManyResendsHaveFollowed() {
+    SimulatedDevice seller = addDevice(Principal.createAdministrator("seller"));
+    BackupOperator.Backup backup = createBackup();
+    TransactionId counted = commit(rep, tx -> tx.expectEquals(bolt, "stock", 10));
+    IntStream.range(0, 40).forEach(_ -> commit(seller, tx -> tx.add(bolt, "stock", 1)));
+    restoreBackup(backup);
+    sync(office);
+    commit(office, tx -> tx.add(bolt, "stock", 1));
+    sync(seller);
+
+    assertInvalid(counted, ErrorCode.BASE_LOST);
+  }
+
+  @Test
   void equalEditsAndRepeatedDeletesCommitAgain() {
     BackupOperator.Backup backup = createBackup();
     share(tx -> tx.add(bolt, "stock", 1));

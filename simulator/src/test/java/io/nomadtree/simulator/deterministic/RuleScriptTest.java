@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules under concurrency, faults, splits and restores. */
 class RuleScriptTest extends ScriptedTestBase {
@@ -261,6 +262,62 @@ class RuleScriptTest extends ScriptedTestBase {
     setRules(COPY_RULE);
 
     assertViolation(order);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pendingCopyOfALostPriceCommitsAlthoughThePriceHasChangedAgain(boolean isRepFirst) {
+    NodeId product = shareProduct("prices");
+    setRules(COPY_RULE);
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.set(product, "price", 7));
+    queuePricedLine(product, 7);
+    commit(office, tx -> tx.set(product, "price", 8));
+
+    restoreBackup(backup);
+    List.of(isRepFirst ? rep : office, office, rep, rep).forEach(this::sync);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertThat(getNumber("/west/acme/line", "price")).isEqualTo(7);
+  }
+
+  @Test
+  void pendingCopyOfAPriceThatNeverExistedIsAViolationAfterARestore() {
+    NodeId product = shareProduct("prices");
+    setRules(COPY_RULE);
+    rep.getDevice().subscribe("/west");
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.set(product, "price", 7));
+    TransactionId order = queuePricedLine(product, 1);
+
+    restoreBackup(backup);
+    List.of(office, rep, rep).forEach(this::sync);
+
+    assertViolation(order);
+    assertThat(findId("/west/acme/line")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void pendingCopyCommitsAlthoughTheResendOfItsPriceWasSuperseded() {
+    NodeId product = shareProduct("prices");
+    setRules(COPY_RULE);
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.set(product, "price", 7));
+    queuePricedLine(product, 7);
+    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
+    commit(buyer, tx -> tx.set(product, "price", 8));
+
+    restoreBackup(backup);
+    List.of(buyer, office, rep, rep).forEach(this::sync);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  private TransactionId queuePricedLine(NodeId product, int price) {
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    Map<String, ?> fields = Map.of("price", price, "product", NodeReference.pinned(product));
+    return queue(tx -> tx.insert(acme, "line", fields));
   }
 
   /** Returns a product with the price 0. */
