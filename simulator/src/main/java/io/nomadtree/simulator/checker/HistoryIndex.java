@@ -1,9 +1,11 @@
 package io.nomadtree.simulator.checker;
 
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,6 +36,9 @@ final class HistoryIndex {
   private final List<ReceivedResolution> resolutions = new ArrayList<>();
 
   private final Map<TransactionId, ViewEvent> views = new HashMap<>();
+
+  /** By their signed receipts, without the transient fields. */
+  private final Map<Receipt, TransactionEntry> firstCommits = new HashMap<>();
 
   private final Epochs epochs;
   private final int epoch;
@@ -77,6 +82,22 @@ final class HistoryIndex {
   /** Returns whether the verdict of {@code entry} comes from a backup. */
   boolean isInherited(TransactionEntry entry) {
     return !isCurrentEpoch(entry.getVerdict().getEpoch());
+  }
+
+  /** Records the receipt of {@code verdict} if it is that of a first commit in another epoch. */
+  void addReceipt(TransactionEntry entry, Verdict verdict) {
+    Receipt receipt = verdict.getReceipt();
+    if (!isCurrentEpoch(verdict.getEpoch())
+        && verdict.getStatus() == VerdictStatus.COMMITTED
+        && !receipt.getSignature().isEmpty()
+        && receipt.getEpoch() == verdict.getEpoch()
+        && receipt.getTimestamp() == verdict.getTimestamp()) {
+      firstCommits.put(ReceiptProvenanceChecker.removeTransientFields(receipt), entry);
+    }
+  }
+
+  @Nullable TransactionEntry findFirstCommit(Receipt receipt) {
+    return firstCommits.get(receipt);
   }
 
   void addView(ViewEvent view) {

@@ -63,6 +63,7 @@ final class Replay {
       Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
       entry.setBases(chain.getBase(), chain.getEffectiveBase());
       checkBase(chain);
+      new ReceiptProvenanceChecker(history, findings).checkReceipt(chain);
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);
         freshness.observeCommit(entry, () -> verdictChecker.replayTransaction(chain));

@@ -62,6 +62,7 @@ record VerdictChecker(
 
   private void replayCommit(Chain chain, ExpectedVerdict expected) {
     retries.checkCommit(chain.getEntry(), chain.getTransaction());
+    ReceiptContentChecker receipt = ReceiptContentChecker.create(tree, chain);
     while (chain.getIndex() < chain.getTransaction().getOperationsCount()) {
       Outcome outcome = null;
       if (!ModelOperations.isMalformed(chain.getOperation())) {
@@ -70,11 +71,19 @@ record VerdictChecker(
           expected.addOperation(evaluation);
         }
         outcome = evaluation.getOutcome();
+        if (outcome != null && receipt != null) {
+          receipt.addOperation(evaluation, outcome);
+        }
         if (outcome != null && !evaluation.reliesOnReceipt()) {
           displays.checkCommittedOperation(chain, outcome);
         }
       }
       chain.applyOperation(outcome);
+    }
+    if (receipt != null && !expected.hasFailed()) {
+      for (String field : receipt.listWrongFields()) {
+        report(chain.getEntry(), Promise.DURABLE_ORDER, "its receipt has the wrong " + field);
+      }
     }
   }
 

@@ -18,6 +18,7 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncEnd;
@@ -267,6 +268,21 @@ final class Scenario {
       return send(transaction, SyncRequest.newBuilder());
     }
 
+    /** Sends {@code original} again with the receipt of its verdict. */
+    Upload resend(Upload original) {
+      return resend(original.transaction, original.verdict.getReceipt());
+    }
+
+    /** Presents {@code receipt}, and makes the verdict repeat it. */
+    Upload resend(Transaction transaction, Receipt receipt) {
+      Upload upload =
+          send(
+              transaction,
+              SyncRequest.newBuilder().putReceipts(transaction.getId().getNonce(), receipt));
+      upload.verdict.setReceipt(receipt);
+      return upload;
+    }
+
     Upload sendAsFailed(Transaction transaction) {
       return send(
           transaction, SyncRequest.newBuilder().addFailedNonces(transaction.getId().getNonce()));
@@ -291,6 +307,7 @@ final class Scenario {
           .setId(id)
           .setBase(base)
           .setEpoch(base == 0 ? 0 : baseEpoch)
+          .setStoreSecret(homeKey)
           .setPredecessorNonce(predecessorNonce)
           .setPendingPredecessorCount(pending.size());
       ScenarioView view = createView();
@@ -392,6 +409,17 @@ final class Scenario {
       return this;
     }
 
+    /** Gives the verdict the signed receipt of a first commit, with the redirects so far. */
+    Upload signReceipt() {
+      verdict
+          .getReceiptBuilder()
+          .setEpoch(verdict.getEpoch())
+          .setTimestamp(verdict.getTimestamp())
+          .addAllRedirects(verdict.getRedirectsList())
+          .setSignature(ByteString.copyFromUtf8("signature"));
+      return this;
+    }
+
     Upload commit() {
       return deliver(VerdictStatus.COMMITTED);
     }
@@ -403,6 +431,9 @@ final class Scenario {
 
     Upload reject(ErrorCode code) {
       verdict.setError(ErrorDetail.newBuilder().setCode(code));
+      if (code == ErrorCode.BASE_LOST && !verdict.hasReceipt()) {
+        verdict.getReceiptBuilder().setPendingBase(transaction.getBase());
+      }
       return deliver(VerdictStatus.INVALID);
     }
 

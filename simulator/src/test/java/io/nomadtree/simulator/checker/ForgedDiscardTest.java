@@ -1,0 +1,199 @@
+package io.nomadtree.simulator.checker;
+
+import static io.nomadtree.protocol.GuardFailure.UNSEEN_CHANGE;
+import static io.nomadtree.simulator.checker.Operations.add;
+import static io.nomadtree.simulator.checker.Operations.delete;
+import static io.nomadtree.simulator.checker.Operations.ensure;
+import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.set;
+import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
+import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
+import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.TERMS;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.simulator.checker.Scenario.Upload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forged commits at the boundaries of the rules for reverted fields and for own paths. */
+class ForgedDiscardTest {
+  private final Scenario scenario = new Scenario();
+  private final Scenario.Device office = scenario.addDevice("office");
+  private final Scenario.Device rep = scenario.addDevice("rep");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fieldMustHaveItsValueAtTheBase(boolean isForged) {
+    office.commit(delete(ACME_NOTE), set(ACME, "phone", "2"));
+    office.commit(set(ACME, "phone", isForged ? "3" : "1"));
+    assertDelete(ACME, isForged);
+  }
+
+  @Test
+  void reportsRefusalOverRevertedField() {
+    Upload edit =
+        office.commit(delete(ACME_NOTE), set(ACME, "phone", "2"), set(ACME, "phone", "1"));
+    rep.send(delete(ACME)).refuse(UNSEEN_CHANGE, edit.getOperation(2));
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fieldMustHaveOneValueAtBothBases(boolean revertsToBase) {
+    office.commit(set(ACME, "phone", "2"));
+    scenario.refuseAfter(office, rep);
+    rep.download();
+    office.commit(delete(ACME_NOTE), set(ACME, "phone", "3"));
+    office.commit(set(ACME, "phone", revertsToBase ? "2" : "1"));
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsRevertOfAnOwnEdit() {
+    rep.commit(set(ACME, "phone", "2"));
+    office.advanceBase();
+    office.commit(set(ACME, "phone", "1"));
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsAdditionThatCancelsAnOwnOne() {
+    rep.commit(add(ACME, "stock", -4));
+    office.commit(add(ACME, "stock", 4));
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsAdditionThatCancelsAnOwnForwardedOne() {
+    office.commit(merge(BOLT, ACME));
+    rep.send(add(BOLT, "stock", -4)).addRedirect(0, BOLT, ACME).commit();
+    office.commit(delete(ACME_NOTE), add(ACME, "stock", 4));
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsRevertedFieldOfAReopenedNode() {
+    office.commit(set(ACME_ORDERS, "count", 1));
+    office.advanceBase();
+    rep.advanceBase();
+    office.commit(delete(ACME_ORDERS), ensure(ACME, "orders"), set(ACME_ORDERS, "count", 1));
+    rep.commit(ensure(ACME, "orders"));
+    office.commit(delete(ACME_NOTE));
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsRetryOverRevertedField() {
+    Upload edit = office.commit(set(ACME, "phone", "2"));
+    Upload first = rep.send(delete(ACME)).refuse(UNSEEN_CHANGE, edit.getOperation(0));
+    rep.advanceBase();
+    office.commit(set(ACME, "phone", "3"), set(ACME, "phone", "2"));
+    rep.retry(first).commit();
+    scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierSdkNeedsOwnPlacementOfEachAncestor(boolean isForged) {
+    rep.observeNothing();
+    ByteString order = rep.commit(insert(ACME, "order")).getNodeId(0);
+    rep.commit(insert(isForged ? ACME_CONTACT : order, "line"));
+    assertDelete(ACME, isForged);
+  }
+
+  @Test
+  void reportsOwnPathThatAMergeForwarded() {
+    rep.observeNothing();
+    office.commit(merge(BOLT, ACME));
+    rep.send(insert(BOLT, "order")).addRedirect(0, BOLT, ACME).commit();
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsOwnPathThatAFailedMoveLeft() {
+    rep.observeNothing();
+    ByteString order = rep.commit(insert(ACME, "order")).getNodeId(0);
+    scenario.refuseAfter(office, rep, move(order, BOLT));
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsOwnPathThatAnotherDeviceCompleted() {
+    rep.observeNothing();
+    ByteString order = rep.commit(insert(BOLT, "order")).getNodeId(0);
+    office.advanceBase();
+    office.commit(move(order, ACME));
+    assertDelete(ACME, true);
+  }
+
+  @Test
+  void reportsUnseenChildOfAnOwnPath() {
+    rep.observeNothing();
+    ByteString order = rep.commit(insert(ACME, "order")).getNodeId(0);
+    office.advanceBase();
+    office.commit(insert(order, "line"));
+    assertDelete(ACME, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "verdict", "download"})
+  void moveCountsOnlyUntilTheDeviceReceivesSomething(String received) {
+    rep.observeNothing();
+    Transaction relocation = rep.save(move(BOLT, ACME));
+    if (received.equals("download")) {
+      office.commit(set(TERMS, "days", 30));
+      rep.download();
+    }
+    rep.send(relocation).commit();
+    if (received.equals("verdict")) {
+      rep.receiveVerdicts();
+    }
+    assertDelete(ACME, !received.equals("nothing"));
+  }
+
+  @Test
+  void reportsUnlistedOwnPathOfADeleteWithAHash() {
+    rep.commit(insert(ACME, "order"));
+    office.commit(delete(ACME_NOTE));
+    Transaction.Builder deletion = rep.save(delete(ACME)).toBuilder();
+    deletion.getOperationsBuilder(0).getDeleteBuilder().clearObservedNodes();
+    rep.send(deletion.build()).commit();
+    scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfHiddenNodeDependsOnTheFailedDelete(boolean isForged) {
+    Upload hiding = scenario.refuseAfter(office, rep, delete(ACME));
+    if (isForged) {
+      assertDelete(ACME_CONTACT, true);
+    } else {
+      rep.send(delete(ACME_CONTACT)).failWith(UNSEEN_CHANGE, hiding);
+      scenario.assertPasses();
+    }
+  }
+
+  @Test
+  void reportsDependencyOfDisplayedDeleteOnUnrelatedDelete() {
+    Upload unrelated = scenario.refuseAfter(office, rep, delete(BOLT));
+    office.commit(delete(ACME_NOTE));
+    rep.send(delete(ACME)).failWith(UNSEEN_CHANGE, unrelated);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
+  }
+
+  private void assertDelete(ByteString nodeId, boolean isForged) {
+    rep.commit(delete(nodeId));
+    if (isForged) {
+      scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
+    } else {
+      scenario.assertPasses();
+    }
+  }
+}
