@@ -9,6 +9,7 @@ value got `OVERLOADED`.
 
 **Fix.** A request that finds no room disconnects the readers that have stalled for longest, if those that have stalled for
 a twelfth of the timeout hold enough. A device then resumes its download. Readers that make progress keep their share.
+Beside 400 stalled readers, a download of 12 photos completed after 2.2 s. Before, it was still refused after 25 s.
 
 **Cost.** While the memory is full, a reader below about 50 kbit/s can count as stalled.
 

@@ -3,6 +3,7 @@ package io.nomadtree.cli.office;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.TextFormat;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.cli.device.ClusterTestBase;
 import io.nomadtree.client.Device;
@@ -10,10 +11,13 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.TokenEnding;
+import io.nomadtree.server.proto.TokenEndingList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +66,24 @@ class TokenEndingTest extends OfficeTestBase {
   }
 
   @Test
+  void replacesTheEndingsThatALaterOneCoversAndRevivesNoToken() throws Exception {
+    String first = issueToken("west", Duration.ofHours(2));
+    endTokens("--only", writeToken(first)).assertSuccess();
+    String second = issueToken("west", Duration.ofHours(1));
+    endTokens("--only", writeToken(second)).assertSuccess();
+
+    endTokens("--older-than", writeToken(second)).assertSuccess();
+
+    assertEnded(first);
+    assertEnded(second);
+    Path copy = cluster.getDataDirectory(1).resolve("token-endings");
+    waitUntil(() -> readEndings(copy).stream().anyMatch(TokenEnding::hasIssuedBeforeMillis));
+    assertThat(readEndings(copy))
+        .extracting(TokenEnding::hasFingerprint)
+        .containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
   void rejectsRequestsThatWouldLockOutOrMeanNothing() throws IOException {
     String route = "/v1/tokens/end";
     assertFails(() -> west.post(route, "{'subject':'other'}"), "NOT_AUTHORIZED");
@@ -86,6 +108,12 @@ class TokenEndingTest extends OfficeTestBase {
       assertFails(
           () -> caller.transact("key", formatSet("~/west/acme", "phone", 2)), "UNAUTHENTICATED");
     }
+  }
+
+  private List<TokenEnding> readEndings(Path file) throws IOException {
+    return TextFormat.parse(Files.readString(file), TokenEndingList.class).getEndingsList().stream()
+        .filter(ending -> ending.getSubject().equals(testName + "west"))
+        .toList();
   }
 
   private Path writeToken(String token) throws IOException {

@@ -5,15 +5,11 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.proto.TokenEndingList;
 import java.time.Instant;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +36,7 @@ public final class EndedTokens {
   private record Copy(
       long requestMillis,
       TokenEndingList list,
-      Map<String, List<TokenEnding>> endingsBySubject,
+      TokenEndingSet endings,
       Set<String> revokedSubjects) {
 
     /** Keeps the known endings, which a shard can lack after a forced rejoin. */
@@ -49,15 +45,16 @@ public final class EndedTokens {
         return new Copy(
             newRequestMillis,
             list.toBuilder().setTimestamp(received.getTimestamp()).build(),
-            endingsBySubject,
+            endings,
             revokedSubjects);
       }
-      Set<TokenEnding> endings = new LinkedHashSet<>(list.getEndingsList());
-      endings.addAll(received.getEndingsList());
+      TokenEndingSet merged = new TokenEndingSet();
+      list.getEndingsList().forEach(merged::addEnding);
+      received.getEndingsList().forEach(merged::addEnding);
       return new Copy(
           newRequestMillis,
-          received.toBuilder().clearEndings().addAllEndings(endings).build(),
-          endings.stream().collect(Collectors.groupingBy(TokenEnding::getSubject)),
+          received.toBuilder().clearEndings().addAllEndings(merged.listEndings()).build(),
+          merged,
           Set.copyOf(received.getRevokedSubjectsList()));
     }
   }
@@ -68,7 +65,8 @@ public final class EndedTokens {
   private final LongSupplier monotonicMillis;
   private final long startMillis;
   private volatile Copy copy =
-      new Copy(Long.MIN_VALUE, TokenEndingList.getDefaultInstance(), Map.of(), Set.of());
+      new Copy(
+          Long.MIN_VALUE, TokenEndingList.getDefaultInstance(), new TokenEndingSet(), Set.of());
   private @Nullable Refresh lastRefresh;
 
   /** {@code source} takes the digest of the known list, and answers with a linearizable read. */
@@ -162,7 +160,7 @@ public final class EndedTokens {
   }
 
   private static void checkEndings(TokenIdentity token, Copy current) {
-    for (TokenEnding ending : current.endingsBySubject.getOrDefault(token.subject(), List.of())) {
+    for (TokenEnding ending : current.endings.getEndings(token.subject())) {
       if (ending.hasFingerprint()) {
         if (ending.getFingerprint().equals(token.computeFingerprint())) {
           throw new NomadtreeException(

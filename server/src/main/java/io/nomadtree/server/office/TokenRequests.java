@@ -55,6 +55,7 @@ final class TokenRequests {
     return TokenEnding.newBuilder()
         .setSubject(token.subject())
         .setFingerprint(token.computeFingerprint())
+        .setTokenIssuedMillis(token.issuedMillis())
         .build();
   }
 

@@ -2,26 +2,27 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
+import io.nomadtree.server.auth.TokenEndingSet;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.proto.TokenEndingList;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A copy of a shard's token endings and revocations in the heap, since every node polls them, and
- * every upload and scan checks the revocations. No ending is ever deleted. Thread-safe.
+ * every upload and scan checks the revocations. The store keeps every ending, and this copy only
+ * those that no other covers. Thread-safe.
  */
 public final class TokenEndings {
   private static final byte[] PREFIX = ShardKeys.getTokenEndingPrefix();
   private static final byte[] REVOCATION_PREFIX = ShardKeys.getRevocationPrefix();
 
-  private final Set<TokenEnding> endings = new LinkedHashSet<>();
+  private final TokenEndingSet endings = new TokenEndingSet();
   private final Set<String> revokedSubjects = ConcurrentHashMap.newKeySet();
 
   /** A sum, so that it is the same on shards that logged the endings in another order. */
@@ -42,7 +43,7 @@ public final class TokenEndings {
     TokenEndingList.Builder list = TokenEndingList.newBuilder().setDigest(digest);
     return (digest == knownDigest
             ? list
-            : list.addAllEndings(endings).addAllRevokedSubjects(revokedSubjects))
+            : list.addAllEndings(endings.listEndings()).addAllRevokedSubjects(revokedSubjects))
         .build();
   }
 
@@ -80,9 +81,15 @@ public final class TokenEndings {
 
   private synchronized void addEnding(byte[] key) {
     ByteString serialized = ByteString.copyFrom(key).substring(PREFIX.length);
-    if (endings.add(Messages.parse(TokenEnding.parser(), serialized))) {
-      digest += hashKey(key);
+    TokenEnding ending = Messages.parse(TokenEnding.parser(), serialized);
+    if (!endings.covers(ending)) {
+      digest += hashEnding(ending);
+      endings.addEnding(ending).forEach(covered -> digest -= hashEnding(covered));
     }
+  }
+
+  private static long hashEnding(TokenEnding ending) {
+    return hashKey(ShardKeys.getTokenEndingKey(ending));
   }
 
   private static long hashKey(byte[] key) {

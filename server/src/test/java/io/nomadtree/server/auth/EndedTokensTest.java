@@ -60,6 +60,20 @@ class EndedTokensTest {
   }
 
   @Test
+  void keepsOnlyTheLatestEndingOfASubject() {
+    for (long millis : List.of(900L, 1001L, 800L)) {
+      var _ = tokens.refreshCopy();
+      TokenEndingList.Builder list = ENDED.toBuilder().setDigest(millis);
+      list.getEndingsBuilder(0).setIssuedBeforeMillis(millis);
+      reads.getLast().complete(list.build());
+      nowMillis++;
+    }
+
+    assertThat(tokens.getList().getEndingsList()).isEqualTo(ENDED.getEndingsList());
+    assertThat(tokens.checkToken(TOKEN, TokenUse.DEFAULT)).isCompletedExceptionally();
+  }
+
+  @Test
   void admitsOnlyDiagnosticRequestsWhileNoShardAnswers() {
     CompletableFuture<Void> sync = tokens.checkToken(TOKEN, TokenUse.DEFAULT);
     tokens.checkToken(TOKEN, TokenUse.DIAGNOSTIC).join();
