@@ -35,4 +35,6 @@ One checkpoint for each lost split, and a field in `GroupPlacement`. Speed was n
 
 ## Test
 
-`ForcedRejoinScriptTest.servesAfterAnOverrideThatLostASplit` and `servesAfterAnOverrideThatCommitsASplit`.
+`ForcedRejoinScriptTest.servesAfterAnOverrideThatLostASplit`, `keepsTheDataOfAnOverrideThatLostAChainOfSplits` and
+`servesAfterAnOverrideThatCommitsASplit`. The fix had replaced the body of the first, whose overrides are 20 s apart, with that of
+the second. The original body is back, and passed without another change.

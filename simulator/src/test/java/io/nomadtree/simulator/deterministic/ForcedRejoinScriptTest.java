@@ -254,9 +254,33 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     assertThat(listTransactions(/* isUnresolvedOnly= */ true)).isEmpty();
   }
 
+  @Test
+  void servesAfterAnOverrideThatLostASplit() {
+    simulation.runFor(1000);
+    List<Integer> lostShardIds = List.of(LOST_SHARD_ID, cluster.getMap().getShardsCount());
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            targetNodeId != 1 || !lostShardIds.contains(message.getGroupId()));
+    cluster.change(
+        ClusterChange.newBuilder()
+            .setSplitShard(
+                SplitShardRequest.newBuilder()
+                    .setShardId(LOST_SHARD_ID)
+                    .setSplitKey(createKey(LOST_SHARD_ID))));
+
+    loseMajorityAndOverride();
+    List.of(1, 3).forEach(cluster::forceRejoin);
+    simulation.runFor(20_000);
+
+    isStuck =
+        cluster.getReplicas().stream().anyMatch(replica -> !replica.getWaitingFor().isEmpty());
+    assertThat(isStuck).as(() -> cluster.getReplicas().toString()).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false"})
-  void servesAfterAnOverrideThatLostASplit(boolean hasEarlierSplit, boolean isNewShardFirst) {
+  void keepsTheDataOfAnOverrideThatLostAChainOfSplits(
+      boolean hasEarlierSplit, boolean isNewShardFirst) {
     NodeId lower = insertNamed(LOST_SHARD_ID, "lower");
     long splitKey = createKey(LOST_SHARD_ID);
     NodeId middle = insertNamed(LOST_SHARD_ID, "middle");
