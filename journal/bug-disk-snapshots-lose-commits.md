@@ -23,8 +23,8 @@ The shard now waits, and after `force-rejoin` the device resends the order.
 
 ## What remains
 
-Stamps travel only between a leader and its followers, while their shard is not idle. The first script had one shard,
-and still showed the loss: node 3 had never heard from the other follower. That is the open part of K4.
+The first script had one shard, and still showed the loss: node 3 had never heard from the other follower. Followers have
+[exchanged stamps](bug-k4-stale-copy.md) since.
 
 ## Cost
 

@@ -35,14 +35,14 @@ the disk and memory that it had before those commits. Compare a run in which nod
 the copy. Nodes 2 and 3 have the same bytes in both runs, and exchange the same messages. The second run must serve,
 because a majority runs and has lost nothing, so the first does too. Only a counter outside the machine would differ.
 
-A model's reading found two narrower gaps that this argument does not cover, and neither is closed. Followers could
-exchange stamps periodically. And once a node has started with an empty disk after a reboot, it takes any disk that
-returns for its late volume, so a peer's proof makes an old copy rejoin, but not count as incomplete.
+A model's reading found two narrower gaps that this argument does not cover. Both are closed. Each node now sends its stamp once a
+second to the voters that have only an older one, so followers see each other's state. The other was an
+[old copy after a start with an empty disk](bug-old-copy-after-empty-start.md).
 
 ## Cost
 
-Two stamps in each Raft message, and one more fsync on each peer when a node starts. Speed was not measured.
+Two stamps in each Raft message, and one more fsync on each peer when a node starts. Up to one notice a second for each peer. Speed was not measured.
 
 ## Test
 
-`RejoinTest.rejoinsIfAPeerProvesBothTheDiskAndTheMarkerStale`.
+`RejoinTest.rejoinsIfAPeerProvesBothTheDiskAndTheMarkerStale`, and `rejoinsIfOnlyTheOtherFollowerHasSeenALaterStateOfTheSameRun`, which failed without the notices.

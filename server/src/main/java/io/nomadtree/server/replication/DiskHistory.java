@@ -5,10 +5,13 @@ import io.nomadtree.server.replication.proto.DiskStamp;
 import io.nomadtree.server.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stamps that this node's disk has passed through, and the latest stamp of each peer. A peer
@@ -28,6 +31,14 @@ final class DiskHistory {
   private final List<DiskStamp> runs;
 
   private final Map<Integer, DiskStamp> stampsByNodeId;
+  private final Map<Integer, DiskStamp> earlierStampsByNodeId;
+
+  /** The first run that the disk had retained at the start of this process. */
+  private final long firstRunNumber;
+
+  /** The runs that this process has begun. */
+  private final Set<Integer> ownRunIds = new HashSet<>();
+
   private boolean hasUnsavedStamp;
   private boolean hasUnsavedRun;
   private long lastSaveMillis;
@@ -38,11 +49,13 @@ final class DiskHistory {
     this.environment = environment;
     runs = new ArrayList<>(record.getRunsList());
     stampsByNodeId = new TreeMap<>(record.getStampsByNodeIdMap());
+    earlierStampsByNodeId = new TreeMap<>(record.getEarlierStampsByNodeIdMap());
     if (runs.isEmpty()) {
       runs.add(DiskStamp.getDefaultInstance());
     }
     setCommitCount(commitCount);
     beginRun(getStamp().getRunNumber() + 1, followsLoss);
+    firstRunNumber = runs.getFirst().getRunNumber();
   }
 
   synchronized DiskStamp getStamp() {
@@ -53,6 +66,18 @@ final class DiskHistory {
     return stampsByNodeId.getOrDefault(nodeId, DiskStamp.getDefaultInstance());
   }
 
+  /** Returns the last stamp of the disk that the peer had before its latest one, or null. */
+  synchronized @Nullable DiskStamp findEarlierPeerStamp(int nodeId) {
+    return earlierStampsByNodeId.get(nodeId);
+  }
+
+  /** Returns whether another process has issued {@code stamp} on this disk or on a copy of it. */
+  synchronized boolean isOfEarlierProcess(DiskStamp stamp) {
+    return stamp.getDiskId() == getStamp().getDiskId()
+        && stamp.getRunNumber() >= firstRunNumber
+        && !ownRunIds.contains(stamp.getRunId());
+  }
+
   synchronized void setCommitCount(long commitCount) {
     runs.add(runs.removeLast().toBuilder().setCommitCount(commitCount).build());
   }
@@ -61,6 +86,9 @@ final class DiskHistory {
   synchronized boolean addPeerStamp(int nodeId, DiskStamp stamp) {
     DiskStamp known = getPeerStamp(nodeId);
     if (STAMP_ORDER.compare(stamp, known) > 0) {
+      if (known.getRunNumber() != 0 && known.getDiskId() != stamp.getDiskId()) {
+        earlierStampsByNodeId.put(nodeId, known);
+      }
       stampsByNodeId.put(nodeId, stamp);
       hasUnsavedStamp = true;
     }
@@ -81,9 +109,14 @@ final class DiskHistory {
             && runs.get((int) index).getCommitCount() >= issued.getCommitCount())) {
       return false;
     }
+    beginEpoch(issued);
+    return true;
+  }
+
+  /** Begins a run above that of {@code issued}, which this disk lacks. */
+  synchronized void beginEpoch(DiskStamp issued) {
     beginRun(
         Math.max(issued.getRunNumber(), getStamp().getRunNumber()) + 1, /* followsLoss= */ true);
-    return true;
   }
 
   /** Returns the record if the next commit has to include it. */
@@ -100,15 +133,20 @@ final class DiskHistory {
         DiskHistoryRecord.newBuilder()
             .addAllRuns(runs)
             .putAllStampsByNodeId(stampsByNodeId)
+            .putAllEarlierStampsByNodeId(earlierStampsByNodeId)
             .build());
   }
 
   /** The runs before a known loss are dropped, because they could only prove it again. */
   private void beginRun(long runNumber, boolean followsLoss) {
+    int runId = (int) environment.nextRandomLong();
+    int diskId = getStamp().getDiskId();
+    ownRunIds.add(runId);
     runs.add(
         getStamp().toBuilder()
             .setRunNumber(runNumber)
-            .setRunId((int) environment.nextRandomLong())
+            .setRunId(runId)
+            .setDiskId(diskId == 0 ? runId : diskId)
             .build());
     runs.subList(0, Math.max(0, runs.size() - (followsLoss ? 1 : MAX_RUN_COUNT))).clear();
     hasUnsavedRun = true;

@@ -59,6 +59,7 @@ final class SharedLog {
   private final AtomicLong epoch;
   private volatile long rollbackEpoch;
   private volatile boolean hasWrittenMarker;
+  private volatile boolean isProvenOld;
 
   /** The groups that are known to have been created after the last rollback. */
   private final Set<Integer> laterGroupIds = ConcurrentHashMap.newKeySet();
@@ -137,13 +138,36 @@ final class SharedLog {
   }
 
   /**
-   * Makes every group rejoin, because the disk lacks the stamp {@code issued}. The running replicas
-   * must then be restarted.
+   * Makes every group rejoin if a peer's stamps of this node prove the disk stale. The running
+   * replicas must then be restarted.
+   *
+   * @param earlier the peer's stamp of the disk before that of {@code latest}
+   * @return whether an epoch has begun
    */
-  void beginEpoch(DiskStamp issued) {
+  boolean beginEpochIfStale(DiskStamp latest, DiskStamp earlier) {
+    // The stamps of an empty directory replace that of the volume, and say nothing about it.
+    DiskStamp own = earlier.getDiskId() == history.getStamp().getDiskId() ? earlier : latest;
+    if (isBeyondInitialState(own) && history.isOfEarlierProcess(own)) {
+      history.beginEpoch(latest);
+      beginEpoch(/* isRolledBack= */ true);
+      return true;
+    }
+    if (history.beginEpochIfStale(latest)) {
+      beginEpoch(!isRemounted && isBeyondInitialState(latest));
+      return true;
+    }
+    return false;
+  }
+
+  /** Once replicas have run, the stamp is usually that of a disk whose loss they have repaired. */
+  private boolean isBeyondInitialState(DiskStamp issued) {
+    return !hasWrittenMarker && !isProvenOld && issued.getCommitCount() > initialCommitCount;
+  }
+
+  private void beginEpoch(boolean isRolledBack) {
     long newEpoch = epoch.incrementAndGet();
-    // Once replicas have run, the stamp is usually that of a disk whose loss they have repaired.
-    if (!hasWrittenMarker && !isRemounted && issued.getCommitCount() > initialCommitCount) {
+    if (isRolledBack) {
+      isProvenOld = true;
       rollbackEpoch = newEpoch;
       laterGroupIds.clear();
     }
@@ -219,7 +243,8 @@ final class SharedLog {
   }
 
   private void commit(WriteBatch batch, boolean hasGroupWrites) {
-    long commitCount = history.getStamp().getCommitCount() + 1;
+    // A copy that lacks only commits without group writes has lost nothing that was acknowledged.
+    long commitCount = history.getStamp().getCommitCount() + (hasGroupWrites ? 1 : 0);
     long token = environment.nextRandomLong() | 1;
     DiskRecord record =
         DiskRecord.newBuilder()

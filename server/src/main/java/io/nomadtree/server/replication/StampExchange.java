@@ -1,5 +1,6 @@
 package io.nomadtree.server.replication;
 
+import io.nomadtree.server.replication.proto.DiskStamp;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.replication.proto.StampNotice;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class StampExchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(StampExchange.class);
   private static final long NOTICE_INTERVAL_MILLIS = 250;
+  private static final int INTERVALS_PER_PROGRESS_NOTICE = 4;
 
   private final int nodeId;
   private final Scheduler scheduler;
@@ -32,6 +34,10 @@ final class StampExchange {
 
   /** The latest run of this node that each peer has echoed. */
   private final Map<Integer, Long> runNumbersByNodeId = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Long> sentCommitCountsByNodeId = new ConcurrentHashMap<>();
+
+  private long intervalCount;
 
   /** {@code replicas} is a view of the node's running replicas. */
   StampExchange(
@@ -51,9 +57,16 @@ final class StampExchange {
   void sendMessage(int targetNodeId, Transport.Channel channel, ReplicaMessage.Builder message) {
     // The stamp of this run replaces the one with which the target could prove the disk stale.
     if (runNumbersByNodeId.containsKey(targetNodeId)) {
-      message.setSenderStamp(history.getStamp());
+      DiskStamp stamp = history.getStamp();
+      message.setSenderStamp(stamp);
+      sentCommitCountsByNodeId.put(targetNodeId, stamp.getCommitCount());
     }
     message.setTargetStamp(history.getPeerStamp(targetNodeId));
+    // Second, so that no concurrent change of the peer's disk can hide the stamp of its last one.
+    DiskStamp earlier = history.findEarlierPeerStamp(targetNodeId);
+    if (earlier != null) {
+      message.setEarlierTargetStamp(earlier);
+    }
     transport.send(targetNodeId, channel, message.build());
   }
 
@@ -68,11 +81,10 @@ final class StampExchange {
     if (!message.hasTargetStamp()) {
       return;
     }
-    if (history.beginEpochIfStale(message.getTargetStamp())) {
+    if (sharedLog.beginEpochIfStale(message.getTargetStamp(), message.getEarlierTargetStamp())) {
       LOGGER.warn(
           "Node {} has seen a later state of this node's disk; all replicas on this node will rejoin",
           senderNodeId);
-      sharedLog.beginEpoch(message.getTargetStamp());
       replicas.forEach(Replica::requestRestart);
     }
     if (history.addPeerStamp(senderNodeId, message.getSenderStamp())) {
@@ -97,10 +109,24 @@ final class StampExchange {
   void scheduleAnnouncement() {
     scheduler.schedule(
         () -> {
-          announceRun(listVoterNodeIds());
+          Set<Integer> voterNodeIds = listVoterNodeIds();
+          announceRun(voterNodeIds);
+          if (++intervalCount % INTERVALS_PER_PROGRESS_NOTICE == 0) {
+            announceProgress(voterNodeIds);
+          }
           scheduleAnnouncement();
         },
         NOTICE_INTERVAL_MILLIS);
+  }
+
+  /** Sends the stamp to each peer that has been sent only an older one of this process. */
+  private void announceProgress(Collection<Integer> peerNodeIds) {
+    long commitCount = history.getStamp().getCommitCount();
+    for (int peerNodeId : peerNodeIds) {
+      if (sentCommitCountsByNodeId.getOrDefault(peerNodeId, Long.MAX_VALUE) < commitCount) {
+        sendNotice(peerNodeId, /* needsReply= */ false);
+      }
+    }
   }
 
   private Set<Integer> listVoterNodeIds() {

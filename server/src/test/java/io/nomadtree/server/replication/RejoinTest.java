@@ -5,11 +5,13 @@ import static io.nomadtree.server.replication.SimulatedCluster.TINY_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Transport.Channel;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.SimulatedNetwork;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.storage.SyncMarker;
 import java.util.ArrayList;
@@ -207,6 +209,84 @@ class RejoinTest {
 
     simulation.getNode(1).start();
     assertAllHave(15);
+  }
+
+  @Test
+  void rejoinsIfOnlyTheOtherFollowerHasSeenALaterStateOfTheSameRun() {
+    startCluster(3, TINY_OPTIONS);
+    simulation.runFor(2000);
+    SimulatedNode stale = simulation.getNode(2);
+    SyncMarker marker = stale.getProcess().getMarker();
+    MemoryStorageEngine copy = stale.copyDisk();
+    long token = marker.read();
+    cluster.commitEntries(5);
+    simulation.runFor(2000);
+    simulation.getNetwork().isolate(3);
+    cluster.commitEntries(5);
+    simulation.getNode(1).kill();
+
+    stale.replaceDisk(copy);
+    marker.write(token);
+    simulation.getNetwork().heal();
+    stale.start();
+    assertNoLeader(2, "nodes [1]");
+
+    simulation.getNode(1).start();
+    assertAllHave(20);
+  }
+
+  /** The copy lacks only the commits of a start, and those hold no write of any group. */
+  @Test
+  void continuesFromAnOldCopyThatLacksNoWriteOfAGroup() {
+    startCluster(3, TINY_OPTIONS);
+    simulation.runFor(2000);
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    MemoryStorageEngine copy = simulation.getNode(2).copyDisk();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, message) ->
+                channel == Channel.RAFT
+                    && !Messages.parse(ReplicaMessage.parser(), message).hasStampNotice());
+    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
+    simulation.runFor(3000);
+
+    simulation.getNode(1).replaceDisk(new MemoryStorageEngine());
+    simulation.getNode(2).replaceDisk(copy);
+    simulation.getNetwork().dropMessages((_, _) -> false);
+    simulation.getNodes().forEach(SimulatedNode::start);
+
+    assertAllHave(10);
+  }
+
+  /** The stamps of the empty disks must not displace those that prove the copies old. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsIfOldCopiesReturnAfterARebootWithEmptyDisks(boolean hasWrittenMarker) {
+    startCluster(3, TINY_OPTIONS);
+    List<SimulatedNode> nodes = List.of(simulation.getNode(1), simulation.getNode(2));
+    List<MemoryStorageEngine> copies = nodes.stream().map(SimulatedNode::copyDisk).toList();
+    cluster.commitEntries(50);
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::start);
+    simulation.runFor(OBSERVATION_MILLIS);
+    simulation.getNetwork().isolate(3);
+    cluster.commitEntries(5);
+    nodes.forEach(node -> node.replaceDisk(new MemoryStorageEngine()));
+    nodes.forEach(SimulatedNode::cutPower);
+    simulation.runFor(OBSERVATION_MILLIS);
+    simulation.getNetwork().heal();
+    nodes.forEach(SimulatedNode::start);
+    assertNoLeader(1, "the data of nodes [1, 2]");
+    if (hasWrittenMarker) {
+      // The write of another group sets the token, so the next disks count as remounted.
+      nodes.forEach(node -> node.getProcess().getMarker().write(1));
+    }
+
+    nodes.forEach(node -> node.replaceDisk(copies.get(node.getNodeId() - 1)));
+    nodes.forEach(SimulatedNode::start);
+
+    assertNoLeader(1, "the data of nodes [1, 2]");
   }
 
   @Test
