@@ -1,6 +1,6 @@
-# A link that loses only large packets is not avoided
+# A link that loses only large packets was not avoided
 
-K39. Found by a model's reading of the [relay](link-relay.md). Open.
+K39. Found by a model's reading of the [relay](link-relay.md).
 
 ## How it showed
 
@@ -10,10 +10,17 @@ In the simulation, a transaction of 5 kB waited while one link dropped the messa
 
 Acks and probes are small, so they pass, and the route stays direct.
 
-## Possible fixes
+## Fix
 
-None was attempted. Probes could be padded, and an ack could state the size of the largest message received.
+An ack states the size of the largest message received, and counts only if that covers the largest one sent. Probes are padded to
+that size, up to 9 KiB, which fills a jumbo frame. So a large message that is merely slow causes one probe and no relay. The direct
+link has to pass probes of the size that it failed at before it is used again.
+
+## Cost
+
+Two fields of the relay's messages have changed, and a probe can have 9 KiB. It ran only in the simulation, which drops whole messages.
 
 ## Test
 
-`CutLinkScriptTest.commitsAcrossALinkThatLosesOnlyLargeMessages`, which is expected to fail.
+`CutLinkScriptTest.commitsAcrossALinkThatLosesOnlyLargeMessages` was expected to fail, and is unchanged.
+`keepsRelayingUntilLargeMessagesPassAgain` covers the return.

@@ -2,6 +2,7 @@ package io.nomadtree.server.relay;
 
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Selects the next hop of the messages to one peer, from the acks that each hop returns. The next
@@ -18,7 +19,21 @@ final class PeerRoute {
   /** Probing ends after this many ticks without a message to the peer. */
   private static final int IDLE_TICK_COUNT = 40;
 
+  /** Every path carries a message of this size in one packet. */
+  private static final int MAX_SMALL_BYTES = 512;
+
+  /** A message of this size fills a packet on any path, also one with jumbo frames. */
+  private static final int MAX_PROBE_BYTES = 9216;
+
   private final int peerNodeId;
+
+  /** The largest message that no ack has covered yet, or 0 if all of those are small. */
+  private final AtomicInteger unackedBytes = new AtomicInteger();
+
+  private final AtomicInteger maxReceivedBytes = new AtomicInteger();
+
+  /** The largest size that was unacknowledged when the direct link was given up. */
+  private int failedBytes;
 
   /** The hops that have returned an ack since the last tick. */
   private final NavigableSet<Integer> ackedHopNodeIds = new TreeSet<>();
@@ -57,14 +72,16 @@ final class PeerRoute {
   }
 
   /** Any thread can call it. */
-  void recordSend() {
+  void recordSend(int byteCount) {
     if (!hasSent) {
       hasSent = true;
     }
+    raiseSize(unackedBytes, byteCount);
   }
 
   /** Any thread can call it. */
-  void recordReceipt(int hopNodeId) {
+  void recordReceipt(int hopNodeId, int byteCount) {
+    raiseSize(maxReceivedBytes, byteCount);
     if (incomingHopNodeId != hopNodeId) {
       incomingHopNodeId = hopNodeId;
     }
@@ -77,8 +94,30 @@ final class PeerRoute {
     return hopNodeId;
   }
 
-  void recordAck(int hopNodeId) {
-    ackedHopNodeIds.add(hopNodeId);
+  /** Returns the size that the next ack states. */
+  int pollMaxReceivedBytes() {
+    return maxReceivedBytes.getAndSet(0);
+  }
+
+  private static void raiseSize(AtomicInteger maxBytes, int byteCount) {
+    int limitedCount = Math.min(byteCount, MAX_PROBE_BYTES);
+    if (limitedCount > MAX_SMALL_BYTES && limitedCount > maxBytes.get()) {
+      maxBytes.accumulateAndGet(limitedCount, Math::max);
+    }
+  }
+
+  /** Returns the size that a hop has to prove, because a link can lose only large packets. */
+  int getRequiredBytes(int hopNodeId) {
+    return isRelayed() && hopNodeId == peerNodeId ? failedBytes : unackedBytes.get();
+  }
+
+  void recordAck(int hopNodeId, int byteCount) {
+    if (byteCount >= getRequiredBytes(hopNodeId)) {
+      ackedHopNodeIds.add(hopNodeId);
+      if (hopNodeId == nextHopNodeId) {
+        unackedBytes.set(0);
+      }
+    }
   }
 
   /** Ends a tick, and returns whether a hop that lost messages has been replaced. */
@@ -92,6 +131,8 @@ final class PeerRoute {
     boolean isAcked = ackedHopNodeIds.contains(nextHopNodeId);
     boolean isReplaced = isSuspected() && !isAcked && !ackedHopNodeIds.isEmpty();
     if (isReplaced) {
+      int lostBytes = unackedBytes.getAndSet(0);
+      failedBytes = isRelayed() ? failedBytes : lostBytes;
       nextHopNodeId = hasDirectAck ? peerNodeId : ackedHopNodeIds.first();
     } else if (directAckTickCount == RECOVERY_TICK_COUNT || idleTickCount == IDLE_TICK_COUNT) {
       nextHopNodeId = peerNodeId;

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * A {@link Transport} that sends through a third node while the direct link to a peer loses
  * messages. A node acknowledges each peer that it has heard from, twice a second. Without such an
  * ack, the sender probes the peer through other nodes, and uses one that returns an ack. A peer
- * that is down returns none, so its route stays direct.
+ * that is down returns none, so its route stays direct. An ack counts only if it covers the size of
+ * the largest message sent, and probes are padded to that size.
  */
 @SuppressWarnings("EnumOrdinal") // The peer protocol's version covers the order of the channels.
 public final class RelayTransport implements Transport {
@@ -64,7 +65,7 @@ public final class RelayTransport implements Transport {
   public void send(int targetNodeId, Channel channel, ByteString message) {
     PeerRoute route = getRoute(targetNodeId);
     if (isAcknowledged(channel)) {
-      route.recordSend();
+      route.recordSend(message.size());
     }
     int hopNodeId = route.getNextHopNodeId();
     if (hopNodeId == targetNodeId) {
@@ -82,7 +83,7 @@ public final class RelayTransport implements Transport {
     if (route.isRelayed() || !isAcknowledged(channel)) {
       send(targetNodeId, channel, message.toByteString());
     } else {
-      route.recordSend();
+      route.recordSend(message.getSerializedSize());
       direct.send(targetNodeId, channel, message);
     }
   }
@@ -96,7 +97,7 @@ public final class RelayTransport implements Transport {
           @Override
           public void onMessage(int senderNodeId, ByteString message) {
             if (isAcknowledged(channel)) {
-              getRoute(senderNodeId).recordReceipt(senderNodeId);
+              getRoute(senderNodeId).recordReceipt(senderNodeId, message.size());
             }
             receiver.onMessage(senderNodeId, message);
           }
@@ -146,7 +147,9 @@ public final class RelayTransport implements Transport {
         direct.sendWithNext(
             hopNodeId,
             Channel.RELAY,
-            encodeMessage(route.getPeerNodeId(), RelayMessage.newBuilder().setAck(true)));
+            encodeMessage(
+                route.getPeerNodeId(),
+                RelayMessage.newBuilder().setAck(route.pollMaxReceivedBytes())));
       }
       sendProbes(route, relays);
     }
@@ -175,15 +178,20 @@ public final class RelayTransport implements Transport {
   private void sendProbes(PeerRoute route, List<PeerRoute> relays) {
     int peerNodeId = route.getPeerNodeId();
     if (route.isSuspected() || route.isRelayed()) {
-      sendVia(peerNodeId, peerNodeId, RelayMessage.newBuilder().setProbe(true));
+      sendProbe(route, peerNodeId);
     }
     if (route.isSuspected()) {
       long offset = environment.nextRandomLong();
       for (int i = 0; i < Math.min(relays.size(), MAX_PROBED_RELAY_COUNT); i++) {
         PeerRoute relay = relays.get(Math.floorMod(offset + i, relays.size()));
-        sendVia(relay.getPeerNodeId(), peerNodeId, RelayMessage.newBuilder().setProbe(true));
+        sendProbe(route, relay.getPeerNodeId());
       }
     }
+  }
+
+  private void sendProbe(PeerRoute route, int hopNodeId) {
+    ByteString padding = ByteString.copyFrom(new byte[route.getRequiredBytes(hopNodeId)]);
+    sendVia(hopNodeId, route.getPeerNodeId(), RelayMessage.newBuilder().setProbe(padding));
   }
 
   private final class RelayReceiver implements Receiver {
@@ -197,14 +205,19 @@ public final class RelayTransport implements Transport {
       int sourceNodeId = message.getSourceNodeId();
       switch (message.getBodyCase()) {
         case PAYLOAD -> {
-          getRoute(sourceNodeId).recordReceipt(hopNodeId);
+          getRoute(sourceNodeId).recordReceipt(hopNodeId, message.getPayload().getMessage().size());
           Receiver receiver = receivers.get(CHANNELS[message.getPayload().getChannel()]);
           if (receiver != null) {
             receiver.onMessage(sourceNodeId, message.getPayload().getMessage());
           }
         }
-        case PROBE -> sendVia(hopNodeId, sourceNodeId, RelayMessage.newBuilder().setAck(true));
-        case ACK -> scheduler.execute(() -> getRoute(sourceNodeId).recordAck(hopNodeId));
+        case PROBE ->
+            sendVia(
+                hopNodeId,
+                sourceNodeId,
+                RelayMessage.newBuilder().setAck(message.getProbe().size()));
+        case ACK ->
+            scheduler.execute(() -> getRoute(sourceNodeId).recordAck(hopNodeId, message.getAck()));
         case BODY_NOT_SET -> {}
       }
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Cuts the link between the nodes 1 and 2, which lead the shards 1 and 2. Durations are virtual.
@@ -74,7 +73,6 @@ class CutLinkScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void commitsAcrossALinkThatLosesOnlyLargeMessages() {
     device.getDevice().subscribe("/");
     sync(device);
@@ -86,6 +84,25 @@ class CutLinkScriptTest extends ScriptedTestBase {
 
     simulation.getNetwork().heal();
     assertThat(device.getDevice().getPendingTransactions()).isEmpty();
+  }
+
+  @Test
+  void keepsRelayingUntilLargeMessagesPassAgain() {
+    long healthyCount = countRelayMessagesInTenSeconds();
+    simulation.getNetwork().limitMessageSize(1, 2, 1400);
+    commit(device, tx -> tx.set(remoteCounter, "note", "x".repeat(5000)));
+
+    for (int i = 0; i < 20; i++) {
+      simulation.runFor(1000);
+      String note = Integer.toString(i).repeat(5000);
+      long startMillis = simulation.getNowMillis();
+      commit(device, tx -> tx.set(remoteCounter, "note", note));
+      assertThat(simulation.getNowMillis() - startMillis).isLessThan(200);
+    }
+
+    simulation.getNetwork().heal();
+    simulation.runFor(5000);
+    assertThat(countRelayMessagesInTenSeconds()).isLessThan(healthyCount + 20);
   }
 
   private long measureCommitMillis() {
