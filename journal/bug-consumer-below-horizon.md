@@ -12,8 +12,9 @@ Found by a model's reading of the back office (a lead in its area), and of the b
 
 A restore could instead raise each position to the horizon. That would silently skip events for a consumer that 0.2.0 had created below it.
 
-**What remains.** A `from` at the very edge of the history can be pruned by a horizon that is already on its way to the shards. The first read then says so.
+A third way remained: a `from` at the very edge was pruned by a horizon that was planned before the consumer existed. The root's shard
+now logs each horizon first, in the queue of the consumers' requests, and lowers it to their positions.
 
 **Cost.** A backup takes one more round trip.
 
-**Tests.** `PrunedConsumerTest` and `ConsumerBackupTest`. Both failed before the fix.
+**Tests.** `PrunedConsumerTest`, `ConsumerBackupTest` and `RetentionScriptTest.keepsTheHistoryOfAConsumerThatIsCreatedWhileAHorizonIsPlanned`. All failed before their fixes.

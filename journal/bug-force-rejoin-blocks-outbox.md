@@ -20,7 +20,7 @@ evaluation meets gives the verdict `PARTLY_LOST`.
 
 A run with moves showed a second effect: an old account that had moved below the shard vanished with its edge.
 `LostEdges` recreates such edges from the children's headers (`keepsSubtreesWhoseNewEdgesWereLost`). It cannot if the
-new parent is lost too. A move or delete that has lost the child's header is not repaired.
+new parent is lost too. [The other parts of a move](bug-force-rejoin-breaks-edges.md) came later.
 
 ## Cost
 

@@ -16,6 +16,9 @@ Before it serves, the shard adopts all token endings, the newest rules, and the 
 recovering. A reinstatement leaves no record, so if all shards are recovering, a subject that any of them has revoked
 stays revoked.
 
+A later reading suspected that this can drop a revocation. It drops one only if no shard outside the recovery has it. An acknowledged
+revocation was on all shards, and the first shard to finish adopts the copies of all others. So only one that had failed can go. No run tested that.
+
 ## Cost
 
 One more request to every shard after an override. Speed was not measured.

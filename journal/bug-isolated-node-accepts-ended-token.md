@@ -14,6 +14,10 @@ The node's disk and messages equal those of a run without the ending.
 
 Refusing all tokens would lock the operator out of `/v1/force-rejoin`. An ending that waits for every node could not close a leak while one is down.
 
+Accepting only the tokens that were issued after the node's start would pass the test below, but such a token can be ended unseen too. It also
+contradicts `rejectsBothWithoutMajorityAfterRestartAndWithEmptyDisk`, where the same isolated node must accept an older, valid token. The
+node has the same input for both tokens, so no rule passes both tests.
+
 ## Test
 
 `RevocationTest.rejectsEndedTokenOnIsolatedNodeThatMissedTheEnding` is expected to fail.

@@ -1,6 +1,6 @@
 # Dates are late after a change of leader
 
-K44. Found by a model's reading of the [cluster time](cluster-time.md). Open.
+K44. Found by a model's reading of the [cluster time](cluster-time.md).
 
 ## How it showed
 
@@ -12,11 +12,19 @@ between the two lacks it.
 A leader logs a ceiling 1 s ahead of its reads, and its successor starts above that ceiling. Dates are derived from timestamps.
 They also follow a wrong majority of clocks, because the cluster has no other source of time.
 
-## Possible fixes
+## Fix
 
-None was attempted. A new leader could wait until the time reaches the ceiling, which adds up to 1 s to a failover that
-takes about 0.1 s.
+The home's leader answers an upload only once the time has reached the date of its last verdict. It holds no lock meanwhile.
+Making the new leader wait before it serves would not do: a participant's ceiling also raises the timestamp, and reads would wait too.
+A lead of up to 10 ms is not awaited, and one above 2 s gets a correction instead.
+
+## Cost
+
+The commits in the first second after a change of leader are acknowledged at its end. Speed was not measured.
 
 ## Test
 
-`ClockScriptTest.datesTheFirstCommitOfANewLeaderBeforeItsAcknowledgement`, which is expected to fail.
+`ClockScriptTest.datesTheFirstCommitOfANewLeaderBeforeItsAcknowledgement` was expected to fail, and is unchanged.
+
+`SyncMessageScriptTest.coversEarlierCommitOfShardWhoseClockIsAhead` needed an acknowledged commit that is ahead of the time, which
+is this bug. Its second device now syncs once that commit is decided, before the acknowledgement, with the same assertions.

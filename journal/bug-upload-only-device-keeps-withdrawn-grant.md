@@ -14,6 +14,10 @@ Its new work has the old base, for which the pin has recorded the grant.
 
 Its requests equal those of a device that uploads an old outbox in several parts, whose orders must commit. Nothing proves when a transaction was saved.
 
+Compare the test's device with one that saved both orders before the withdrawal, and whose first upload ended after one. The server gets the
+same two requests, so it must commit both second orders or neither. A count of the pending work, or a mark on the last request, is the
+device's own claim: a dishonest one overstates it, and an honest one that has not downloaded still sells to an account that it is shown.
+
 ## Test
 
 `WithdrawnGrantScriptTest.deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant` is expected to fail.

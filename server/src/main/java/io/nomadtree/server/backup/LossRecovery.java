@@ -20,6 +20,7 @@ import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.proto.SurvivingResolution;
 import io.nomadtree.server.proto.WriterQuery;
 import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.rpc.Futures;
@@ -57,8 +58,9 @@ import org.slf4j.LoggerFactory;
  *   <li>It begins an epoch on all shards, so that devices and feed consumers act as after a
  *       restore.
  *   <li>It stores an invalid verdict for each transaction whose verdict it has lost while another
- *       shard has kept effects, so that no resend applies those again.
- *   <li>It recreates its edges to the nodes that have moved below it from other shards.
+ *       shard has kept effects, so that no resend applies those again. The work that such a commit
+ *       had retried becomes resolved again.
+ *   <li>It completes the inserts, moves and deletes whose headers another shard has kept.
  * </ol>
  */
 public final class LossRecovery {
@@ -101,7 +103,7 @@ public final class LossRecovery {
     long overrideCount = leadership.getTerm() / ReplicatedLog.TERMS_PER_OVERRIDE;
     if (overrideCount > record.getOverrideCount()) {
       record =
-          LossRecord.newBuilder()
+          record.toBuilder()
               .setOverrideCount(overrideCount)
               .setCompleteThrough(
                   isPending() ? record.getCompleteThrough() : computeCompleteThrough())
@@ -153,7 +155,10 @@ public final class LossRecovery {
           .thenApplyAsync(
               _ ->
                   WriterScanner.readPage(
-                      state.getStore(), state.getTree(), request.getWriterQuery(), lastKey),
+                          state.getStore(), state.getTree(), request.getWriterQuery(), lastKey)
+                      .toBuilder()
+                      .setHorizon(state.getCounters().getHorizon())
+                      .build(),
               leadership.getEnvironment().getBulkPool());
     }
     CompletableFuture<Void> logged =
@@ -212,7 +217,10 @@ public final class LossRecovery {
             router
                 .callOwner(
                     query.getHomeKey(), wrapRequest(LossRequest.newBuilder().setCommitQuery(query)))
-                .thenApply(ShardResponse::getLoss)
+                // A successor of this leader can have added commits that this store lacks.
+                .thenComposeAsync(
+                    response -> leadership.confirm().thenApply(_ -> response.getLoss()),
+                    leadership.getExecutor())
                 .thenComposeAsync(
                     page -> reportMissingParts(page).thenApply(_ -> page),
                     leadership.getEnvironment().getBulkPool()),
@@ -268,19 +276,24 @@ public final class LossRecovery {
           if (responses.stream()
               .allMatch(
                   response -> response.getLoss().getOriginsList().contains(origins.getLast()))) {
-            scanChanges(
-                WriterQuery.newBuilder()
-                    .setFirstKey(leadership.getRange().firstKey())
-                    .setLastKey(leadership.getRange().lastKey())
-                    .setAfter(record.getCompleteThrough())
-                    .build());
+            startScan(LostEdges.Phase.DETACH);
           } else {
             scheduleRetry(this::beginEpoch);
           }
         });
   }
 
-  private void scanChanges(WriterQuery query) {
+  private void startScan(LostEdges.Phase phase) {
+    scanChanges(
+        WriterQuery.newBuilder()
+            .setFirstKey(leadership.getRange().firstKey())
+            .setLastKey(leadership.getRange().lastKey())
+            .setAfter(record.getCompleteThrough())
+            .build(),
+        phase);
+  }
+
+  private void scanChanges(WriterQuery query, LostEdges.Phase phase) {
     callUntilAnswered(
         () ->
             router.callOwner(
@@ -288,13 +301,25 @@ public final class LossRecovery {
                 wrapRequest(LossRequest.newBuilder().setWriterQuery(query))),
         response -> {
           LossResponse page = response.getLoss();
+          if (page.getHorizon()
+              > Math.max(record.getCompleteThrough(), record.getPrunedThrough())) {
+            record = record.toBuilder().setPrunedThrough(page.getHorizon()).build();
+          }
           leadership.whenDone(
-              applyPage(page),
-              page.hasNextQuery() ? () -> scanChanges(page.getNextQuery()) : this::finishRecovery);
+              applyPage(page, phase),
+              () -> {
+                if (page.hasNextQuery()) {
+                  scanChanges(page.getNextQuery(), phase);
+                } else if (phase == LostEdges.Phase.DETACH) {
+                  startScan(LostEdges.Phase.ATTACH);
+                } else {
+                  finishRecovery();
+                }
+              });
         });
   }
 
-  private CompletableFuture<Void> applyPage(LossResponse page) {
+  private CompletableFuture<Void> applyPage(LossResponse page, LostEdges.Phase phase) {
     TransactionStore transactions = new TransactionStore(state.getStore());
     ShardEntry.Builder entry = ShardEntry.newBuilder();
     Set<TransactionId> ids = new HashSet<>();
@@ -309,7 +334,17 @@ public final class LossRecovery {
                 writer.getTimestamp(), "shard " + leadership.getShardId()));
       }
     }
-    LostEdges.createRecords(state.getStore(), state.getTree(), page.getHeadersList())
+    for (SurvivingResolution surviving : page.getResolutionsList()) {
+      if (ids.add(surviving.getResolution().getTransaction())) {
+        lostCommits.addLostResolution(entry, surviving);
+      }
+    }
+    LostEdges.createRecords(
+            state.getStore(),
+            state.getTree(),
+            leadership.getRange()::contains,
+            page.getPositionsList(),
+            phase)
         .forEach(edges -> entry.getWritesBuilder().addPartitionWrites(edges.toByteString()));
     return entry.hasWrites() ? leadership.append(entry) : CompletableFuture.completedFuture(null);
   }

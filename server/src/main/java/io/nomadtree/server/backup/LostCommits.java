@@ -4,6 +4,7 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.Omission;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -14,6 +15,8 @@ import io.nomadtree.server.proto.LossResponse;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.SurvivingResolution;
+import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
@@ -117,8 +120,10 @@ final class LostCommits {
     }
     Transaction transaction = TransactionStore.parseTransaction(stored);
     ErrorDetail error;
-    // The resolve of a retry remains, and would refuse the next attempt.
+    // The resolve of a retry remains, and would refuse the next attempt. Pruning leaves no
+    // operations to retry.
     if (!transaction.hasFirstAttempt()
+        && stored.getContentHash().isEmpty()
         && !stored.getWrittenPlacementKeysList().isEmpty()
         && Set.copyOf(lostPart.getPlacementKeysList())
             .containsAll(stored.getWrittenPlacementKeysList())) {
@@ -150,6 +155,29 @@ final class LostCommits {
     return logged;
   }
 
+  /** Adds the resolution to {@code entry} if this shard has lost it, so that no retry follows. */
+  void addLostResolution(ShardEntry.Builder entry, SurvivingResolution surviving) {
+    Resolution resolution = surviving.getResolution();
+    TransactionId id = resolution.getTransaction();
+    if (transactions.loadResolution(id) != null) {
+      return;
+    }
+    TransactionLocation location = transactions.loadLocation(id);
+    long verdictTimestamp =
+        location != null
+            ? location.getFailureTimestamp()
+            : addVerdict(
+                entry,
+                Transaction.newBuilder().setId(id).setOmission(Omission.FORCED_REJOIN).build(),
+                StoredTransaction.newBuilder().setAuthor(surviving.getAuthor()),
+                ErrorDetail.newBuilder()
+                    .setCode(ErrorCode.FAILED_BEFORE_RESTORE)
+                    .setMessage(
+                        "the transaction had failed, and was resolved, before a forced rejoin")
+                    .build());
+    TransactionIndexer.addResolution(entry.getWritesBuilder(), resolution, verdictTimestamp);
+  }
+
   static ErrorDetail createPartlyLost(long commitTimestamp, String shardName) {
     return ErrorDetail.newBuilder()
         .setCode(ErrorCode.PARTLY_LOST)
@@ -159,8 +187,8 @@ final class LostCommits {
         .build();
   }
 
-  /** Adds an invalid verdict with a new timestamp to {@code entry}. */
-  void addVerdict(
+  /** Adds an invalid verdict to {@code entry}, and returns its new timestamp. */
+  long addVerdict(
       ShardEntry.Builder entry,
       Transaction transaction,
       StoredTransaction.Builder authors,
@@ -180,5 +208,6 @@ final class LostCommits {
         StoredChunk.newBuilder().addTransactions(authors).build(),
         List.of(transaction));
     entry.getCountersBuilder().setClock(timestamp);
+    return timestamp;
   }
 }

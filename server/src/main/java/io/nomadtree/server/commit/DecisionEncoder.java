@@ -1,6 +1,8 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
@@ -8,6 +10,7 @@ import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.Finish;
+import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.RemoteFinish;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
@@ -24,6 +27,7 @@ import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +98,16 @@ final class DecisionEncoder {
   }
 
   private void addEffects(Evaluator.Outcome outcome) {
-    outcome
-        .effects()
-        .forEach(part -> getWrites(part.placementKey()).addPartitionWrites(part.serialized()));
+    // The concatenation of two serialized messages is their merge.
+    ByteString suffix = encodeFirstResolution(outcome);
+    for (EffectWriter.Part part : outcome.effects()) {
+      getWrites(part.placementKey())
+          .addPartitionWrites(
+              suffix.isEmpty()
+                  ? part.serialized()
+                  : UnsafeByteOperations.unsafeWrap(
+                      part.serialized().concat(suffix).toByteArray()));
+    }
     outcome
         .verdictTimestampsByResolution()
         .forEach(
@@ -105,6 +116,16 @@ final class DecisionEncoder {
                     getWrites(resolution.getTransaction().getHomeKey()),
                     resolution,
                     verdictTimestamp));
+  }
+
+  private static ByteString encodeFirstResolution(Evaluator.Outcome outcome) {
+    Set<Resolution> resolutions = outcome.verdictTimestampsByResolution().keySet();
+    return resolutions.isEmpty()
+        ? ByteString.EMPTY
+        : PartitionWrite.newBuilder()
+            .setResolution(resolutions.iterator().next())
+            .build()
+            .toByteString();
   }
 
   private void addTransactions(List<Evaluator.Outcome> outcomes) {

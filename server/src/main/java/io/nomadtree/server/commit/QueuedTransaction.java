@@ -45,7 +45,11 @@ record QueuedTransaction(
     long base = context.epochs().getBase(transaction.envelope());
     Failure rejection = findRejection(transaction, base, context);
     Transaction envelope = transaction.envelope();
-    Receipt presented = context.request().getReceiptsMap().get(envelope.getId().getNonce());
+    // A verdict with a receipt is retried automatically, which could repeat surviving effects.
+    boolean isPartlyLost =
+        rejection != null && rejection.getVerdict().getError().getCode() == ErrorCode.PARTLY_LOST;
+    Receipt presented =
+        isPartlyLost ? null : context.request().getReceiptsMap().get(envelope.getId().getNonce());
     boolean isOfLostEpoch =
         context.epochs().getSharedThrough(envelope.getEpoch()) != Epochs.UNLIMITED;
     Receipt pending =
@@ -124,7 +128,7 @@ record QueuedTransaction(
           ErrorCode.FUTURE_TIMESTAMP, "base " + Timestamps.format(base) + " is in the future");
     }
     if (transaction.defects().isEmpty()) {
-      return null;
+      return PrunedCommits.findRejection(transaction.envelope(), context);
     }
     Map.Entry<Integer, FormatDefect> first = transaction.defects().firstEntry();
     return Failure.createInvalid(first.getValue().code(), first.getValue().message())

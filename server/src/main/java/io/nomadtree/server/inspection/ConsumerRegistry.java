@@ -14,6 +14,7 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The named consumers of the change feed, on the root's shard. Requests run one after another, so
@@ -31,11 +32,29 @@ final class ConsumerRegistry {
 
   /** Completes once the update is durable. */
   CompletableFuture<ConsumerList> update(ConsumerUpdate update) {
-    CompletableFuture<ConsumerList> result =
+    return enqueue(() -> applyUpdate(update).thenApply(_ -> listConsumers(update)));
+  }
+
+  /**
+   * Logs {@code planned} as this shard's horizon, unless a consumer has a lower position, and
+   * completes with the lower one. No consumer can be created below that afterwards.
+   */
+  CompletableFuture<Long> advanceHorizon(long planned) {
+    return enqueue(
+        () -> {
+          long horizon =
+              loadConsumers(ShardKeys.getConsumerPrefix()).getConsumersList().stream()
+                  .mapToLong(StoredConsumer::getPosition)
+                  .reduce(planned, Math::min);
+          return leadership.advanceHorizon(horizon).thenApply(_ -> horizon);
+        });
+  }
+
+  private <T> CompletableFuture<T> enqueue(Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<T> result =
         lastRequest
-            .handle((_, _) -> update)
-            .thenComposeAsync(this::applyUpdate, leadership.getExecutor())
-            .thenApply(_ -> listConsumers(update));
+            .handle((_, _) -> request)
+            .thenComposeAsync(Supplier::get, leadership.getExecutor());
     lastRequest = result;
     return result;
   }

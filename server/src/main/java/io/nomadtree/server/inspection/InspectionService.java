@@ -77,6 +77,11 @@ public final class InspectionService {
         .thenApply(InspectionResponse.Builder::build);
   }
 
+  /** See {@link ConsumerRegistry#advanceHorizon}. */
+  public CompletableFuture<Long> advanceHorizon(long planned) {
+    return consumers.advanceHorizon(planned);
+  }
+
   private CompletableFuture<InspectionResponse.Builder> dispatch(
       InspectionRequest request, InspectionResponse.Builder response) {
     return switch (request.getKindCase()) {

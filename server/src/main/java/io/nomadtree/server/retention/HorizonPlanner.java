@@ -24,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -41,6 +42,7 @@ public final class HorizonPlanner {
 
   private final Leadership leadership;
   private final ShardRouter router;
+  private final LongFunction<CompletableFuture<Long>> advanceOwnHorizon;
   private final long periodMillis;
   private final long pinLifetimeMillis;
   private final long maxWatermarkAge;
@@ -48,7 +50,16 @@ public final class HorizonPlanner {
   private final NavigableMap<Long, Long> timestampsByElapsedMillis = new TreeMap<>();
   private final long originMillis;
 
-  public HorizonPlanner(Leadership leadership, ShardRouter router, RetentionPolicy policy) {
+  /**
+   * {@code advanceOwnHorizon} logs a horizon on this shard before the others get it, and returns a
+   * lower one if a consumer has been created since the pins were read.
+   */
+  public HorizonPlanner(
+      Leadership leadership,
+      ShardRouter router,
+      RetentionPolicy policy,
+      LongFunction<CompletableFuture<Long>> advanceOwnHorizon) {
+    this.advanceOwnHorizon = advanceOwnHorizon;
     this.leadership = leadership;
     this.router = router;
     periodMillis = policy.period().toMillis();
@@ -92,7 +103,11 @@ public final class HorizonPlanner {
               pins.stream()
                   .mapToLong(ShardResponse::getTimestamp)
                   .reduce(oldestRetained, Math::min);
-          leadership.whenDone(addSample(timestamp), () -> publish(horizon));
+          Futures.onComplete(
+              addSample(timestamp).thenCombine(advanceOwnHorizon.apply(horizon), (_, own) -> own),
+              leadership.getExecutor(),
+              this::publish,
+              _ -> start());
         },
         _ -> start());
   }

@@ -2,7 +2,6 @@ package io.nomadtree.server.retention;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.VerdictStatus;
-import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
@@ -40,12 +39,7 @@ public final class Pruner {
 
   /** Completes once the horizon is durable. Pruning continues in the background. */
   public CompletableFuture<Void> setHorizon(long horizon) {
-    CompletableFuture<Void> logged =
-        horizon <= state.getCounters().getHorizon()
-            ? CompletableFuture.completedFuture(null)
-            : leadership.append(
-                ShardEntry.newBuilder()
-                    .setCounters(ShardCounters.newBuilder().setHorizon(horizon)));
+    CompletableFuture<Void> logged = leadership.advanceHorizon(horizon);
     leadership.whenDone(logged, this::startPass);
     return logged;
   }

@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.rpc.Futures;
@@ -108,6 +109,14 @@ public final class Leadership implements Scheduler {
   /** As {@link #append}, and the state after the entry also becomes that of a new shard. */
   public CompletableFuture<Void> appendFork(ShardEntry.Builder entry, int newShardId) {
     return log.appendFork(term, entry.build().toByteString(), newShardId);
+  }
+
+  /** Completes once the shard's horizon is durably at least {@code horizon}. */
+  public CompletableFuture<Void> advanceHorizon(long horizon) {
+    return horizon <= state.getCounters().getHorizon()
+        ? CompletableFuture.completedFuture(null)
+        : append(
+            ShardEntry.newBuilder().setCounters(ShardCounters.newBuilder().setHorizon(horizon)));
   }
 
   /** Completes once a majority has confirmed that no later leader existed when it was called. */

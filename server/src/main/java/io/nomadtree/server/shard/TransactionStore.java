@@ -67,7 +67,6 @@ public final class TransactionStore {
     return stored.toBuilder()
         .setTransaction(transaction.toBuilder().clearOperations().build().toByteString())
         .setContentHash(computeHash(transaction))
-        .clearWrittenPlacementKeys()
         .setHasEnding(Operations.hasEnding(transaction))
         .addAllCreatedNodes(
             transaction.getMetadata().getRequestHash().isEmpty()

@@ -4,6 +4,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.backup.LossRecovery;
 import io.nomadtree.server.commit.AncestorCache;
@@ -39,6 +40,9 @@ final class ShardLeader {
   private static final ShardResponse EMPTY = ShardResponse.getDefaultInstance();
   private static final long TIME_POLL_MILLIS = 20;
   private static final long MAX_TIME_WAIT_MILLIS = 2000;
+
+  /** The nodes' estimates of the time differ by less, so a usual commit does not wait. */
+  private static final long DATE_TOLERANCE_MILLIS = 10;
 
   /** What the leaders on one node share. */
   record Shared(
@@ -92,7 +96,7 @@ final class ShardLeader {
     }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
-      new HorizonPlanner(leadership, router, shared.retention).start();
+      new HorizonPlanner(leadership, router, shared.retention, inspection::advanceHorizon).start();
       new TimelineKeeper(leadership, backups::awaitsRestore).start();
     }
   }
@@ -105,8 +109,24 @@ final class ShardLeader {
   /** The future can complete on any thread, and need not complete once the term has ended. */
   CompletableFuture<ShardResponse> admit(ShardRequest request) {
     return request.hasUpload()
-        ? admitWhenTimeIsKnown(request, MAX_TIME_WAIT_MILLIS)
+        ? admitWhenTimeIsKnown(request, MAX_TIME_WAIT_MILLIS).thenCompose(this::awaitVerdictDates)
         : splitter.admit(request);
+  }
+
+  /**
+   * A new leader starts at the logged ceiling, which is ahead of the time. Without this wait, a
+   * read at an instant after the acknowledgement could lack the commit. It holds no lock.
+   */
+  private CompletableFuture<ShardResponse> awaitVerdictDates(ShardResponse response) {
+    long lastTimestamp = 0;
+    for (Verdict verdict : response.getUpload().getBatch().getVerdictsList()) {
+      lastTimestamp = Math.max(lastTimestamp, verdict.getTimestamp());
+    }
+    ClusterTime time = leadership.getTime();
+    long delayMillis = time.getDateMillis(lastTimestamp) - time.estimateUnixMillis();
+    return delayMillis <= DATE_TOLERANCE_MILLIS || delayMillis > MAX_TIME_WAIT_MILLIS
+        ? CompletableFuture.completedFuture(response)
+        : Futures.delay(leadership, delayMillis).thenApply(_ -> response);
   }
 
   /** A commit without the time would get an old date, and its device would not retain it. */

@@ -1,111 +1,192 @@
 package io.nomadtree.server.tree;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.proto.EdgeWrite;
-import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.PositionChange;
 import io.nomadtree.server.proto.StoredHeader;
 import io.nomadtree.server.proto.StoredLink;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.KeyValueStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recreates the edges that a shard has lost, from the headers of their children on other shards.
- * Without its edge, a moved subtree would be under neither its old nor its new parent.
+ * Completes the changes of position of which a shard has lost a part, so that each node has exactly
+ * the edge that its header names. It writes only to that shard. An instance reads one state of it,
+ * and is for one thread.
  */
 public final class LostEdges {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostEdges.class);
 
-  private record PartitionCommit(long placementKey, long timestamp) {}
-
-  private LostEdges() {}
-
-  /** Returns a record for each missing edge, with the timestamp of its header. It blocks. */
-  public static List<PartitionWrite> createRecords(
-      KeyValueStore store, TreeStore tree, List<HeaderWrite> headers) {
-    List<PartitionWrite> records = new ArrayList<>();
-    Map<PartitionCommit, Integer> nextPartIndexes = new HashMap<>();
-    try (TreeReader reader = tree.openReader()) {
-      for (HeaderWrite write : new LinkedHashSet<>(headers)) {
-        List<EdgeWrite> edges =
-            listMissingWrites(reader, NodeId.of(write.getNode()), write.getHeader());
-        if (edges.isEmpty()) {
-          continue;
-        }
-        StoredWriter writer = write.getHeader().getWriter();
-        PartitionCommit commit =
-            new PartitionCommit(
-                NodeId.of(write.getHeader().getParent()).placementKey(), writer.getTimestamp());
-        int partIndex = nextPartIndexes.getOrDefault(commit, 0);
-        while (store.get(ChangeLog.createKey(commit.placementKey, commit.timestamp, partIndex))
-            != null) {
-          partIndex++;
-        }
-        nextPartIndexes.put(commit, partIndex + 1);
-        records.add(
-            PartitionWrite.newBuilder()
-                .setPlacementKey(commit.placementKey)
-                .setWriter(writer.toBuilder().clearOperationIndex().clearKind())
-                .setPartIndex(partIndex)
-                .addAllEdges(edges)
-                .build());
-      }
-    }
-    return records;
+  /** All changes pass through the first phase before any enters the second. */
+  public enum Phase {
+    /** Removes the outdated edges, which frees their names. */
+    DETACH,
+    ATTACH
   }
 
-  private static List<EdgeWrite> listMissingWrites(
-      TreeReader reader, NodeId child, StoredHeader header) {
-    NodeId parent = NodeId.of(header.getParent());
-    StoredLink stored =
-        reader
-            .getEdges()
-            .getLink(parent.placementKey(), child, NodeHistory.LATEST, NodeHistory.LATEST)
-            .after();
-    if (stored != null
-        && stored.getParent().equals(header.getParent())
-        && stored.getName().equals(header.getName())) {
-      return List.of();
+  private record PartitionCommit(long placementKey, long timestamp) {}
+
+  private final KeyValueStore store;
+  private final TreeReader reader;
+  private final LongPredicate isOwnKey;
+  private final List<PartitionWrite.Builder> records = new ArrayList<>();
+  private final Map<PartitionCommit, Integer> nextPartIndexes = new HashMap<>();
+
+  private LostEdges(KeyValueStore store, TreeReader reader, LongPredicate isOwnKey) {
+    this.store = store;
+    this.reader = reader;
+    this.isOwnKey = isOwnKey;
+  }
+
+  /** Returns the missing records, each with the timestamp of its header. It blocks. */
+  public static List<PartitionWrite> createRecords(
+      KeyValueStore store,
+      TreeStore tree,
+      LongPredicate isOwnKey,
+      List<PositionChange> changes,
+      Phase phase) {
+    try (TreeReader reader = tree.openReader()) {
+      LostEdges edges = new LostEdges(store, reader, isOwnKey);
+      Set<NodeId> visitedNodes = new HashSet<>();
+      for (PositionChange change : sortNewestFirst(changes)) {
+        NodeId node = NodeId.of(change.getHeader().getNode());
+        StoredHeader header = change.getHeader().getHeader();
+        if (!edges.isOwn(node)) {
+          if (visitedNodes.add(node)) {
+            edges.followHeader(node, header, change.getParentPlacementKeysList(), phase);
+          }
+        } else if (edges.isOwn(NodeId.of(header.getParent())) == (phase == Phase.ATTACH)
+            && visitedNodes.add(node)) {
+          edges.repeatMove(node, header);
+        }
+      }
+      return edges.records.stream().map(PartitionWrite.Builder::build).toList();
     }
-    if (!canAttach(reader, parent, header.getName())) {
+  }
+
+  private static List<PositionChange> sortNewestFirst(List<PositionChange> changes) {
+    Comparator<StoredWriter> order =
+        Comparator.comparingLong(StoredWriter::getTimestamp)
+            .thenComparingInt(StoredWriter::getOperationIndex);
+    return changes.stream()
+        .sorted(
+            Comparator.comparing(
+                change -> change.getHeader().getHeader().getWriter(), order.reversed()))
+        .toList();
+  }
+
+  /** Aligns this shard's edges to {@code child} with its header on another shard. */
+  private void followHeader(NodeId child, StoredHeader header, List<Long> parentKeys, Phase phase) {
+    boolean isLive = header.getEndedRoot().isEmpty();
+    for (long key : parentKeys) {
+      StoredLink link =
+          reader.getEdges().getLink(key, child, NodeHistory.LATEST, NodeHistory.LATEST).after();
+      if (phase == Phase.DETACH && link != null) {
+        if (!isLive
+            || !link.getParent().equals(header.getParent())
+            || !link.getName().equals(header.getName())) {
+          addEdge(child, NodeId.of(link.getParent()), link.getName(), header, false);
+        }
+      } else if (phase == Phase.ATTACH && link == null) {
+        NodeId parent = NodeId.of(header.getParent());
+        if (isLive && parent.placementKey() == key && checkAttachable(child, header)) {
+          addEdge(child, parent, header.getName(), header, true);
+        }
+      }
+    }
+  }
+
+  /** Writes this shard's part of a move or rename whose header another shard has a copy of. */
+  private void repeatMove(NodeId node, StoredHeader header) {
+    NodeHistory history = reader.getHistory(node);
+    NodeId parent = NodeId.of(header.getParent());
+    if (history.isEmpty()
+        || !Writer.of(header.getWriter()).isAfter(history.getLatest().writer())
+        || (isOwn(parent) && !checkAttachable(node, header))) {
+      return;
+    }
+    addRecord(node, header).addHeadersBuilder().setNode(node.toBytes()).setHeader(header);
+    Header previous = history.getLatest();
+    if (isOwn(previous.parent())) {
+      addEdge(node, previous.parent(), previous.name(), header, false);
+    }
+    if (isOwn(parent)) {
+      addEdge(node, parent, header.getName(), header, true);
+    }
+  }
+
+  private boolean isOwn(NodeId node) {
+    return isOwnKey.test(node.placementKey());
+  }
+
+  private void addEdge(
+      NodeId child, NodeId parent, String name, StoredHeader cause, boolean isPresent) {
+    addRecord(parent, cause)
+        .addEdgesBuilder()
+        .setParent(parent.toBytes())
+        .setName(name)
+        .setChild(child.toBytes())
+        .setOperationIndex(cause.getWriter().getOperationIndex())
+        .setPresent(isPresent);
+  }
+
+  /** Adds a part to the commit of {@code cause}, in the partition of {@code member}. */
+  private PartitionWrite.Builder addRecord(NodeId member, StoredHeader cause) {
+    StoredWriter writer = cause.getWriter();
+    PartitionCommit commit = new PartitionCommit(member.placementKey(), writer.getTimestamp());
+    int partIndex = nextPartIndexes.getOrDefault(commit, 0);
+    while (store.get(ChangeLog.createKey(commit.placementKey, commit.timestamp, partIndex))
+        != null) {
+      partIndex++;
+    }
+    nextPartIndexes.put(commit, partIndex + 1);
+    records.add(
+        PartitionWrite.newBuilder()
+            .setPlacementKey(commit.placementKey)
+            .setWriter(writer.toBuilder().clearOperationIndex().clearKind())
+            .setPartIndex(partIndex));
+    return records.getLast();
+  }
+
+  private boolean checkAttachable(NodeId child, StoredHeader header) {
+    NodeId parent = NodeId.of(header.getParent());
+    Edge holder =
+        header.getName().isEmpty()
+            ? null
+            : reader.getEdges().findLastHolder(parent, header.getName());
+    boolean isAttachable =
+        (parent.isRoot() || !reader.getHistory(parent).isEmpty())
+            && (holder == null || !holder.isPresent() || holder.child().equals(child))
+            && !isBelow(parent, child);
+    if (!isAttachable) {
       LOGGER.error(
           "A forced rejoin has lost the position of node {}, named \"{}\" under node {}; move it by its ID",
           child,
           header.getName(),
           parent);
-      return List.of();
     }
-    EdgeWrite added =
-        EdgeWrite.newBuilder()
-            .setParent(header.getParent())
-            .setName(header.getName())
-            .setChild(child.toBytes())
-            .setOperationIndex(header.getWriter().getOperationIndex())
-            .setPresent(true)
-            .build();
-    return stored == null
-        ? List.of(added)
-        : List.of(
-            added.toBuilder()
-                .setParent(stored.getParent())
-                .setName(stored.getName())
-                .setPresent(false)
-                .build(),
-            added);
+    return isAttachable;
   }
 
-  private static boolean canAttach(TreeReader reader, NodeId parent, String name) {
-    if (!parent.isRoot() && reader.getHistory(parent).isEmpty()) {
-      return false;
+  /** A lost move can have left {@code node} below {@code ancestor}. Only this shard is searched. */
+  private boolean isBelow(NodeId node, NodeId ancestor) {
+    Set<NodeId> visitedNodes = new HashSet<>();
+    NodeId current = node;
+    while (visitedNodes.add(current)
+        && isOwn(current)
+        && !current.isRoot()
+        && !reader.getHistory(current).isEmpty()) {
+      current = reader.getHistory(current).getLatest().parent();
     }
-    Edge holder = name.isEmpty() ? null : reader.getEdges().findLastHolder(parent, name);
-    return holder == null || !holder.isPresent();
+    return visitedNodes.contains(ancestor);
   }
 }

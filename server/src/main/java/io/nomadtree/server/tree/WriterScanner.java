@@ -2,13 +2,18 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.WireReader;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.LossResponse;
+import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.proto.WriterQuery;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Answers a {@link WriterQuery} from the records of the partitions. */
 public final class WriterScanner {
@@ -43,7 +48,7 @@ public final class WriterScanner {
           EncodedWrite record =
               new EncodedWrite(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
           addWriter(record, query, page);
-          addHeaders(record, reader, query, page);
+          addPositions(record, reader, query, page);
           cursor.next();
         }
       }
@@ -59,18 +64,64 @@ public final class WriterScanner {
     if (record.changesTree() && isInRange(writer.getHomeKey(), query)) {
       page.addWriters(writer);
     }
+    WireReader item = record.openItems();
+    if (record.changesTree() && item.findField(PartitionWrite.RESOLUTION_FIELD_NUMBER)) {
+      Resolution resolution = Messages.parse(Resolution.parser(), item.getBytes());
+      if (isInRange(resolution.getTransaction().getHomeKey(), query)) {
+        page.addResolutionsBuilder().setResolution(resolution).setAuthor(writer.getAuthor());
+      }
+    }
   }
 
-  private static void addHeaders(
+  private static void addPositions(
       EncodedWrite record, TreeReader reader, WriterQuery query, LossResponse.Builder page) {
-    for (HeaderWrite write : record.parseHeaders()) {
-      NodeId node = NodeId.of(write.getNode());
-      Header latest = reader.getHistory(node).getLatest();
-      if (!latest.isTombstone()
-          && isInRange(latest.parent().placementKey(), query)
-          && !isInRange(node.placementKey(), query)) {
-        page.addHeaders(write.toBuilder().setHeader(latest.toStored()));
+    for (WireReader item = record.openItems();
+        item.findField(PartitionWrite.MOVED_CHILDREN_FIELD_NUMBER); ) {
+      HeaderWrite write = Messages.parse(HeaderWrite.parser(), item.getBytes());
+      if (isInRange(NodeId.of(write.getNode()).placementKey(), query)) {
+        page.addPositionsBuilder().setHeader(write);
       }
+    }
+    if (isInRange(record.getPlacementKey(), query)) {
+      return;
+    }
+    record
+        .parseHeaders()
+        .forEach(write -> addPosition(NodeId.of(write.getNode()), reader, query, page));
+    record.forEachBlock(
+        block -> {
+          List<NodeId> outerParents = new ArrayList<>();
+          block.forEachOuterParent(outerParents::add);
+          if (outerParents.stream().anyMatch(parent -> isInRange(parent.placementKey(), query))) {
+            NodeId first = block.getFirstId();
+            for (int offset = 0; offset < TreeKeys.BLOCK_SIZE; offset++) {
+              addPosition(
+                  new NodeId(first.placementKey(), first.group(), first.ordinal() + offset),
+                  reader,
+                  query,
+                  page);
+            }
+          }
+        });
+  }
+
+  /** Adds the latest header of {@code node} if any of its parents has been in the range. */
+  private static void addPosition(
+      NodeId node, TreeReader reader, WriterQuery query, LossResponse.Builder page) {
+    NodeHistory history = reader.getHistory(node);
+    List<Long> keys =
+        history.headers().stream()
+            .map(header -> header.parent().placementKey())
+            .filter(key -> isInRange(key, query))
+            .distinct()
+            .toList();
+    if (!keys.isEmpty()) {
+      page.addPositionsBuilder()
+          .setHeader(
+              HeaderWrite.newBuilder()
+                  .setNode(node.toBytes())
+                  .setHeader(history.getLatest().toStored()))
+          .addAllParentPlacementKeys(keys);
     }
   }
 

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks. Node {@code i} is the preferred leader of shard {@code i}. */
 class ClockScriptTest extends ScriptedTestBase {
@@ -189,7 +188,6 @@ class ClockScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void datesTheFirstCommitOfANewLeaderBeforeItsAcknowledgement() {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       commit(rep, tx -> tx.add(bolt, "stock", 1));

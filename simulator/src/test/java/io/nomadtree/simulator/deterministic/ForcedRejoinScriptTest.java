@@ -2,64 +2,49 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.FindTransactionsRequest;
-import io.nomadtree.protocol.FindTransactionsResponse;
-import io.nomadtree.protocol.Insert;
-import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.proto.CommitQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.TokenEnding;
-import io.nomadtree.server.simulation.MemoryStorageEngine;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.topology.ClusterMaps;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Shard 2 continues from the log of node 1, which lacks its last commits, while the shards 1 and 3
- * keep their parts of those.
- */
-final class ForcedRejoinScriptTest extends ScriptedTestBase {
-  private static final int LOST_SHARD_ID = 2;
-
-  /** A test has already failed for this reason, and no sync can finish. */
-  private boolean isStuck;
-
-  /** The checker's promises do not cover an override. Every device must still finish its syncs. */
-  @AfterEach
-  @Override
-  void checkHistory() {
-    if (!isStuck) {
-      fleet.drainAll();
-    }
-  }
-
+/** Overrides that follow the loss of recent commits. */
+final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
   @Test
   void appliesNoResendThatAnotherShardHasKept() {
     NodeId stock = insertNamed(1, "stock");
@@ -142,6 +127,90 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     assertThat(findId("/territory/account")).isEqualTo(account);
     assertThat(findId("/territory/new")).isEqualTo(renamed);
     commit(rep, tx -> tx.insert(territory, "old", Map.of(), Placement.INHERIT));
+  }
+
+  @Test
+  void keepsAnInsertedSubtreeWhoseEdgeWasLost() {
+    NodeId territory = insertNamed(LOST_SHARD_ID, "territory");
+    SimulatedDevice seller = addSeller(3);
+    stopReplication();
+    NodeId account = insertNamed(seller, 1, territory, "account");
+    commit(seller, tx -> tx.insert(account, "order", Map.of(), Placement.INHERIT));
+
+    loseMajorityAndOverride();
+
+    assertThat(listNames(territory)).containsExactly("account", "order", "territory");
+  }
+
+  /** Shard 2 loses any one or two of the old edge, the header and the new edge. */
+  @ParameterizedTest
+  @CsvSource({"2, 1, 1", "1, 2, 1", "1, 1, 2", "2, 2, 1", "2, 1, 2", "1, 2, 2"})
+  void completesMovesThatHaveLostAPart(int westShardId, int accountShardId, int eastShardId) {
+    NodeId source = insertNamed(westShardId, "source");
+    NodeId destination = insertNamed(eastShardId, "destination");
+    NodeId account = insertNamed(office, accountShardId, source, "account");
+    NodeId namesake = insertNamed(office, accountShardId, destination, "account");
+    commit(office, tx -> tx.insert(account, "order", Map.of(), Placement.INHERIT));
+    SimulatedDevice seller = addSeller(3);
+    stopReplication();
+    commit(
+        seller,
+        tx -> {
+          tx.rename(namesake, "other");
+          tx.move(account, destination);
+          tx.move(namesake, source);
+        });
+
+    loseMajorityAndOverride();
+
+    assertThat(listNames(source)).containsExactly("other", "source");
+    assertThat(listNames(destination)).containsExactly("account", "destination", "order");
+    sync(rep);
+    assertThat(findId("/destination/account")).isEqualTo(account);
+    commit(rep, tx -> tx.delete(source));
+    commit(rep, tx -> tx.move(account, NodeId.ROOT));
+    assertThat(listNames(destination)).containsExactly("destination");
+    assertThat(findId("/account/order")).isNotNull();
+  }
+
+  @Test
+  void freesTheNameOfADeletedNodeWhoseEdgeHasSurvived() {
+    NodeId territory = insertNamed(LOST_SHARD_ID, "territory");
+    NodeId account = insertNamed(office, 1, territory, "account");
+    SimulatedDevice seller = addSeller(3);
+    stopReplication();
+    commit(seller, tx -> tx.delete(account));
+
+    loseMajorityAndOverride();
+
+    sync(rep);
+    commit(rep, tx -> tx.insert(territory, "account", Map.of(), Placement.INHERIT));
+    assertThat(listNames(territory)).containsExactly("account", "territory");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsASubtreeWhoseParentIsLostAndResent() {
+    SimulatedDevice author = addSeller();
+    NodeId region = insertNamed(LOST_SHARD_ID, "region");
+    sync(author);
+    stopReplication();
+    NodeId territory = insertNamed(author, LOST_SHARD_ID, region, "territory");
+    insertNamed(addSeller(3), 1, territory, "account");
+
+    loseMajorityAndOverride();
+
+    sync(author);
+    assertThat(listNames(region)).contains("territory", "account");
+  }
+
+  /** Returns the sorted names in a snapshot read of the subtree, which follows the edges. */
+  private List<String> listNames(NodeId top) {
+    ReadRequest request = ReadRequest.newBuilder().setNode(top.toBytes()).build();
+    return cluster.call((node, operator) -> node.read(operator, request)).getNodesList().stream()
+        .map(Node::getName)
+        .sorted()
+        .toList();
   }
 
   @Test
@@ -237,6 +306,44 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
         .containsExactly(retryId);
   }
 
+  /** With {@code losesRefusal}, the home has lost the first attempt's verdict too. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false"})
+  void keepsWorkResolvedIfItsRetryHasKeptEffects(int retryHomeShardId, boolean losesRefusal) {
+    NodeId stock = insertNamed(1, "stock");
+    share(tx -> tx.set(stock, "available", 100));
+    rep = addSeller();
+    SimulatedDevice clerk = addSeller(retryHomeShardId);
+    TransactionId firstId = queueRefused(tx -> tx.add(stock, "available", -5));
+    if (losesRefusal) {
+      stopReplication();
+    }
+    sync(rep);
+    stopReplication();
+    Consumer<TransactionBuilder> repair =
+        tx -> {
+          tx.append(Resolutions.createResolve(firstId, false));
+          tx.add(stock, "available", -5);
+        };
+    commit(clerk, repair);
+
+    loseMajorityAndOverride();
+
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true))
+        .extracting(entry -> entry.getTransaction().getId())
+        .doesNotContain(firstId);
+    sync(rep);
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    sync(clerk);
+    clerk.getDevice().transact(repair);
+    sync(clerk);
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true))
+        .extracting(entry -> entry.getTransaction().getId())
+        .doesNotContain(firstId);
+    sync(rep);
+    assertThat(getNumber("/stock", "available")).isEqualTo(95);
+  }
+
   @Test
   void retriesACommitOfASurvivingHomeThatHasLostAllEffects() {
     NodeId stock = insertNamed(LOST_SHARD_ID, "stock");
@@ -252,6 +359,76 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     sync(rep);
     assertThat(getNumber("/stock", "available")).isEqualTo(95);
     assertThat(listTransactions(/* isUnresolvedOnly= */ true)).isEmpty();
+  }
+
+  /** The first leader's query for the commits is answered only after its successor has served. */
+  @Test
+  void keepsTheCommitsThatADeposedLeaderOfTheRecoveryLacks() {
+    NodeId stock = insertNamed(LOST_SHARD_ID, "stock");
+    share(tx -> tx.set(stock, "available", 100));
+    SimulatedDevice seller = addSeller(3);
+    stopReplication();
+    loseMajority();
+    // The leaders of the other shards move to their nodes, so that the query needs the network.
+    List.of(ClusterMaps.METADATA_GROUP_ID, 1, 3)
+        .forEach(shardId -> cluster.forceRejoin(2, shardId));
+    simulation.runFor(20_000);
+    Set<Long> callIds = new HashSet<>();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, message) -> {
+              RpcMessage call = findCommitQuery(channel, message);
+              if (call != null) {
+                callIds.add(call.getCallId());
+              }
+              return call != null;
+            });
+    cluster.forceRejoin(2, LOST_SHARD_ID);
+    simulation.runFor(3000);
+    fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
+    assertThat(callIds).hasSize(1);
+
+    int leaderNodeId = findLeaderNodeId(LOST_SHARD_ID);
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            targetNodeId != leaderNodeId || message.getGroupId() != LOST_SHARD_ID);
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, message) -> {
+              RpcMessage call = findCommitQuery(channel, message);
+              return call != null && callIds.contains(call.getCallId());
+            });
+    simulation.runFor(6000);
+    commit(seller, tx -> tx.add(stock, "available", -5));
+    simulation.getNetwork().dropMessages((_, _) -> false);
+
+    simulation.runFor(30_000);
+    cluster.setRaftFilter((_, _) -> true);
+
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true)).isEmpty();
+    sync(seller);
+    sync(rep);
+    assertThat(getNumber("/stock", "available")).isEqualTo(95);
+  }
+
+  private int findLeaderNodeId(int shardId) {
+    return cluster.getReplicas().stream()
+        .filter(replica -> replica.getShardId() == shardId)
+        .findFirst()
+        .orElseThrow()
+        .getLeaderNodeId();
+  }
+
+  /** Returns null unless {@code message} is a query of the middle shard for its commits. */
+  private static RpcMessage findCommitQuery(Transport.Channel channel, ByteString message) {
+    if (channel != Transport.Channel.COMMIT) {
+      return null;
+    }
+    RpcMessage call = Messages.parse(RpcMessage.parser(), message);
+    CommitQuery query = call.getRequest().getLoss().getCommitQuery();
+    return query.getFirstKey() != 0 && query.getLastKey() != -1 ? call : null;
   }
 
   @Test
@@ -419,23 +596,6 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
     return cluster.call((node, _) -> node.getReadServices().clock().getEpochs()).getCurrent();
   }
 
-  private List<TransactionRecord> listTransactions(boolean isUnresolvedOnly) {
-    List<TransactionRecord> records = new ArrayList<>();
-    FindTransactionsRequest.Builder request =
-        FindTransactionsRequest.newBuilder()
-            .setUnresolvedOnly(isUnresolvedOnly)
-            .setMaxRecordCount(500);
-    while (true) {
-      FindTransactionsResponse page =
-          cluster.call((node, operator) -> node.findTransactions(operator, request.build()));
-      records.addAll(page.getRecordsList());
-      if (!page.getHasMore()) {
-        return records;
-      }
-      request.setAfterTimestamp(records.getLast().getVerdict().getTimestamp());
-    }
-  }
-
   private List<InspectionResponse> inspectAll(InspectionRequest.Builder request) {
     ShardRequest.Builder wrapped = ShardRequest.newBuilder().setInspection(request);
     return cluster.call((node, _) -> node.getReadServices().router().callAll(wrapped)).stream()
@@ -458,55 +618,5 @@ final class ForcedRejoinScriptTest extends ScriptedTestBase {
         "the end of the split",
         60_000,
         () -> ClusterMaps.listSplittingShardIds(cluster.getMap()).isEmpty());
-  }
-
-  private SimulatedDevice addSeller() {
-    return addSeller(LOST_SHARD_ID);
-  }
-
-  private SimulatedDevice addSeller(int homeShardId) {
-    SimulatedDevice seller = addDeviceOnShard(homeShardId);
-    seller.getDevice().subscribe("/");
-    sync(seller);
-    return seller;
-  }
-
-  private NodeId insertNamed(int shardId, String name) {
-    return insertNamed(office, shardId, NodeId.ROOT, name);
-  }
-
-  private NodeId insertNamed(SimulatedDevice author, int shardId, NodeId parent, String name) {
-    Insert insert =
-        Insert.newBuilder()
-            .setParent(parent.toBytes())
-            .setName(name)
-            .setPlacementKey(createKey(shardId))
-            .build();
-    TransactionId id =
-        commit(author, tx -> tx.append(Operation.newBuilder().setInsert(insert).build()));
-    return NodeId.ofInserted(id, 0, insert);
-  }
-
-  /** Node 1 gets no more entries of the shard. */
-  private void stopReplication() {
-    simulation.runFor(1000);
-    cluster.setRaftFilter(
-        (targetNodeId, message) -> targetNodeId != 1 || message.getGroupId() != LOST_SHARD_ID);
-  }
-
-  private void loseMajority() {
-    simulation.runFor(3000);
-    List.of(2, 3)
-        .forEach(nodeId -> simulation.getNode(nodeId).replaceDisk(new MemoryStorageEngine()));
-    cluster.setRaftFilter((_, _) -> true);
-    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
-    simulation.runFor(5000);
-  }
-
-  private void loseMajorityAndOverride() {
-    loseMajority();
-    cluster.forceRejoin(2);
-    simulation.runFor(20_000);
-    fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
   }
 }

@@ -5,9 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.proto.ConsumerUpdate;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.storage.Messages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +168,40 @@ class RetentionScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.move(acme, east));
     runWhileOfficeWorks(30);
     assertCommitted(order);
+  }
+
+  /** The root's shard has reported its pins, and the planner still awaits the other shards. */
+  @Test
+  void keepsTheHistoryOfAConsumerThatIsCreatedWhileAHorizonIsPlanned() {
+    rep.getMonitor().allowPinLoss();
+    runWhileOfficeWorks(80);
+    sync(office);
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, message) ->
+                channel == Transport.Channel.COMMIT
+                    && Messages.parse(RpcMessage.parser(), message).getRequest().hasPins());
+    simulation.runFor(500);
+    long position =
+        cluster.getReplicas().stream().mapToLong(ReplicaStatus::getHorizon).max().orElseThrow();
+    ConsumerUpdate.Builder creation =
+        ConsumerUpdate.newBuilder()
+            .setAction(ConsumerUpdate.Action.CREATE)
+            .setConsumer(StoredConsumer.newBuilder().setName("erp").setPosition(position));
+    ShardRequest.Builder request =
+        ShardRequest.newBuilder()
+            .setInspection(InspectionRequest.newBuilder().setConsumers(creation));
+    cluster.call(
+        (node, _) ->
+            node.getReadServices().router().callOwner(NodeId.ROOT.placementKey(), request));
+
+    simulation.getNetwork().dropMessages((_, _) -> false);
+    simulation.runFor(5000);
+
+    assertThat(cluster.getReplicas())
+        .extracting(ReplicaStatus::getHorizon)
+        .allMatch(horizon -> horizon <= position);
   }
 
   @Override

@@ -12,7 +12,9 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardRequest.KindCase;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.SimulatedProcess;
@@ -201,10 +203,21 @@ class SyncMessageScriptTest {
     simulation.getNode(getShardId(PRICES_INDEX)).kill();
     TransactionId repricing = clerk.getDevice().transact(tx -> tx.set(prices, "price", 7)).id();
     clerk.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
-    fleet.awaitSyncs(List.of(clerk));
+    // Its acknowledgement waits until the time has passed it, so the rep must not wait for that.
+    ShardRequest.Builder lookup =
+        ShardRequest.newBuilder()
+            .setInspection(InspectionRequest.newBuilder().setTransaction(repricing));
+    while (!cluster
+        .call(
+            (node, _) -> node.getReadServices().router().callOwner(repricing.getHomeKey(), lookup))
+        .getInspection()
+        .hasTransaction()) {
+      assertThat(clerk.isSyncing()).isTrue();
+    }
     rep.getDevice().transact(this::addOrder);
     List<TrafficRecorder.Message> messages =
         cluster.getTraffic().record(() -> fleet.drain(List.of(rep)));
+    fleet.awaitSyncs(List.of(clerk));
 
     assertThat(messages)
         .anyMatch(message -> message.rpc().getResponse().getScan().getHasLaterCommit());

@@ -1,0 +1,16 @@
+# A forced rejoin reopened work whose retry had committed
+
+`override_reopens_retried_work` and `rejoin_retry_applies_twice`. Found by a model's testing of the core and of the operator's tools.
+
+**How it showed.** The refusal was in the inbox again, and the same retry debited the stock a second time.
+
+**Cause.** Only the work's home stored its resolution. The surviving effects did not name it.
+
+**Fix.** Each record of a commit carries the commit's first resolution, which for a retry is that of its first attempt. The recovery stores it again.
+If the refusal is lost too, it stores a failed verdict without operations, so that no resend commits.
+
+**What remains.** Of a transaction that resolves several others by hand, only the first stays resolved. A lost dismissal returns to the inbox.
+
+**Cost.** One resolution in each record of a retry.
+
+**Test.** The three cases of `ForcedRejoinScriptTest.keepsWorkResolvedIfItsRetryHasKeptEffects` failed before the fix.
