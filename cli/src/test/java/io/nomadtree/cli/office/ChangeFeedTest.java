@@ -204,6 +204,21 @@ class ChangeFeedTest extends OfficeTestBase {
   }
 
   @Test
+  void omitsADeleteOfAnIdWhoseEnsureWasForwarded() {
+    admin.commit(formatInsert("~/west", "cole", "{}"));
+    Device rep = openDevice(west);
+    rep.transact(edit -> edit.ensure(edit.resolve(topPath + "/west/cole"), "drafts"));
+    rep.transact(edit -> edit.delete(edit.resolve(topPath + "/west/cole/drafts")));
+    String from = admin.commit("{'op':'merge','node':'~/west/cole','into':'~/west/acme'}");
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode events = admin.get("/v1/feed?from=%s", from).get("events");
+
+    assertThat(admin.summarize(events, "/status", "/effects/0/op"))
+        .containsExactly("committed ensure", "committed");
+  }
+
+  @Test
   void waitsForFirstEvent() {
     String cursor = west.get("/v1/feed?from=latest&path=~/west").get("cursor").textValue();
     CompletableFuture<JsonNode> page =

@@ -122,14 +122,20 @@ final class EffectLister {
     }
   }
 
-  /** Leaves out each delete or merge of a node that had already ended, which changes nothing. */
+  /**
+   * Leaves out each delete or merge of an ID that had ended or been forwarded, which changes
+   * nothing.
+   */
   static List<Effect> removeRepeatedEndings(
       List<Effect> effects, long timestamp, Ancestry ancestry) {
     return effects.stream()
         .filter(
             effect -> {
               NodeId node = effect.isEnding() ? effect.findRestructuredNode() : null;
-              return node == null || ancestry.findEnd(node, timestamp, effect.index - 1) == null;
+              int index = effect.index - 1;
+              return node == null
+                  || (ancestry.findEnd(node, timestamp, index) == null
+                      && ancestry.getHistory(node).findForwardingAt(timestamp, index) == null);
             })
         .toList();
   }
