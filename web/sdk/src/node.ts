@@ -4,7 +4,14 @@ import { join, resolve } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { describeError, NomadtreeError } from "./model/errors.js";
 import { DirectoryCache } from "./store/directory-cache.js";
-import { openDatabase, readValue, type Database } from "./store/level-recovery.js";
+import {
+  areEqualBatches,
+  discardFailedWrite,
+  openDatabase,
+  readValue,
+  writeBatch,
+  type Database,
+} from "./store/level-recovery.js";
 import { repairDatabase } from "./store/level-repair.js";
 import { deleteUnfinishedTables } from "./store/level-tables.js";
 import { LocalLocks } from "./store/local-locks.js";
@@ -30,6 +37,9 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   #needsReopening = false;
   /** Concurrent calls share it, because no write may precede the recovery of the log. */
   #reopening: Promise<void> | undefined;
+  /** The removal of a failed write from the log, which must precede a reopening. */
+  #discarding: Promise<void> | undefined;
+  #lastBatch: Batch = new Map();
 
   private constructor(
     private readonly directory: string,
@@ -86,10 +96,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   }
 
   write(batch: Batch, _precondition?: Precondition, options?: WriteOptions): Promise<void> {
-    const operations = [...batch].map(([key, value]) =>
-      value === undefined ? { type: "del" as const, key } : { type: "put" as const, key, value },
-    );
-    return this.#callDatabase(() => this.#database.batch(operations, { sync: true }), options);
+    return this.#callDatabase(() => this.#writeBatch(batch), options);
   }
 
   getCache(name: string): Cache {
@@ -116,6 +123,21 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     this.lock.release();
   }
 
+  async #writeBatch(batch: Batch): Promise<void> {
+    try {
+      await writeBatch(this.#database, batch);
+      this.#lastBatch = batch;
+    } catch (error) {
+      // The log's last record can be an equal write that has succeeded.
+      if (this.#database.status === "open" && !areEqualBatches(batch, this.#lastBatch)) {
+        this.#needsReopening = true;
+        this.#discarding = discardFailedWrite(this.#database, batch).catch(() => undefined);
+        await this.#discarding;
+      }
+      throw error;
+    }
+  }
+
   #openDatabase(): Promise<void> {
     return this.#reserve.runOpen(async () => {
       // Otherwise a new instance opens by itself, before its logs are linked.
@@ -134,6 +156,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
 
   async #reopenDatabase(): Promise<void> {
     try {
+      await this.#discarding;
       await this.#openDatabase();
       this.#needsReopening = false;
     } finally {

@@ -81,6 +81,36 @@ test("keeps a log that fails to open after a failed call, beside concurrent call
   await storage.close();
 });
 
+test.each([false, true])("discards a write whose sync fails (restart: %s)", async (restarts) => {
+  const directory = await createDirectory();
+  let storage = await createStorage(directory);
+  const spy = vi.spyOn(ClassicLevel.prototype, "batch");
+  spy.mockImplementation(async function (this: ClassicLevel, ...parameters: unknown[]) {
+    spy.mockRestore();
+    await this.batch(...(parameters as [[], object]));
+    throw new Error("failed sync");
+  } as never);
+
+  await expect(writeValue(storage, "d", "rejected")).rejects.toThrow(/failed sync/);
+
+  if (restarts) {
+    await storage.close();
+    storage = await DirectoryStorage.open(directory);
+  }
+  expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+  await storage.close();
+});
+
+test("keeps a write that is equal to a later, failed one", async () => {
+  const storage = await createStorage(await createDirectory());
+  vi.spyOn(ClassicLevel.prototype, "batch").mockRejectedValueOnce(new Error("failed write"));
+
+  await expect(writeValue(storage, "c", LONG_TEXT)).rejects.toThrow(/failed write/);
+
+  expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+  await storage.close();
+});
+
 test("does not repeat an old log that a refused open has linked", async () => {
   const directory = await createDirectory();
   const owner = await createStorage(directory);

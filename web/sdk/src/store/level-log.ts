@@ -53,17 +53,24 @@ export function readIntactRecords(log: Buffer): Buffer[] | undefined {
 
 /** Returns the records that have no damaged or missing fragment. */
 export function readRecoverableRecords(log: Buffer): Buffer[] {
+  return locateRecords(log).map(({ record }) => record);
+}
+
+/** As `readRecoverableRecords`, with the offset at which each begins. */
+export function locateRecords(log: Buffer): { record: Buffer; offset: number }[] {
   const records = [];
+  let offset = 0;
   let fragments: Buffer[] | undefined;
   for (const { start, end, type } of listSpans(log)) {
     if (type === RecordType.FULL || type === RecordType.FIRST) {
       fragments = [];
+      offset = start;
     } else if (type !== RecordType.MIDDLE && type !== RecordType.LAST) {
       fragments = undefined;
     }
     fragments?.push(log.subarray(start + HEADER_BYTES, end));
     if (fragments && (type === RecordType.FULL || type === RecordType.LAST)) {
-      records.push(Buffer.concat(fragments));
+      records.push({ record: Buffer.concat(fragments), offset });
       fragments = undefined;
     }
   }

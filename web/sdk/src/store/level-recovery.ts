@@ -3,12 +3,13 @@
  * success. classic-level has no option against that. So each log keeps a second name until its
  * writes are in the database.
  */
-import { copyFile, link, readdir, readFile, rm } from "node:fs/promises";
+import { copyFile, link, readdir, readFile, rm, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import type { ClassicLevel } from "classic-level";
-import { readRecoverableRecords } from "./level-log.js";
+import { locateRecords, readRecoverableRecords } from "./level-log.js";
 import { readManifest } from "./level-manifest.js";
+import type { Batch } from "./storage.js";
 
 export type Database = ClassicLevel<string, Uint8Array>;
 
@@ -25,7 +26,7 @@ export async function openDatabase(database: Database): Promise<void> {
   await database.open();
   try {
     await deleteOutdatedLinks(directory);
-    const links = await listLinks(directory);
+    const links = await listFiles(directory, LINK_SUFFIX);
     await repeatSkippedWrites(database, await readBatches(links));
     await deleteFiles(links);
   } catch (error) {
@@ -34,9 +35,47 @@ export async function openDatabase(database: Database): Promise<void> {
   }
 }
 
+export function writeBatch(database: Database, batch: Batch): Promise<void> {
+  const operations = [...batch].map(([key, value]) =>
+    value === undefined ? { type: "del" as const, key } : { type: "put" as const, key, value },
+  );
+  return database.batch(operations, { sync: true });
+}
+
 /** LevelDB's `get` trusts a table's filter, and the order of tables, which a repair loses. */
 export async function readValue(database: Database, key: string): Promise<Uint8Array | undefined> {
   return (await database.values({ gte: key, lte: key, limit: 1 }).all())[0];
+}
+
+/** Closes `database`. A write whose sync has failed is in the log, and an open would apply it. */
+export async function discardFailedWrite(database: Database, batch: Batch): Promise<void> {
+  await database.close();
+  const lastLog = (await listFiles(database.location, ".log")).at(-1);
+  const last = lastLog && locateRecords(await readFile(lastLog)).at(-1);
+  if (last && areEqualBatches(decodeBatch(last.record), batch)) {
+    await truncate(lastLog, last.offset);
+  }
+}
+
+export function areEqualBatches(left: Batch, right: Batch): boolean {
+  return (
+    left.size === right.size &&
+    [...left].every(([key, value]) => right.has(key) && areEqualValues(right.get(key), value))
+  );
+}
+
+function areEqualValues(left: Uint8Array | undefined, right: Uint8Array | undefined): boolean {
+  return left && right ? Buffer.compare(left, right) === 0 : left === right;
+}
+
+function decodeBatch(record: Buffer): Batch {
+  const batch = new Map<string, Uint8Array | undefined>();
+  const reader = new BinaryReader(record.subarray(BATCH_HEADER_BYTES));
+  while (reader.pos < reader.len) {
+    const isPut = reader.uint32() === PUT_TYPE;
+    batch.set(reader.string(), isPut ? reader.bytes() : undefined);
+  }
+  return batch;
 }
 
 async function linkLiveLogs(directory: string): Promise<void> {
@@ -53,7 +92,7 @@ async function linkLiveLogs(directory: string): Promise<void> {
 
 /** An open that lost against another process has left links, which that process has overtaken. */
 async function deleteOutdatedLinks(directory: string): Promise<void> {
-  const links = await listLinks(directory);
+  const links = await listFiles(directory, LINK_SUFFIX);
   const lastSequence = (await readBatches(links))
     .map((batch) => Number(batch.readBigUInt64LE()) + batch.readUInt32LE(8) - 1)
     .reduce((left, right) => Math.max(left, right), 0);
@@ -63,30 +102,19 @@ async function deleteOutdatedLinks(directory: string): Promise<void> {
 }
 
 async function repeatSkippedWrites(database: Database, batches: Buffer[]): Promise<void> {
-  const expectedValues = new Map<string, Uint8Array | undefined>();
-  for (const batch of batches) {
-    const reader = new BinaryReader(batch.subarray(BATCH_HEADER_BYTES));
-    while (reader.pos < reader.len) {
-      const isPut = reader.uint32() === PUT_TYPE;
-      expectedValues.set(reader.string(), isPut ? reader.bytes() : undefined);
+  const writes = new Map(batches.flatMap((record) => [...decodeBatch(record)]));
+  for (const [key, value] of writes) {
+    if (areEqualValues(await readValue(database, key), value)) {
+      writes.delete(key);
     }
   }
-  const operations = [];
-  for (const [key, value] of expectedValues) {
-    const stored = await readValue(database, key);
-    if (value && (!stored || Buffer.compare(stored, value) !== 0)) {
-      operations.push({ type: "put" as const, key, value });
-    } else if (!value && stored) {
-      operations.push({ type: "del" as const, key });
-    }
-  }
-  await database.batch(operations, { sync: true });
+  await writeBatch(database, writes);
 }
 
 /** Returns their paths, from the oldest log on. */
-async function listLinks(directory: string): Promise<string[]> {
+async function listFiles(directory: string, suffix: string): Promise<string[]> {
   return (await readdir(directory))
-    .filter((name) => name.endsWith(LINK_SUFFIX))
+    .filter((name) => /^\d/.test(name) && name.endsWith(suffix))
     .sort((left, right) => parseInt(left) - parseInt(right))
     .map((name) => join(directory, name));
 }
