@@ -3,7 +3,8 @@
 Found by a model's testing of the feed, with the script `feed_omits_pinned_timestamp`.
 
 The changelog promised `pinnedTimestamp` in the feed, but operations were formatted without it, so a consumer could not tell
-which price an order had quoted. The values that an insert, set or repoint writes now have it. It costs about 40 bytes for each
+which price an order had quoted. The values that an insert, set or repoint writes now have it. The first fix missed `repoint`, which a model's
+test of it found (`feed_repoint_omits_pinned_timestamp`). It costs about 40 bytes for each
 pinned reference in an event.
 
 The test is `ChangeFeedTest.showsTheTimestampsOfPinnedReferences`.

@@ -181,13 +181,15 @@ class ChangeFeedTest extends OfficeTestBase {
     String from = admin.commit(formatSet("~/west/acme", "price", 10));
     admin.commit(
         formatInsert("~/west", "line", "{'product':" + reference + "}"),
-        formatSet("~/west/acme", "quote", reference));
+        formatSet("~/west/acme", "quote", reference),
+        "{'op':'repoint','node':'~/west','field':'top','target':'~/west/acme','pinned':true}");
     JsonNode history = admin.get("/v1/history?node=~/west/line");
     String expected = history.at("/versions/0/fields/product/after/pinnedTimestamp").textValue();
 
     JsonNode effects = admin.get("/v1/feed?from=%s&path=~/west", from).at("/events/0/effects");
 
-    assertThat(effects.findValuesAsText("pinnedTimestamp")).containsExactly(expected, expected);
+    assertThat(effects.findValuesAsText("pinnedTimestamp"))
+        .containsExactly(expected, expected, expected);
   }
 
   @Test

@@ -21,9 +21,11 @@ import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.math.BigDecimal;
@@ -183,11 +185,7 @@ public final class TransactionJson {
       case SET -> addSetField(json, operation.getSet());
       case MAX -> addSetField(json, operation.getMax());
       case MIN -> addSetField(json, operation.getMin());
-      case REPOINT ->
-          json.put("node", formatNode(operation.getRepoint().getNode()))
-              .put("field", operation.getRepoint().getField())
-              .put("target", formatNode(operation.getRepoint().getValue().getReference().getNode()))
-              .put("pinned", operation.getRepoint().getValue().getReference().getPinned());
+      case REPOINT -> addRepoint(json, operation.getRepoint());
       case MOVE ->
           json.put("node", formatNode(operation.getMove().getNode()))
               .put("parent", formatNode(operation.getMove().getParent()));
@@ -222,6 +220,17 @@ public final class TransactionJson {
             field -> fields.set(field.getName(), ValueJson.formatDetailedValue(field.getValue())));
   }
 
+  private static void addRepoint(ObjectNode json, SetField repoint) {
+    Reference reference = repoint.getValue().getReference();
+    json.put("node", formatNode(repoint.getNode()))
+        .put("field", repoint.getField())
+        .put("target", formatNode(reference.getNode()))
+        .put("pinned", reference.getPinned());
+    if (reference.getPinned()) {
+      json.put("pinnedTimestamp", formatTimestamp(reference.getPinnedTimestamp()));
+    }
+  }
+
   private static void addAddition(ObjectNode json, Add add) {
     json.put("node", formatNode(add.getNode()))
         .put("field", add.getField())
@@ -238,7 +247,13 @@ public final class TransactionJson {
   private static void addExpect(ObjectNode json, Expect expect) {
     json.put("node", formatNode(expect.getNode())).put("field", expect.getField());
     if (expect.hasEquals()) {
-      json.set("equals", formatValue(expect.getEquals()));
+      // In JSON, a pinned timestamp is an exact condition, which only an observed one is.
+      Value value = expect.getEquals();
+      json.set(
+          "equals",
+          value.getReference().getIsObserved()
+              ? ValueJson.formatDetailedValue(value)
+              : formatValue(value));
     }
     if (expect.hasMin()) {
       json.set("min", formatValue(expect.getMin()));
