@@ -15,6 +15,11 @@ That is 18 minutes; there was no time for the intended 30.
 - K15 (a fall to a third) and K41 (syncs of 4 to 10 s) did not reproduce. Their causes remain unknown.
 - K11 did not reproduce: the audit of the run below took 8 s. That says little about an audit of 48 servers.
 
+A second run lasted the intended 30 minutes, on 4 cores; docs/performance.md has its figures. Its check passed in about 10 minutes.
+Resident memory rose by 5 MiB in the last two minutes. Disk use grew by 1.6 GiB a minute at first, and by about 0.4 GiB a minute from
+minute 15, when compactions had begun to free space. How much of that is live orders was not measured. In 0.2.0's run on separate servers,
+seeks grew from 2% to 28% of the CPU between minutes 4 and 12, and pruning took 4 to 8%.
+
 ## The key account's burst with a leader failure (K64)
 
 `nordane.json` with the overrides `key-account-burst.json` and `key-account-burst-with-failure.json`, on 6 cores.
