@@ -57,9 +57,13 @@ record ReceiptProvenanceChecker(HistoryIndex history, Findings findings) {
       return;
     }
     long ownBase = chain.isFromOtherEpoch() ? chain.getTransaction().getBase() : 0;
+    // A receipt with a pinned base describes the first attempt, also after a further restore.
     List<Long> expectedBases =
         entry.listPresentedReceipts().stream()
-            .map(presented -> Math.max(ownBase, presented.getPendingBase()))
+            .map(
+                presented ->
+                    Math.max(
+                        presented.getPinnedBase() == 0 ? ownBase : 0, presented.getPendingBase()))
             .toList();
     if (!expectedBases.isEmpty() && !expectedBases.contains(actualBase)) {
       report(
