@@ -145,7 +145,8 @@ final class ChangeFeed {
   }
 
   private String formatCursor(long timestamp) {
-    return new FeedCursor(cluster.getEpoch(), timestamp).format();
+    Epochs epochs = cluster.getEpochs();
+    return new FeedCursor(epochs.getCurrent(), timestamp).format(epochs);
   }
 
   private static long getTimestamp(StoredTransaction stored) {

@@ -112,7 +112,7 @@ final class Consumers {
     return Json.createObject()
         .put("name", consumer.getName())
         .put("subject", consumer.getSubject())
-        .put("cursor", cursor.format())
+        .put("cursor", cursor.format(cluster.getEpochs()))
         .put("time", cluster.formatTime(cursor.timestamp()));
   }
 }

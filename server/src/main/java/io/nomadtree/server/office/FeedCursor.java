@@ -2,10 +2,13 @@ package io.nomadtree.server.office;
 
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.shard.Epochs;
+import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.regex.Matcher;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -15,19 +18,45 @@ import java.util.regex.Pattern;
  * @param timestamp the events after it follow; 0 stands for the oldest retained event
  */
 record FeedCursor(int epoch, long timestamp) {
-  private static final Pattern FORMAT = Pattern.compile("([0-9a-f]{8})-([0-7][0-9a-f]{15})");
+  private static final int MAX_ORIGIN_COUNT = 3;
+  private static final String POSITION_FORMAT = "[0-9a-f]{8}-[0-7][0-9a-f]{15}";
+  private static final Pattern FORMAT =
+      Pattern.compile(POSITION_FORMAT + "(\\." + POSITION_FORMAT + "){0," + MAX_ORIGIN_COUNT + "}");
   private static final String EARLIEST = "earliest";
 
-  /** Parses a cursor, and checks that this cluster can have issued it. */
+  /**
+   * Parses a cursor, and checks that this cluster can have issued it. A cursor from before a
+   * restore stays valid if the backup has every event up to it.
+   */
   static FeedCursor parse(String text, ClusterAccess cluster) {
-    Matcher parts = FORMAT.matcher(text);
-    if (!parts.matches()) {
+    if (!FORMAT.matcher(text).matches()) {
       throw Arguments.createMalformed("\"cursor\" is \"" + text + "\", which no reply contained");
     }
-    FeedCursor cursor =
-        new FeedCursor(HexFormat.fromHexDigits(parts.group(1)), Timestamps.parse(parts.group(2)));
-    cluster.checkPast(cursor.checkEpoch(cluster).timestamp);
-    return cursor;
+    List<FeedCursor> positions =
+        Arrays.stream(text.split("\\.", -1)).map(FeedCursor::parsePosition).toList();
+    FeedCursor cursor = positions.getFirst();
+    FeedCursor shared = cursor;
+    for (FeedCursor origin : positions.subList(1, positions.size())) {
+      if (cluster.getEpochs().getSharedThrough(shared.epoch) == 0) {
+        shared = new FeedCursor(origin.epoch, Math.min(shared.timestamp, origin.timestamp));
+      }
+    }
+    shared = shared.limitToBackup(cluster);
+    if (shared.timestamp < cursor.timestamp) {
+      throw new NomadtreeException(
+          ErrorCode.CURSOR_INVALID,
+          "cursor %s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", and replace each record whose \"firstAttempt\" you have"
+              .formatted(text, Timestamps.format(shared.timestamp)));
+    }
+    cluster.checkPast(shared.timestamp);
+    return shared;
+  }
+
+  private static FeedCursor parsePosition(String text) {
+    int separatorIndex = text.indexOf('-');
+    return new FeedCursor(
+        HexFormat.fromHexDigits(text, 0, separatorIndex),
+        Timestamps.parse(text.substring(separatorIndex + 1)));
   }
 
   /** Parses the key {@code from}: "earliest", which is the default, "latest" or a timestamp. */
@@ -37,24 +66,29 @@ record FeedCursor(int epoch, long timestamp) {
         cluster.getEpoch(), isEarliest ? 0 : cluster.getTimestamp(request, "from"));
   }
 
-  /** A cursor from before a restore stays valid if the backup has every event up to it. */
-  private FeedCursor checkEpoch(ClusterAccess cluster) {
-    long sharedThrough = cluster.getEpochs().getSharedThrough(epoch);
-    if (timestamp > sharedThrough) {
-      throw new NomadtreeException(
-          ErrorCode.CURSOR_INVALID,
-          "cursor %s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", and replace each record whose \"firstAttempt\" you have"
-              .formatted(format(), Timestamps.format(sharedThrough)));
-    }
-    return this;
-  }
-
   /** Returns the last position of the current history that is not past this one. */
   FeedCursor limitToBackup(ClusterAccess cluster) {
     return new FeedCursor(epoch, Math.min(timestamp, cluster.getEpochs().getSharedThrough(epoch)));
   }
 
-  String format() {
+  /**
+   * Appends the positions at which the epoch and its nearest ancestors have left their parents. The
+   * cluster of a later restore knows only the epochs in its backup.
+   */
+  String format(Epochs epochs) {
+    StringBuilder text = new StringBuilder(formatPosition());
+    int childEpoch = epoch;
+    int originCount = 0;
+    for (EpochOrigin origin : epochs.getState().getOriginsList().reversed()) {
+      if (origin.getEpoch() == childEpoch && originCount++ < MAX_ORIGIN_COUNT) {
+        childEpoch = origin.getParentEpoch();
+        text.append('.').append(new FeedCursor(childEpoch, origin.getTimestamp()).formatPosition());
+      }
+    }
+    return text.toString();
+  }
+
+  private String formatPosition() {
     return HexFormat.of().toHexDigits(epoch) + "-" + Timestamps.format(timestamp);
   }
 }

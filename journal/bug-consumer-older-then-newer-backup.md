@@ -1,0 +1,41 @@
+# A consumer never confirmed orders after an older and then a newer backup was restored
+
+Found by a model's testing of the operator's tools, with the script `consumer_older_then_newer`.
+
+## How it showed
+
+An order committed between two backups. After the older one was restored, the device resent it, and a named consumer replaced its
+record. After the newer one was restored, `lostAfter` marked the record unconfirmed, and no event confirmed it.
+
+The same history also failed with the consumer's own cursor, which we had taken for safe. The error named `from` 0, so the consumer
+marked all of its records, and those below the horizon could never be confirmed.
+
+## Cause
+
+The newer backup does not know the epoch that the first restore began, and so not where the consumer's history left its own.
+
+## Fix
+
+A cursor of a restored cluster also carries the origins of its last three epochs, as a device's sync does. The error names the
+older backup's timestamp, and a cursor at or below that stays valid. The manual tells a named consumer to answer `lostAfter` with its own cursor.
+
+## What remains
+
+The original script keeps no cursor, and still fails. Compare it with a run in which only the newer backup is restored. The
+cluster starts from the same bytes and gets the same request from the consumer, so it gives the same reply.
+
+| Option | Result |
+|---|---|
+| Move each consumer back to the oldest backup or the horizon after any restore | Not built. Each ordinary restore would repeat the whole retained history, and older records would still be wrong |
+| Learn the abandoned epoch from the devices | Not built. It fails if no device has synced in that epoch, and lets any device move the consumers back |
+
+A cursor that is more than three abandoned epochs away still gets `from` 0. The events to repeat can be below the newer backup's
+horizon, and the feed then answers `HISTORY_PRUNED`.
+
+## Cost
+
+After a restore or a forced rejoin, a cursor has up to 103 characters instead of 25.
+
+## Test
+
+`FeedRestoreTest`. Two tests failed without the fix, and `repeatsTheOrderToAConsumerThatKeepsNoCursor` is expected to fail.
