@@ -289,8 +289,7 @@ final class CauseSearch {
             earlier.stream()
                 .filter(
                     own ->
-                        own.getOutcome().isForwarded()
-                            || (hasExpansion && own.getOutcome().isMispredicted())))
+                        own.getOutcome().isForwarded() || (hasExpansion && own.isMispredicted())))
         .findFirst()
         .map(
             own ->
@@ -339,7 +338,13 @@ final class CauseSearch {
     if (nodeId.equals(Identifiers.ROOT_ID)) {
       return false;
     }
-    tree.getHistory(fact).getVersionsAbove(0).forEach(version -> parents.add(version.after()));
+    Value parentAtBase = tree.getHistory(fact).getValueAt(chain.getBase());
+    if (ModelValues.isAbsent(parentAtBase)
+        || chain.listOwnOperations().stream().anyMatch(own -> own.namesAny(Set.of(fact)))) {
+      tree.getHistory(fact).getVersionsAbove(0).forEach(version -> parents.add(version.after()));
+    } else {
+      parents.add(parentAtBase);
+    }
     return parents.isEmpty()
         || parents.stream()
             .anyMatch(parent -> canBeBelowExpansion(parent.getReference().getNode(), visited));
@@ -353,7 +358,7 @@ final class CauseSearch {
 
   private static boolean isUnpredicted(Chain.OwnOperation own) {
     Outcome outcome = own.getOutcome();
-    return outcome.isForwarded() || outcome.isMispredicted() || own.createWrite().isExpansion();
+    return outcome.isForwarded() || own.isMispredicted() || own.createWrite().isExpansion();
   }
 
   /** {@code fact} is an existence, parent or name, and {@code operations} are newest first. */

@@ -34,6 +34,13 @@ final class Chain {
           : entry.getOutcome(transaction, index);
     }
 
+    /** Returns whether its otherwise was not predicted, or the rules for resends altered it. */
+    boolean isMispredicted() {
+      return getOutcome().isMispredicted()
+          || entry.getVerdict().getSupersededIndexesList().contains(index)
+          || entry.getVerdict().getRecomputedIndexesList().contains(index);
+    }
+
     Write createWrite() {
       return getOutcome().createWrite(entry, index);
     }
@@ -169,13 +176,14 @@ final class Chain {
     }
     entry.addOutcome(index, outcome);
     Effects.applyOperation(tree, entry, index, outcome);
-    if (outcome.isForwarded() || outcome.isMispredicted()) {
+    OwnOperation own = new OwnOperation(entry, transaction, index, false);
+    if (outcome.isForwarded() || own.isMispredicted()) {
       // Without a prediction, an outcome still counts as predicted within its own transaction.
-      boolean isLocal = outcome.isForwarded() || FieldOperation.hasPrediction(outcome.operation());
+      boolean isLocal =
+          outcome.isForwarded()
+              || (outcome.isMispredicted() && FieldOperation.hasPrediction(outcome.operation()));
       ModelTree.UnpredictedWrite write = new ModelTree.UnpredictedWrite(entry, isLocal);
-      new OwnOperation(entry, transaction, index, false)
-          .listNamedFacts()
-          .forEach(fact -> tree.addUnpredictedWrite(fact, write));
+      own.listNamedFacts().forEach(fact -> tree.addUnpredictedWrite(fact, write));
     }
   }
 
