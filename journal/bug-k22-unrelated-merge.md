@@ -36,6 +36,11 @@ None known; speed was not measured.
 A copy lies below a node that the merge names. The search now follows every parent that a node has had or that own work requested, which includes the
 view's ancestors behind a refused move (`merge_ancestry` in the model). The case above remains only where one of those paths reaches such a node.
 
+## Third fix
+
+A node that own work was not to place has only its parent at the base, because no view shows another chain's later move. The model has no violation in seeds 1 to 2,000. The case remains for a node
+that does lie below a merged node, or that own work can have put there.
+
 ## Test
 
-`UnrelatedMergeScriptTest`. Its `brokenBoundOfANewEnsuredNodeIsInvalidIfItsParentHasLeftTheTarget` is expected to fail.
+`UnrelatedMergeScriptTest`. Its `brokenBoundOfANewEnsuredNodeBelowTheTargetIsInvalid` is expected to fail.

@@ -222,7 +222,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   /**
    * Returns whether the view can have had {@code node} at or below a node that an own merge with
-   * children names. Each parent in a view is a stored one, or one that own work requested.
+   * children names.
    */
   private boolean canBeBelowMerge(NodeId node) {
     Set<NodeId> visited = new HashSet<>(Set.of(node));
@@ -239,21 +239,30 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       if (ancestor.isRoot()) {
         continue;
       }
-      Fact fact = Fact.ofParent(ancestor);
-      List<NodeId> parents =
-          Stream.concat(
-                  tree.getHistory(ancestor).headers().stream().map(Header::parent),
-                  chain.listOperationsInView(fact).stream()
-                      .map(own -> own.findRequestedPosition(fact))
-                      .filter(Objects::nonNull)
-                      .map(parent -> NodeId.of(parent.getReference().getNode())))
-              .toList();
+      List<NodeId> parents = listPossibleParents(ancestor);
       if (parents.isEmpty()) {
         return true;
       }
       parents.stream().filter(visited::add).forEach(queue::addLast);
     }
     return false;
+  }
+
+  /** Returns the parents that the view can have given {@code node}. */
+  private List<NodeId> listPossibleParents(NodeId node) {
+    Fact fact = Fact.ofParent(node);
+    List<OwnOperation> placements = chain.listOperationsInView(fact);
+    Value parentAtBase = history.getPositionAt(fact, chain.getBase());
+    if (placements.isEmpty() && !Values.isAbsent(parentAtBase)) {
+      return List.of(NodeId.of(parentAtBase.getReference().getNode()));
+    }
+    return Stream.concat(
+            tree.getHistory(node).headers().stream().map(Header::parent),
+            placements.stream()
+                .map(own -> own.findRequestedPosition(fact))
+                .filter(Objects::nonNull)
+                .map(parent -> NodeId.of(parent.getReference().getNode())))
+        .toList();
   }
 
   private boolean isLiveSinceEffectiveBase(NodeId node) {

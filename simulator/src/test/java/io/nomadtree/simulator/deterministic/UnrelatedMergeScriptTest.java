@@ -3,8 +3,10 @@ package io.nomadtree.simulator.deterministic;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,12 +50,24 @@ class UnrelatedMergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void brokenBoundOfANewEnsuredNodeIsInvalidIfItsParentHasLeftTheTarget() {
     commit(office, tx -> tx.move(acme, bolt));
     commit(office, tx -> tx.move(acme, west));
 
     assertFalseAtBase(queueOverdraftOfNewNode());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void brokenBoundOfANewEnsuredNodeBelowTheTargetIsInvalid() {
+    commit(office, tx -> tx.insert(east, "twin", Map.of()));
+    rep.getDevice()
+        .subscribe(List.of(Subscription.newBuilder().setPath("/east").setDepth(1).build()));
+    sync(rep);
+    queue(tx -> tx.mergeWithChildren(tx.resolve("/east/twin"), bolt));
+
+    assertFalseAtBase(
+        queue(tx -> tx.add(tx.ensure(bolt, "points"), "count", -1, Bounds.atLeast(0))));
   }
 
   private TransactionId queueOverdraftOfNewNode() {
