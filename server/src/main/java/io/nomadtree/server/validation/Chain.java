@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -62,6 +63,10 @@ public final class Chain {
     final int position;
 
     final Set<Integer> fallbackIndexes = new LinkedHashSet<>();
+
+    /** The writes of a resend that later writes have superseded or recomputed. */
+    final Set<Integer> alteredIndexes = new HashSet<>();
+
     final Map<Integer, Map<NodeId, NodeId>> redirects = new LinkedHashMap<>();
 
     /** Set if it was refused or invalid. */
@@ -203,6 +208,7 @@ public final class Chain {
     misleadingOperations.removeCurrentTransaction();
     divergentOperations.removeCurrentTransaction();
     link.fallbackIndexes.clear();
+    link.alteredIndexes.clear();
     link.redirects.clear();
     link.failure = verdict;
     failedLinks.addLast(link);
@@ -575,6 +581,8 @@ public final class Chain {
       link.hasEnding = true;
     }
     link.fallbackIndexes.addAll(verdict.getFallbackIndexesList());
+    link.alteredIndexes.addAll(verdict.getSupersededIndexesList());
+    link.alteredIndexes.addAll(verdict.getRecomputedIndexesList());
     for (Redirect redirect : verdict.getRedirectsList()) {
       link.addRedirect(
           redirect.getOperationIndex(), NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));

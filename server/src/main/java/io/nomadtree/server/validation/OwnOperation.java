@@ -46,10 +46,14 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
   }
 
   /**
-   * Returns whether its {@code otherwise} had another outcome than the view predicted. Without a
-   * prediction that is assumed, except within the transaction itself.
+   * Returns whether its {@code otherwise} had another outcome than the view predicted, or the rules
+   * for resends altered its effect. That counts only for later transactions, and so does an {@code
+   * otherwise} without a prediction.
    */
   boolean hasUnexpectedOutcome(boolean isCurrent) {
+    if (!isCurrent && link.alteredIndexes.contains(index)) {
+      return true;
+    }
     if (!(getOperation() instanceof DecodedOperation.FieldAccess access)
         || access.otherwise().isEmpty()) {
       return false;

@@ -158,11 +158,13 @@ public final class Resend {
   /** Records that the current operation has no effect. */
   void recordSuperseded() {
     supersededIndexes.add(chain.getOperationIndex());
+    chain.getCurrent().alteredIndexes.add(chain.getOperationIndex());
   }
 
   /** Records that the current operation writes another value than its operand. */
   void recordRecomputed() {
     recomputedIndexes.add(chain.getOperationIndex());
+    chain.getCurrent().alteredIndexes.add(chain.getOperationIndex());
   }
 
   /** Returns an upper bound of the base that the work had before a restore, or 0. */
