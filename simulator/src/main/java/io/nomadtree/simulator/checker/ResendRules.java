@@ -278,8 +278,14 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
                     Stream.concat(
                         Stream.of(node.getCreation()),
                         node.getFields().keySet().stream()
-                            .flatMap(field -> streamWrites(Fact.ofField(node.getId(), field)))))
+                            .map(field -> Fact.ofField(node.getId(), field))
+                            .filter(field -> isWrittenSince(field, node.getCreation()))
+                            .flatMap(this::streamWrites)))
             .anyMatch(write -> canBeLater(write) || isSuccessor(write));
+  }
+
+  private boolean isWrittenSince(Fact field, Write creation) {
+    return streamWrites(field).anyMatch(write -> Write.COMMIT_ORDER.compare(write, creation) >= 0);
   }
 
   /** The end of a node is no write of its fields. */
