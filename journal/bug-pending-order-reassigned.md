@@ -22,3 +22,6 @@ A store that first synced after the backup has no pin either.
 
 **Test.** The first three tests of `PendingWorkScriptTest` with their parameters, of which three cases fail without the fix, and
 `ForcedRejoinScriptTest.commitsAPendingOrderOfAnAccountThatWasReassigned`.
+
+A model's review found that the first fix repeated the presented receipt unchanged, so a second restore did not raise its `pending_base`.
+It is now signed again.

@@ -33,3 +33,7 @@ same value. Counting it as later needs no person, but lets an unsigned base supe
 ## Open
 
 `RestoreGapScriptTest.resendCommitsBehindAPendingEditThatHadSeenIt` is expected to fail, because the resend needs a person.
+
+A prototype let a successor's `set` supersede the resend. That case then ended with the right value and an empty inbox. It was not kept: the base is only the
+device's claim, so any token that may write the field could make another's acknowledged edit vanish without a refusal. A proof needs a signed watermark
+that both SDKs keep across the restore.

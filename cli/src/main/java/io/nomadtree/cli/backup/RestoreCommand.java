@@ -48,6 +48,9 @@ public final class RestoreCommand implements Callable<Integer> {
           int epoch = new BackupLoader(client, inputDirectory, manifest, tasks).loadBackup();
           output.println(
               "Restored as epoch " + epoch + ". Devices resend their later work when they sync.");
+          output.println(
+              "No device holds the revocations, token endings, rules, imports and JSON transactions"
+                  + " since the backup. Repeat them.");
         }
       }
     }
