@@ -12,3 +12,7 @@ Any other failure ends it, so that it cannot preempt a retry that has committed 
 **Cost.** Its retry resolves both the failed dismissal and the refusal. A second restore while it waits ends it too.
 
 **Test.** `ResendOrderScriptTest.dismissalWaitsForItsRefusal`, which was expected to fail, and `server-faults.test.ts`.
+
+**Open.** A model's reading found the reverse case. A pending dismissal that returns before another device's acknowledged retry commits, so the resend is
+`ALREADY_RESOLVED` and its work is gone. A fix lets a signed resend replace that resolution, and was not attempted.
+`RestoreGapScriptTest.acknowledgedRetrySurvivesAPendingDismissal` is expected to fail.

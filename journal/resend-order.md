@@ -40,8 +40,12 @@ None of this was measured.
 
 ## What remains
 
-An insert behind a later resend that ended its parent or took its name, and an addition behind a later `max` or `min`,
-wait in the inbox. They would need a rewritten history. `RestoreGapScriptTest` shows them.
+An addition behind a later `max` or `min`, and an edit behind a later merge that copied its node, wait in the inbox. `RestoreGapScriptTest` shows them.
+An insert [no longer does](bug-insert-behind-later-resend.md).
+
+A prototype recomputed the counter in the original order, and wrote the difference as the addition's operand. That was right for one addition.
+With `add -5`, `add 5` and `max 12` on 10 it silently gave 15 for 12, because the first version had lost its real operand. Storage derives
+the value of a relative write from its operand, so a fix needs a version that holds both.
 
 `ReorderScenario` first ended with 8 silent differences and 138 inboxes in seeds 1 to 3,000. Making a resend wait for the
 deletes and merges that it had followed left 4 and 93. Seeds 900,001 to 906,000 then had 8 and 217. Listing
@@ -58,3 +62,14 @@ Of the 90,000, 135 reported a new fallback, and 2,860 needed a person:
 | `UNSEEN_CHANGE` | 371 |
 | `NAME_TAKEN` | 184 |
 | Others | 49 |
+
+With the receipts' former nodes, the fresh seeds 5,000,001 to 5,100,000 had no silent difference and no violation. In 97,092 the tree was rebuilt, 159 reported a new
+fallback, and 2,749 needed a person. Only the first group's trees are compared with the original; the checker judges all.
+
+| Guard of the earliest work in the inbox | Seeds |
+|---|---|
+| `VALUE_CHANGED` | 1,346 |
+| `NODE_ENDED` | 923 |
+| `UNSEEN_CHANGE` | 381 |
+| `NAME_TAKEN` | 65 |
+| Others | 34 |
