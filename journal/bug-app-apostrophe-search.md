@@ -13,7 +13,7 @@ Folding keeps the kinds of apostrophe apart.
 ## Fix
 
 In the app's two searches, apostrophes and quotation marks separate words. The SDKs' folding is unchanged, because
-stored indexes depend on it.
+stored indexes depend on it. It does what `docs/queries.md` says, which now also tells an app how to match both kinds.
 
 ## Cost
 

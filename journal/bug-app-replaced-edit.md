@@ -13,7 +13,7 @@ Nothing related two refusals of one field.
 ## Fix
 
 Saving or resending an edit dismisses the rep's earlier refused edits of that field. These are separate transactions, so
-a crash between them leaves the card.
+a crash between them leaves the card, and so does a retry by the office. Such a card says that the value which refused it has been replaced since.
 
 ## Cost
 
@@ -21,4 +21,4 @@ None is expected. It was not measured.
 
 ## Test
 
-"sending the second edit of a field again removes the card of the first" in `app.test.ts`.
+"sending the second edit of a field again removes the card of the first" and "a refused edit does not attribute a later value to the change that refused it" in `app.test.ts`.

@@ -41,10 +41,13 @@ export function recordNotices(device: Device, repName: string): void {
     transaction: Transaction,
     state: Notice["state"],
     text: string,
-    retryTimestamp?: Timestamp,
+    retry?: Resolution,
   ) => {
     const transactionId = getFirstAttempt(transaction);
-    const notice = { transactionId, work: describeWork(transaction), state, text, retryTimestamp };
+    const sent = describeWork(transaction);
+    const account = retry?.redirects?.find(({ from }) => from === sent.account)?.to ?? sent.account;
+    const retryTimestamp = retry?.resolvedBy.commitTimestamp;
+    const notice = { transactionId, work: { ...sent, account }, state, text, retryTimestamp };
     writeStoredState(repName, NOTICES_NAME, [notice, ...listOtherNotices(repName, transactionId)]);
   };
   const recordFallbacks = (transaction: Transaction, { fallbackIndexes }: CommittedVerdict) => {
@@ -61,14 +64,15 @@ export function recordNotices(device: Device, repName: string): void {
       acknowledgeNotice(repName, former);
     }
   };
-  const recordResolution = (transaction: Transaction, { resolvedBy, dismissed }: Resolution) => {
+  const recordResolution = (transaction: Transaction, resolution: Resolution) => {
+    const { resolvedBy, dismissed } = resolution;
     if (resolvedBy.author !== repName) {
       const cause = `${resolvedBy.author ?? "the office"} on ${formatTime(device.toDate(resolvedBy.commitTimestamp))}`;
       if (dismissed) {
         addNotice(transaction, "dismissed", `This was dismissed by ${cause}. It was not applied.`);
       } else {
         const text = `This was sent again by ${cause}, possibly amended.`;
-        addNotice(transaction, "committed", text, resolvedBy.commitTimestamp);
+        addNotice(transaction, "committed", text, resolution);
       }
     }
   };

@@ -988,3 +988,86 @@ test("fields of an unexpected type stop no upload, and give no price", async () 
   await rep.pressButton("Place order");
   await rep.main.getByText("Nothing was saved: the price of Typed yeast is not a number").waitFor();
 });
+
+test("a refused edit does not attribute a later value to the change that refused it", async () => {
+  await createAccount("Replaced");
+  const setPhone = (phone: string) =>
+    commitInOffice((tx) => tx.set(tx.resolve("/sales/accounts/Replaced"), "phone", phone));
+  const ana = await openRepAtAccount("ana", "Replaced");
+  await ana.setOnline(false);
+  await ana.editPhone("mine");
+  await setPhone("0222");
+  await ana.setOnline(true);
+  await ana.openOutbox();
+  await ana.findCard("mine").getByText("It is now “0222”").waitFor();
+  await setPhone("0333");
+  await ana.findCard("mine").getByText("It is now “0333”").waitFor();
+  expect(await ana.findCard("mine").innerText()).toContain("“0222”, has been replaced since");
+});
+
+test("the notice of a redirected edit names its new account", async () => {
+  await createAccount("Old phone");
+  await createAccount("New phone");
+  const account = office.read((reader) => reader.getNode("/sales/accounts/Old phone").id);
+  const ana = await openRepAtAccount("ana", "Old phone");
+  await ana.setOnline(false);
+  await ana.editPhone("0777");
+  await commitInOffice((tx) => tx.delete(account));
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 needs attention");
+  await ana.openOutbox();
+  const refusals = await office.server.findRefusals({ author: "ana" });
+  const target = office.read((reader) => reader.getNode("/sales/accounts/New phone").id);
+  for (const { transaction } of refusals.slice(-1)) {
+    await office.retry(transaction.id, { redirects: new Map([[account, target]]) }, refusals);
+  }
+  await office.sync({ timeoutMillis: Infinity });
+  await ana.findCard("0777").getByText("This was sent again").waitFor();
+  await expect.poll(() => ana.findCard("0777").innerText()).toMatch(/for New phone\s+Committed/);
+});
+
+test("an order can be redirected again after its second account was closed", async () => {
+  await createAccount("Second choice");
+  await createAccount("Third choice");
+  const { ana, number } = await refuseOrder("First choice");
+  const sendTo = async (title: string) => {
+    await ana.findCard(number).getByRole("combobox").selectOption({ label: title });
+    await ana.findCard(number).getByRole("button", { name: "Send again" }).click();
+  };
+  await ana.setOnline(false);
+  await sendTo("Second choice");
+  await commitInOffice((tx) => tx.delete(tx.resolve("/sales/accounts/Second choice")));
+  await ana.setOnline(true);
+  await sendTo("Third choice");
+  await ana.openAccount("Third choice");
+  await expect
+    .poll(async () => {
+      await office.sync();
+      return office.read((reader) =>
+        reader.findNode(`/sales/accounts/Third choice/orders/${number}`),
+      );
+    })
+    .toBeDefined();
+});
+
+test("an order of a merged account names the removed stock record as its cause", async () => {
+  await createAccount("Merged away");
+  await createAccount("Merge survivor");
+  await createProduct("Unstocked", 9);
+  onTestFinished(() => commitInOffice((tx) => tx.delete(tx.resolve("/sales/products/Unstocked"))));
+  const ana = await openRepAtAccount("ana", "Merged away");
+  await ana.setOnline(false);
+  const number = await ana.placeOrder({ Unstocked: 1 });
+  await commitInOffice((tx) => {
+    tx.merge(
+      tx.resolve("/sales/accounts/Merged away"),
+      tx.resolve("/sales/accounts/Merge survivor"),
+    );
+    tx.set(tx.resolve("/sales/products/Unstocked"), "stock", null);
+    tx.delete(tx.resolve("/sales/stock/Unstocked"));
+  });
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 needs attention");
+  await ana.openOutbox();
+  await expect.poll(() => ana.findCard(number).innerText()).toContain("stock record was removed");
+});

@@ -101,3 +101,23 @@ test("retries a transaction of almost the maximum size", async () => {
 
   expect(await syncDevice(rep)).toEqual(["committed"]);
 });
+
+test("shows the fallback of a retry as the current view decides it", async () => {
+  const { office, openRep, acme, bolt } = await createTree();
+  await commitTransaction(office, (tx) => tx.set(bolt, "total", 1));
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => {
+    const node = tx.insert(acme, "order");
+    tx.add(bolt, "total", -1, { min: 0, otherwise: [{ node, field: "hold", value: true }] });
+  });
+  await commitTransaction(office, (tx) => {
+    tx.set(bolt, "total", 0);
+    tx.insert(acme, "order");
+  });
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+
+  const [retry] = await rep.retry(id, { redirects: new Map([[acme, bolt]]) });
+
+  expect(retry?.fallbackIndexes).toEqual([2]);
+  expect(rep.read((reader) => reader.getNode(bolt).getDecimal("total")?.toString())).toBe("0");
+});

@@ -50,7 +50,9 @@ export function Repair({ accounts, ...card }: CardProps & { accounts: Account[] 
   if (verdict.guardFailure === "VALUE_CHANGED" && work.edit && account) {
     return <EditRepair {...props} account={account} edit={work.edit} entered={work.content} />;
   }
-  if (verdict.guardFailure === "NODE_ENDED" && work.account && !account) {
+  // An order that has reached its stock changes has been forwarded to a merge's survivor.
+  const hasFailedOnStock = isStockChange(transaction.operations[verdict.operationIndex]);
+  if (verdict.guardFailure === "NODE_ENDED" && work.account && !account && !hasFailedOnStock) {
     return <AccountRepair {...props} formerAccount={work.account} accounts={accounts} />;
   }
   return <RepairForm {...card} reason={explainFailure(card.failure, cause)} amendments={{}} />;
@@ -117,6 +119,12 @@ function EditRepair(
   const [value, setValue] = useState(entered);
   const displayedValue = account[field];
   const hasJustChanged = useInputDelay(displayedValue);
+  const { verdict } = props.failure;
+  const foundValue = verdict.status === "refused" ? verdict.foundValue : undefined;
+  const replacement =
+    foundValue === undefined || toText(foundValue) === displayedValue
+      ? ""
+      : ` That value, “${toText(foundValue)}”, has been replaced since.`;
   const setField = (tx: TransactionBuilder) => {
     if ((readText(tx.snapshot.getNode(account.id), field) ?? "") !== displayedValue) {
       throw new Error(`the ${field} has just been changed again`);
@@ -127,7 +135,7 @@ function EditRepair(
     <RepairForm
       {...props}
       isDisabled={props.isDisabled || hasJustChanged}
-      reason={`The ${field} was changed ${cause}, before your change arrived.\nIt is now “${displayedValue}”.`}
+      reason={`The ${field} was changed ${cause}, before your change arrived.${replacement}\nIt is now “${displayedValue}”.`}
       amendments={{ replacements: new Map([[operationIndex, setField]]) }}
     >
       <label>

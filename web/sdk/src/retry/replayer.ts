@@ -13,7 +13,7 @@ import {
 } from "../model/transaction.js";
 import { areIdentical, createLiveReference } from "../model/values.js";
 import { TransactionBuilder } from "../transaction-builder.js";
-import { observeOperation } from "../view/observations.js";
+import { observeOperation, predictFallback } from "../view/observations.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
 import type { CurrentFacts, RetryConflict } from "./conflict.js";
 import { FieldRenamer } from "./field-renamer.js";
@@ -58,6 +58,8 @@ export class Replayer {
   readonly #redirects: RetryRedirects;
   /** The nodes that a skipped operation or an omitted dependent was to create. */
   readonly #omittedIds = new Set<NodeId | undefined>();
+  /** An automatic retry keeps its predictions, since a resend repeats its first outcome. */
+  #renewsPredictions = false;
 
   constructor(redirects?: Amendments["redirects"]) {
     this.#redirects = new RetryRedirects(redirects);
@@ -70,6 +72,7 @@ export class Replayer {
   replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
     amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
     this.#redirects.inheritRedirects(refusal);
+    this.#renewsPredictions = true;
     return this.#replayPlan({ ...amendments, ...refusal }, draft);
   }
 
@@ -90,7 +93,13 @@ export class Replayer {
   }
 
   #replayPlan(plan: Plan, draft: TransactionDraft): RetryConflict[] {
-    const attempt = new Attempt(plan, this.#redirects, this.#omittedIds, draft);
+    const attempt = new Attempt(
+      plan,
+      this.#redirects,
+      this.#omittedIds,
+      draft,
+      this.#renewsPredictions,
+    );
     const conflicts = attempt.run();
     return conflicts.length > 0 ? conflicts : this.#listUsesOfOmittedNodes(plan, attempt);
   }
@@ -137,6 +146,7 @@ class Attempt {
     private readonly redirects: RetryRedirects,
     private readonly omittedIds: Set<NodeId | undefined>,
     private readonly draft: TransactionDraft,
+    private readonly renewsPredictions: boolean,
   ) {
     this.mapNode = redirects.beginReplay(plan.transaction);
     this.#trial = new ReplayTrial(draft, plan.transaction.base);
@@ -217,7 +227,13 @@ class Attempt {
         addConflict(comparison, comparison.current, consentToken);
       }
     }
-    this.#appendOperation(operation);
+    this.#appendOperation(this.#renewPrediction(operation));
+  }
+
+  #renewPrediction(operation: Operation): Operation {
+    return this.renewsPredictions && "otherwise" in operation && operation.otherwise.length > 0
+      ? { ...operation, predictsFallback: predictFallback(this.draft.view.overlay, operation) }
+      : operation;
   }
 
   #findGuardError(operation: Operation): GuardError | undefined {

@@ -125,6 +125,17 @@ public final class Observations {
     }
   }
 
+  /** Returns {@code operation} with the prediction of its {@code otherwise} on {@code view}. */
+  static Operation renewPrediction(Operation operation, View view) {
+    Operation.Builder result = operation.toBuilder();
+    if (operation.getAdd().getOtherwiseCount() > 0) {
+      result.getAddBuilder().setPredictsFallback(predictFallback(operation, view));
+    } else if (operation.getExpect().getOtherwiseCount() > 0) {
+      result.getExpectBuilder().setPredictsFallback(predictFallback(operation, view));
+    }
+    return result.build();
+  }
+
   private static boolean predictFallback(Operation operation, View view) {
     FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
     Value value = field == null ? null : view.findValue(NodeId.of(field.node()), field.field());

@@ -66,6 +66,9 @@ public final class Replayer {
 
   private final Random random;
 
+  /** An automatic retry keeps its predictions, since a resend repeats its first outcome. */
+  private boolean renewsPredictions;
+
   /**
    * Starts the retries of one transaction and its dependents.
    *
@@ -83,6 +86,7 @@ public final class Replayer {
   public List<RetryConflict> replayAmended(
       TransactionRecord refusal, Amendments amendments, Draft draft) {
     redirects.inheritRedirects(refusal);
+    renewsPredictions = true;
     return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
   }
 
@@ -228,7 +232,8 @@ public final class Replayer {
                   token));
         }
       }
-      appendOperation(operation);
+      appendOperation(
+          renewsPredictions ? Observations.renewPrediction(operation, draft.getView()) : operation);
     }
 
     /** Returns whether the verdict says that the operation failed by what its author observed. */

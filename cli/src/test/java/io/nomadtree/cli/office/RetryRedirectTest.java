@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.Fallback;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.Retry;
 import io.nomadtree.client.ServerClient;
@@ -217,6 +218,21 @@ class RetryRedirectTest extends OfficeTestBase {
 
     assertThat(admin.summarize(reply.get("verdicts"), "/operationIndex", "/error/code"))
         .containsExactly("2 NOT_AUTHORIZED");
+  }
+
+  @Test
+  void viewShowsTheFallbackThatRunsOnTheNewTarget() {
+    TransactionId order =
+        queueTransaction(
+            tx -> {
+              Fallback hold = Fallback.set(tx.insert(acme, "order", Map.of()), "hold", true);
+              tx.add(acme, "stock", -5, Bounds.atLeast(0), hold);
+            });
+    admin.commit("{'op':'delete','node':'~/west/acme'}", formatSet("~/west/cole", "stock", 4));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertThat(rep.retry(createRetry(order).redirect(acme, cole)).getFirst().fallbackIndexes())
+        .containsExactly(2);
   }
 
   @Test
