@@ -51,6 +51,14 @@ public final class Replayer {
      */
     @Nullable Failure findFailure(Operation operation);
 
+    /**
+     * Returns whether the replayed {@code operation} ends the target of a live reference that the
+     * draft has not written. A device leaves that to the commit, since the source can be anywhere.
+     */
+    default boolean endsReferencedNode(Operation operation) {
+      return false;
+    }
+
     ViewRules getRules();
   }
 
@@ -221,6 +229,7 @@ public final class Replayer {
         }
         // A replay that the server has failed depends on more than the view displays.
         if (!comparison.passes()
+            || draft.endsReferencedNode(operation)
             || (isNamed(index, comparison) && original.getOperations(index).getIsReplayed())) {
           conflicts.add(
               new RetryConflict(

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * thread at a time.
  */
 record VersionReader(ShardState state, TreeReader reader) {
+  private static final int MAX_REFERENCE_SOURCE_COUNT = 10_000;
+
   /** A write to the node's existence and position, which has a {@code writer}, or to a field. */
   private record Write(long timestamp, @Nullable Writer writer, String field) {}
 
@@ -46,11 +48,27 @@ record VersionReader(ShardState state, TreeReader reader) {
     return result.build();
   }
 
+  private NodeChanges readReferenceSources(ComparisonQuery query) {
+    NodeChanges.Builder result = NodeChanges.newBuilder();
+    int remainingCount = MAX_REFERENCE_SOURCE_COUNT;
+    for (int i = 0; i < query.getNodesCount() && remainingCount > 0; i++) {
+      List<ByteString> sources =
+          reader.readReferences(NodeId.of(query.getNodes(i)), 0).stream()
+              .flatMap(write -> write.getSourcesList().stream())
+              .limit(remainingCount)
+              .toList();
+      result.addChangesBuilder().addAllReferenceSources(sources);
+      remainingCount -= sources.size();
+    }
+    return result.build();
+  }
+
   /** Returns the state of each node at both ends of the query. */
   NodeChanges compareNodes(ComparisonQuery query) {
     long oldestTimestamp = query.getFrom() == 0 ? query.getTo() : query.getFrom();
     state.checkRetained(oldestTimestamp);
-    NodeChanges result = readChanges(query);
+    NodeChanges result =
+        query.getOnlyReferenceSources() ? readReferenceSources(query) : readChanges(query);
     // Pruning can have overtaken the read.
     state.checkRetained(oldestTimestamp);
     return result;

@@ -54,7 +54,13 @@ final class DraftTree implements Observations.View {
   /** The top of each ended subtree, with DELETE or MERGE. */
   private final Map<NodeId, OperationKind> endings = new HashMap<>();
 
+  /** The target of each merge in {@link #endings}. */
+  private final Map<NodeId, NodeId> mergeTargets = new HashMap<>();
+
   private boolean hasEnding;
+
+  /** By target, the nodes in which the operations have written a live reference. */
+  private final Map<NodeId, Set<NodeId>> referenceSources = new HashMap<>();
 
   /** The writes that {@link #fields} does not have yet. */
   private final Map<NodeId, List<FieldWrite>> deferredWrites = new HashMap<>();
@@ -136,6 +142,35 @@ final class DraftTree implements Observations.View {
     return null;
   }
 
+  /** Returns the target of the applied merge that names {@code node}, or null. */
+  @Nullable NodeId findMergeTarget(NodeId node) {
+    return endings.get(node) == OperationKind.MERGE ? mergeTargets.get(node) : null;
+  }
+
+  /** Returns the child that has had {@code slot} last, which can have ended or moved, or null. */
+  @Nullable NodeId findLastHolder(Slot slot) {
+    NodeId holder = holders.get(slot);
+    return holder != null || createdNodes.contains(slot.parent())
+        ? holder
+        : snapshot.findLastHolder(slot);
+  }
+
+  /** Returns the nodes that can have a live reference to one of {@code targets}. */
+  Set<NodeId> listReferenceSources(Set<NodeId> targets) {
+    Set<NodeId> sources = snapshot.listReferenceSources(targets);
+    targets.forEach(target -> sources.addAll(referenceSources.getOrDefault(target, Set.of())));
+    return sources;
+  }
+
+  /** As {@link #getFields}, for a caller that does not retain them. */
+  Map<String, Value> readFields(NodeId node) {
+    Map<String, Value> values =
+        createdNodes.contains(node) ? new HashMap<>() : snapshot.getFields(node);
+    values.putAll(applyDeferredWrites(node));
+    values.values().removeIf(Values::isAbsent);
+    return values;
+  }
+
   /** Returns whether {@code node} is {@code top} or one of its descendants. */
   boolean isWithin(NodeId node, NodeId top) {
     NodeId current = node;
@@ -174,10 +209,7 @@ final class DraftTree implements Observations.View {
 
   @Override
   public Map<String, Value> getFields(NodeId node) {
-    Map<String, Value> values =
-        createdNodes.contains(node) ? new HashMap<>() : snapshot.getFields(node);
-    values.putAll(applyDeferredWrites(node));
-    values.values().removeIf(Values::isAbsent);
+    Map<String, Value> values = readFields(node);
     if (listedNodes.add(node)) {
       listedFieldBytes += values.values().stream().mapToLong(Value::getSerializedSize).sum();
     }
@@ -262,6 +294,11 @@ final class DraftTree implements Observations.View {
   }
 
   private void addWrite(NodeId node, OperationKind kind, String field, Value operand) {
+    if (Values.isLiveReference(operand)) {
+      referenceSources
+          .computeIfAbsent(NodeId.of(operand.getReference().getNode()), _ -> new HashSet<>())
+          .add(node);
+    }
     deferredWrites
         .computeIfAbsent(node, _ -> new ArrayList<>(2))
         .add(new FieldWrite(kind, field, operand));
@@ -333,6 +370,9 @@ final class DraftTree implements Observations.View {
     if (merge.getWithChildren()) {
       MergeExpansion.listSteps(this, merge)
           .forEach(step -> applyOperation(step.operation(), step.createdNode()));
+    }
+    if (!endings.containsKey(NodeId.of(merge.getNode()))) {
+      mergeTargets.put(NodeId.of(merge.getNode()), NodeId.of(merge.getInto()));
     }
     endSubtree(NodeId.of(merge.getNode()), OperationKind.MERGE);
   }

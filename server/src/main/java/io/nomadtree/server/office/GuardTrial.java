@@ -11,9 +11,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the operations of a retry that fail whatever their author observed. It leaves work whose
- * forwarding it cannot predict to the commit, so it never reports an operation that would hold. Not
- * thread-safe.
+ * Finds the operations of a retry that fail whatever their author observed. It leaves grants, rules
+ * and limits to the commit. Not thread-safe.
  */
 final class GuardTrial {
   private final DraftTree tree;
@@ -27,36 +26,32 @@ final class GuardTrial {
   /** Returns null if {@code requested} holds on the tree, or if only the commit can tell. */
   @Nullable Failure findFailure(Operation requested) {
     Operation operation = forwarding.forwardOperation(requested);
-    boolean hasUnknownTarget = false;
     for (NodeId node : OperationNodes.listRequiredNodes(operation)) {
       if (!tree.isLive(node)) {
-        Failure failure = checkEndedNode(operation, node);
-        if (failure != null) {
-          return failure;
-        }
-        hasUnknownTarget = true;
+        return describeEndedNode(operation, node);
       }
     }
     for (NodeId node : OperationNodes.listPinnedNodes(operation)) {
       if (!tree.isLive(node) && forwarding.findEndingKind(node) == null) {
-        return checkEndedNode(operation, node);
+        return describeEndedNode(operation, node);
       }
     }
     boolean isForwardedEnsure = operation.hasEnsure() && !operation.equals(requested);
-    return hasUnknownTarget || isForwardedEnsure ? null : checkLiveNodes(operation);
+    return isForwardedEnsure ? null : checkLiveNodes(operation);
   }
 
-  private @Nullable Failure checkEndedNode(Operation operation, NodeId node) {
+  private Failure describeEndedNode(Operation operation, NodeId node) {
     OperationKind ending = forwarding.findEndingKind(node);
     if (ending == null) {
       return new Failure(GuardFailure.NODE_MISSING, "node " + node + " has never existed");
     }
-    boolean isMerged = ending == OperationKind.MERGE;
-    return isMerged && OperationNodes.isForwardable(operation, node)
-        ? null
-        : new Failure(
-            GuardFailure.NODE_ENDED,
-            "node " + node + " has been " + (isMerged ? "merged" : "deleted"));
+    String problem =
+        ending == OperationKind.DELETE
+            ? "deleted"
+            : OperationNodes.isForwardable(operation, node)
+                ? "merged, and has no live counterpart"
+                : "merged";
+    return new Failure(GuardFailure.NODE_ENDED, "node " + node + " has been " + problem);
   }
 
   private @Nullable Failure checkLiveNodes(Operation operation) {

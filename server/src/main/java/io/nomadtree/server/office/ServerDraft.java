@@ -35,6 +35,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   private final DraftTree tree;
   private final DraftForwarding forwarding;
   private final GuardTrial trial;
+  private final ReferenceTrial referenceTrial;
   private final Transaction.Builder transaction;
   private final FallbackRestriction restriction = new FallbackRestriction();
 
@@ -59,6 +60,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     this.forwarding = forwarding;
     grants = Grants.of(cluster.principal());
     trial = new GuardTrial(tree, forwarding);
+    referenceTrial = new ReferenceTrial(tree);
     rulesLoader = () -> new ViewRules(RuleRequests.loadOwnRules(cluster, id.getHomeKey()), tree);
     long base = tree.getSnapshot().getTimestamp();
     transaction = Transaction.newBuilder().setId(id).setBase(base);
@@ -133,6 +135,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   }
 
   @Override
+  public boolean endsReferencedNode(Operation operation) {
+    return referenceTrial.endsReferencedNode(operation);
+  }
+
+  @Override
   public ViewRules getRules() {
     if (rules == null) {
       rules = rulesLoader.get();
@@ -170,6 +177,9 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
     transaction.addOperations(operation.getIsReplayed() ? operation : observeOperation(operation));
     if (transaction.hasFirstAttempt()) {
+      if (forwarding.forwardOperation(operation).equals(operation)) {
+        referenceTrial.recordOperation(operation, createdNode);
+      }
       forwarding.applyOperation(operation, createdNode);
     } else {
       // A path must not lead a caller through a merge into a subtree that it may not read.

@@ -44,6 +44,7 @@ final class SnapshotTree {
   private final long timestamp;
   private final int maxSubtreeNodeCount;
   private final Map<Slot, Optional<NodeId>> holders = new HashMap<>();
+  private final Map<Slot, Optional<NodeId>> lastHolders = new HashMap<>();
   private final Map<NodeId, Slot> slots = new HashMap<>();
 
   /** Whether each node whose fields have been read is live. */
@@ -120,6 +121,48 @@ final class SnapshotTree {
       readHolders(names.stream().map(name -> new Slot(slot.parent, name)).toList());
     }
     return holders.getOrDefault(slot, Optional.empty());
+  }
+
+  /** Returns the child that has had {@code slot} last, or null. */
+  @Nullable NodeId findLastHolder(Slot slot) {
+    return lastHolders
+        .computeIfAbsent(
+            slot,
+            _ ->
+                Optional.ofNullable(
+                        queryChildren(List.of(slot), /* includesFormer= */ true).get(slot))
+                    .filter(child -> !child.isEmpty())
+                    .map(NodeId::of))
+        .orElse(null);
+  }
+
+  /**
+   * Returns the nodes that have had a live reference to one of {@code targets}, and expects them.
+   * Past 10,000 for one batch of a shard, it returns only a part.
+   */
+  Set<NodeId> listReferenceSources(Collection<NodeId> targets) {
+    Set<NodeId> sources = new LinkedHashSet<>();
+    targets.stream()
+        .gather(Gatherers.windowFixed(BATCH_SIZE))
+        .takeWhile(_ -> sources.size() < MAX_SUBTREE_NODE_COUNT)
+        .flatMap(batch -> queryReferences(batch).values().stream())
+        .forEach(
+            found -> found.getReferenceSourcesList().forEach(node -> sources.add(NodeId.of(node))));
+    expectNodes(sources);
+    return sources;
+  }
+
+  private Map<NodeId, NodeChange> queryReferences(List<NodeId> batch) {
+    return cluster.callOwners(
+        batch,
+        target -> target,
+        shardTargets -> {
+          ComparisonQuery.Builder query =
+              ComparisonQuery.newBuilder().setTo(timestamp).setOnlyReferenceSources(true);
+          shardTargets.forEach(target -> query.addNodes(target.toBytes()));
+          return InspectionRequest.newBuilder().setComparison(query);
+        },
+        response -> response.getNodeChanges().getChangesList());
   }
 
   /** Returns null if {@code node} is the root, or is not live. */
@@ -286,15 +329,19 @@ final class SnapshotTree {
     requested.stream()
         .filter(slot -> !holders.containsKey(slot))
         .gather(Gatherers.windowFixed(BATCH_SIZE))
-        .forEach(batch -> queryChildren(batch).forEach(this::addHolder));
+        .forEach(
+            batch -> queryChildren(batch, /* includesFormer= */ false).forEach(this::addHolder));
   }
 
-  private Map<Slot, ByteString> queryChildren(List<Slot> batch) {
+  private Map<Slot, ByteString> queryChildren(List<Slot> batch, boolean includesFormer) {
     return cluster.callOwners(
         batch,
         Slot::parent,
         shardSlots -> {
-          ChildQuery.Builder query = ChildQuery.newBuilder().setTimestamp(timestamp);
+          ChildQuery.Builder query =
+              ChildQuery.newBuilder()
+                  .setTimestamp(timestamp)
+                  .setIncludesFormerChildren(includesFormer);
           shardSlots.forEach(slot -> query.addParents(slot.parent.toBytes()).addNames(slot.name));
           return InspectionRequest.newBuilder().setChildren(query);
         },
