@@ -164,11 +164,13 @@ public final class Coordinator {
     return queuesByHomeKey.isEmpty() && finisher.isIdle();
   }
 
-  /** Returns whether {@code attempt} can never commit. */
-  public boolean isAborted(AttemptKey attempt) {
-    return attempt.getTerm() <= leadership.getTerm()
-        && !runningAttempts.contains(attempt)
-        && !finisher.isFinishing(attempt);
+  /** Completes with whether {@code attempt} can never commit. */
+  public CompletableFuture<Boolean> isAborted(AttemptKey attempt) {
+    // If this replica still leads, a forced rejoin has lost that later term.
+    return attempt.getTerm() > leadership.getTerm()
+        ? leadership.confirm().thenApply(_ -> true)
+        : CompletableFuture.completedFuture(
+            !runningAttempts.contains(attempt) && !finisher.isFinishing(attempt));
   }
 
   private void enqueue(long homeKey, Supplier<CompletableFuture<?>> task) {

@@ -156,12 +156,16 @@ final class RejoinProtocol {
 
   /** Continues with the answers so far. Entries that only the missing members hold are lost. */
   void override() {
-    forfeitVotesUpTo(getOverrideTerm(round.getHighestTerm()));
+    // The members that answer can have missed an earlier override to the same range of terms. Only
+    // the time orders the two. The upper half of the range stays free for elections.
+    long unixMinutes = context.environment().getWallClockMillis() / 60_000;
+    int offset = Math.floorMod(unixMinutes, ReplicatedLog.TERMS_PER_OVERRIDE / 2);
+    forfeitVotesUpTo(getOverrideTerm(round.getHighestTerm()) + offset);
     log.clearVoteFloor();
     finishRound();
   }
 
-  /** Returns the term at which an override continues after {@code term}. */
+  /** Returns the first term of the range in which an override continues after {@code term}. */
   static int getOverrideTerm(int term) {
     return Math.multiplyExact(
         term / ReplicatedLog.TERMS_PER_OVERRIDE + 1, ReplicatedLog.TERMS_PER_OVERRIDE);

@@ -220,8 +220,9 @@ final class ShardLeader {
               .thenApply(prepare -> response.setPrepare(prepare).build());
       case FINISH -> participant.finish(request.getFinish()).thenApply(_ -> EMPTY);
       case RESOLVE ->
-          CompletableFuture.completedFuture(
-              response.setIsAborted(coordinator.isAborted(request.getResolve())).build());
+          coordinator
+              .isAborted(request.getResolve())
+              .thenApply(isAborted -> response.setIsAborted(isAborted).build());
       case PROBE ->
           leadership
               .confirm()

@@ -518,6 +518,45 @@ class RejoinTest {
     assertAllHave(11);
   }
 
+  @Test
+  void keepsTheEntriesOfASecondOverrideIfAMemberOfTheFirstReturns() {
+    assertSecondOverrideWins(0);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsTheEntriesOfASecondOverrideIfTheClocksHaveGoneBack() {
+    assertSecondOverrideWins(-3_600_000);
+  }
+
+  /** Node 3 misses the first override, and the second loses all that the first had committed. */
+  private void assertSecondOverrideWins(long clockOffsetMillis) {
+    startCluster(3, ReplicationOptions.DEFAULT);
+    simulation.getNode(3).kill();
+    simulation.getNodes().forEach(SimulatedNode::cutPower);
+    List.of(1, 2).forEach(nodeId -> simulation.getNode(nodeId).start());
+    assertNoLeader(1, "nodes [3]");
+    List.of(1, 2).forEach(this::forceRejoin);
+    cluster.commitEntries(20);
+    simulation.runFor(600_000);
+    simulation.getNodes().forEach(node -> node.setClockOffset(clockOffsetMillis));
+    simulation.getNetwork().isolate(1);
+    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
+    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
+    assertNoLeader(2, "nodes [1]");
+    cluster.getChecker(1).forgetEntriesAfter(10);
+    List.of(2, 3).forEach(this::forceRejoin);
+    cluster.commitEntries(5);
+
+    // Only one log of each override takes part in the election.
+    simulation.getNode(3).kill();
+    simulation.getNetwork().heal();
+    simulation.runFor(OBSERVATION_MILLIS);
+    simulation.getNode(3).start();
+
+    assertAllHave(15);
+  }
+
   /** The new leader's log ends either before or after the returning member's commit index. */
   @ParameterizedTest
   @ValueSource(ints = {1, 40})

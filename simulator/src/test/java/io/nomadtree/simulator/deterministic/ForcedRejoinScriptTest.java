@@ -27,6 +27,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.TokenEnding;
+import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.storage.Messages;
@@ -583,6 +584,34 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     loseMajorityAndOverride();
 
     assertCommitted(order);
+  }
+
+  /** A second override, whose survivor has missed the first, continues in a lower term. */
+  @Test
+  void releasesTheLocksOfAnAttemptFromALostTerm() {
+    NodeId stock = insertNamed(1, "stock");
+    SimulatedDevice seller = addSeller();
+    ShardRequest.Builder prepare =
+        cluster
+            .getTraffic()
+            .record(() -> commit(seller, tx -> tx.set(stock, "available", 1)))
+            .stream()
+            .map(TrafficRecorder.Message::rpc)
+            .filter(rpc -> rpc.getShardId() == 1 && rpc.getRequest().hasPrepare())
+            .findFirst()
+            .orElseThrow()
+            .getRequest()
+            .toBuilder();
+    prepare.getPrepareBuilder().getAttemptBuilder().setTerm(ReplicatedLog.TERMS_PER_OVERRIDE + 5);
+    cluster.call(
+        (node, _) -> node.getReadServices().router().callOwner(stock.placementKey(), prepare));
+
+    simulation.runFor(5000);
+
+    isStuck =
+        cluster.getReplicas().stream().anyMatch(replica -> replica.getPreparedAttemptCount() > 0);
+    assertThat(isStuck).isFalse();
+    commit(seller, tx -> tx.set(stock, "available", 2));
   }
 
   @Test
