@@ -52,9 +52,18 @@ final class RetryChecker {
     return matchCount == patterns.size();
   }
 
-  /** Returns what a replay must keep. A person can redirect it to other nodes. */
+  /**
+   * Returns what a replay must keep. A person can redirect it to other nodes, and its prediction is
+   * that of the retry's own view.
+   */
   private static Message createPattern(Operation operation) {
-    return removeNodeIds(operation.toBuilder().clearIsReplayed().build());
+    Operation.Builder pattern = operation.toBuilder().clearIsReplayed();
+    if (pattern.hasAdd()) {
+      pattern.getAddBuilder().clearPredictsFallback();
+    } else if (pattern.hasExpect()) {
+      pattern.getExpectBuilder().clearPredictsFallback();
+    }
+    return removeNodeIds(pattern.build());
   }
 
   private static Message removeNodeIds(Message message) {
