@@ -79,7 +79,7 @@ class RestoreTest extends RestoreTestBase {
         .allMatch(id -> getStatus(verdicts.get(id)).equals("committed"));
     assertThat(List.of(move, delete))
         .allMatch(id -> verdicts.get(id).at("/error/code").asText().equals("BASE_LOST"));
-
+    assertThat(rep.getField("/acme", "total")).isEqualTo("100");
     assertThat(rep.getChildNames("/old")).containsExactly("bolt");
 
     // The retry overwrote the office's edit, so that has no effect when it is back.

@@ -64,7 +64,7 @@ final class Authorization {
     sentGrants = entry.getSenders().stream().map(TransactionEntry.Sender::grants).toList();
     Receipt pending =
         entry.listPresentedReceipts().stream()
-            .filter(receipt -> receipt.getPinnedBase() != 0)
+            .filter(receipt -> history.getIssuedReceipts().provesPinnedBase(receipt, entry))
             .findFirst()
             .orElse(null);
     if (pending != null) {
@@ -175,9 +175,7 @@ final class Authorization {
 
   private Certainty checkAtBase(Evaluation evaluation, Requirement requirement) {
     Certainty atBase = checkOnTree(evaluation, requirement, 0);
-    return lostBase == 0
-        ? atBase
-        : atBase.or(checkOnTree(evaluation, requirement, lostBase).and(Certainty.POSSIBLY));
+    return lostBase == 0 ? atBase : atBase.or(checkOnTree(evaluation, requirement, lostBase));
   }
 
   /** The tree is that at the base, with the signed resends up to {@code resendLimit}. */

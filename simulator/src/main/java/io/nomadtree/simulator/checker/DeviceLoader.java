@@ -138,7 +138,7 @@ final class DeviceLoader {
       return;
     }
     lastVerdicts.put(entry.getId(), verdict);
-    history.addReceipt(entry, verdict);
+    history.getIssuedReceipts().addVerdict(entry, verdict);
     if (!history.holdsVerdict(verdict)) {
       entry.addLostVerdict(verdict.getEpoch());
       if (verdict.getStatus() == VerdictStatus.COMMITTED) {

@@ -115,7 +115,7 @@ final class DiscardGuard {
   }
 
   private boolean matchesWithoutTimestamps(ByteString hash) {
-    readsHistory = true;
+    readsHistory |= !chain.isReplayed();
     return hash.equals(ModelHashes.hashLosses(losses, chain.getBase()))
         && discardedFacts.stream().noneMatch(chain::isRepinned);
   }

@@ -33,6 +33,14 @@ final class Epochs {
         .forEach(verdict -> addEpoch(verdict.getEpoch(), event.getTimeNanos()));
   }
 
+  boolean hasRestore() {
+    return !origins.isEmpty();
+  }
+
+  boolean hasForcedRejoin() {
+    return origins.values().stream().anyMatch(EpochOrigin::getIsForcedRejoin);
+  }
+
   /** Returns the epochs in the order of their use. */
   List<Integer> listEpochs() {
     for (int epoch : firstTimesNanos.keySet()) {

@@ -328,7 +328,7 @@ final class Evaluation {
     }
     GuardFailure kind =
         isSuperseded ? null : field.checkValue(node.getField(field.field()).getValue());
-    if (kind == null && field.lacksPinnedTimestamp()) {
+    if (kind == null && field.lacksPinnedTimestamp() && !chain.isReplayed()) {
       readsHistory = true;
       kind = chain.isRepinned(fact) ? GuardFailure.PREDICATE_FALSE : null;
     }

@@ -1,11 +1,9 @@
 package io.nomadtree.simulator.checker;
 
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,9 +35,7 @@ final class HistoryIndex {
 
   private final Map<TransactionId, ViewEvent> views = new HashMap<>();
 
-  /** By their signed receipts, without the transient fields. */
-  private final Map<Receipt, TransactionEntry> firstCommits = new HashMap<>();
-
+  private final IssuedReceipts issuedReceipts;
   private final Epochs epochs;
   private final int epoch;
 
@@ -52,6 +48,7 @@ final class HistoryIndex {
   HistoryIndex(Epochs epochs, int epoch) {
     this.epochs = epochs;
     this.epoch = epoch;
+    issuedReceipts = new IssuedReceipts(epochs);
     epochLimits = epochs.getAncestorLimits(epoch);
   }
 
@@ -84,20 +81,8 @@ final class HistoryIndex {
     return !isCurrentEpoch(entry.getVerdict().getEpoch());
   }
 
-  /** Records the receipt of {@code verdict} if it is that of a first commit in another epoch. */
-  void addReceipt(TransactionEntry entry, Verdict verdict) {
-    Receipt receipt = verdict.getReceipt();
-    if (!isCurrentEpoch(verdict.getEpoch())
-        && verdict.getStatus() == VerdictStatus.COMMITTED
-        && !receipt.getSignature().isEmpty()
-        && receipt.getEpoch() == verdict.getEpoch()
-        && receipt.getTimestamp() == verdict.getTimestamp()) {
-      firstCommits.put(ReceiptProvenanceChecker.removeTransientFields(receipt), entry);
-    }
-  }
-
-  @Nullable TransactionEntry findFirstCommit(Receipt receipt) {
-    return firstCommits.get(receipt);
+  IssuedReceipts getIssuedReceipts() {
+    return issuedReceipts;
   }
 
   void addView(ViewEvent view) {

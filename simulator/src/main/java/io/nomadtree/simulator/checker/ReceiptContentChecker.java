@@ -31,6 +31,7 @@ final class ReceiptContentChecker {
   private final Receipt receipt;
   private final Map<Integer, ByteString> uncheckedHashes;
   private final Set<Redirect> uncheckedRedirects;
+  private final Set<ByteString> uncheckedFormerIds;
   private final Set<Redirect> expectedNamesakes = new HashSet<>();
   private final Set<ByteString> requiredEndedIds = new HashSet<>();
   private final Set<ByteString> permittedEndedIds = new HashSet<>();
@@ -48,6 +49,7 @@ final class ReceiptContentChecker {
                 Collectors.toMap(
                     Discard::getOperationIndex, Discard::getHash, (first, _) -> first));
     uncheckedRedirects = new HashSet<>(receipt.getRedirectsList());
+    uncheckedFormerIds = new HashSet<>(receipt.getFormerNodesList());
   }
 
   /** Returns null for a resend, and for a commit without a signed receipt. */
@@ -62,6 +64,7 @@ final class ReceiptContentChecker {
   void addOperation(Evaluation evaluation, Outcome outcome) {
     int index = chain.getIndex() - (chain.getTransaction().hasFirstAttempt() ? 1 : 0);
     Operation operation = outcome.operation();
+    uncheckedFormerIds.removeIf(id -> canBeFormerNode(tree.findNode(id), outcome));
     List<ByteString> usedIds = new ArrayList<>();
     evaluation.getPassedNodes().forEach(node -> usedIds.add(node.getId()));
     if (operation.hasEnsure() || ModelOperations.isEnding(operation)) {
@@ -113,6 +116,9 @@ final class ReceiptContentChecker {
     if (!endedIds.containsAll(requiredEndedIds) || !permittedEndedIds.containsAll(endedIds)) {
       wrongFields.add("ended_nodes");
     }
+    if (!uncheckedFormerIds.isEmpty()) {
+      wrongFields.add("former_nodes");
+    }
     if (!expectedNamesakes.equals(Set.copyOf(receipt.getNamesakesList()))) {
       wrongFields.add("namesakes");
     }
@@ -120,6 +126,37 @@ final class ReceiptContentChecker {
       wrongFields.add("redirects");
     }
     return wrongFields;
+  }
+
+  /** A history has no backup horizon, so it does not show which of these nodes must be listed. */
+  private boolean canBeFormerNode(@Nullable ModelNode node, Outcome outcome) {
+    return node != null
+        && node.streamVersions()
+            .map(PositionVersion::position)
+            .anyMatch(position -> position.isLive() && takesOrEnds(outcome, position));
+  }
+
+  private boolean takesOrEnds(Outcome outcome, Position position) {
+    Operation operation = outcome.operation();
+    ModelNode parent = position.parent();
+    if (parent == null || operation.hasResolve()) {
+      return false;
+    }
+    List<ByteString> ids = ModelOperations.listNamedNodes(operation);
+    ModelNode named = tree.getNode(ids.getFirst());
+    return switch (operation.getKindCase()) {
+      case INSERT -> position.holdsName(named, operation.getInsert().getName());
+      case ENSURE -> position.holdsName(named, operation.getEnsure().getName());
+      case MOVE -> position.holdsName(tree.getNode(ids.getLast()), named.getName());
+      case RENAME ->
+          position.holdsName(
+              Objects.requireNonNull(named.getParent()), operation.getRename().getName());
+      case DELETE, MERGE ->
+          parent.listLineage().contains(named)
+              || (operation.getMerge().getWithChildren()
+                  && parent.listLineage().contains(tree.findNode(ids.getLast())));
+      default -> false;
+    };
   }
 
   private void checkHash(ModelNode top, @Nullable Expansion expansion, @Nullable ByteString hash) {
@@ -139,7 +176,7 @@ final class ReceiptContentChecker {
         List.of(
             ModelHashes.hashLosses(losses),
             ModelHashes.hashAbbreviatedLosses(losses),
-            ModelHashes.hashLosses(losses, chain.getTransaction().getBase()));
+            ModelHashes.hashLosses(losses, chain.getBase()));
     Operation operation = chain.getOperation();
     if (hash == null) {
       omitsHash |=

@@ -162,6 +162,27 @@ class ForgedReceiptTest {
     assertResult(pendingBase != pending.getBase(), "pending_base");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerNodeMustHaveLeftTheName(boolean isForged) {
+    office.commit(delete(ACME_CONTACT), delete(ACME_NOTE));
+    rep.advanceBase();
+    commitSigned(
+        insert(ACME, "contact"),
+        receipt -> receipt.addFormerNodes(isForged ? ACME_NOTE : ACME_CONTACT));
+    assertResult(isForged, "wrong former_nodes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerNodeMustHaveLeftTheSubtree(boolean isForged) {
+    office.commit(delete(ACME_CONTACT), delete(BOLT_CONTACT));
+    rep.advanceBase();
+    commitSigned(
+        delete(ACME), receipt -> receipt.addFormerNodes(isForged ? BOLT_CONTACT : ACME_CONTACT));
+    assertResult(isForged, "wrong former_nodes");
+  }
+
   private void commitSigned(Operation operation, Consumer<Receipt.Builder> completeReceipt) {
     Upload first = rep.send(operation).signReceipt();
     completeReceipt.accept(first.verdict.getReceiptBuilder());

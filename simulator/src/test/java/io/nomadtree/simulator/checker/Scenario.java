@@ -250,8 +250,12 @@ final class Scenario {
       return save(Transaction.newBuilder(), List.of(operations));
     }
 
-    /** Sends a retry that replays all operations of {@code original}, a first attempt. */
     Upload retry(Upload original) {
+      return send(saveRetry(original));
+    }
+
+    /** Saves a retry that replays all operations of {@code original}, a first attempt. */
+    Transaction saveRetry(Upload original) {
       TransactionId id = original.transaction.getId();
       List<Operation> operations = new ArrayList<>(List.of(Operations.resolve(id)));
       for (Operation operation : original.transaction.getOperationsList()) {
@@ -261,7 +265,7 @@ final class Scenario {
         }
         operations.add(copy.build());
       }
-      return send(save(Transaction.newBuilder().setFirstAttempt(id), operations));
+      return save(Transaction.newBuilder().setFirstAttempt(id), operations);
     }
 
     Upload send(Transaction transaction) {
