@@ -229,21 +229,25 @@ final class Evaluator {
     } else if (isCommitted && signer.canSign()) {
       Receipt created = resend.createReceipt(verdict, upload.listMissingOrigins());
       verdict.setReceipt(signer.signCommit(created, queued.transaction()));
-    } else if (!isCommitted
-        && (queued.pendingReceipt() != null || awaitsOtherResends(queued, verdict))) {
+    } else if (!isCommitted && queued.pendingReceipt() != null) {
+      verdict.setReceipt(
+          queued.pendingReceipt().getPinnedBase() != 0
+              ? queued.pendingReceipt()
+              : Receipt.newBuilder().setPendingBase(queued.pendingBase()).build());
+    } else if (!isCommitted && awaitsOtherResends(queued, verdict)) {
       verdict.setReceipt(createPendingReceipt(queued));
     }
   }
 
-  /** The device's pin advances before the retries, so the first receipt records what it covers. */
+  /** The device's pin advances before the retries, so the receipt records what it covers now. */
   private Receipt createPendingReceipt(QueuedTransaction queued) {
     Receipt pending = Receipt.newBuilder().setPendingBase(queued.pendingBase()).build();
-    long pinnedBase = queued.rejection() == null ? authorizer.getPinnedBase() : 0;
-    if (queued.pendingReceipt() != null) {
-      pinnedBase = queued.pendingReceipt().getPinnedBase();
-    }
-    return pinnedBase != 0 && upload.receipts().canSign()
-        ? upload.receipts().signPinnedBase(pending, pinnedBase, queued.transaction())
+    return queued.rejection() == null
+            && upload.receipts().canSign()
+            && authorizer.getPinnedBase() != 0
+        ? upload
+            .receipts()
+            .signPinnedBase(pending, authorizer.getPinnedBase(), queued.transaction())
         : pending;
   }
 
