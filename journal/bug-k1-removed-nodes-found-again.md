@@ -28,24 +28,35 @@ two had added a third voter, which alone had that change, as a pending one, when
 A replica also stopped asking the other nodes after its first round, and not only once it had caught up.
 `MoveTest` now scripts that case.
 
-We rejected a delay before each founding, during which the added nodes would send their map to removed ones.
-It depends on timing, and slows each new cluster.
+That left founders that are deployed again from unused copies of their configuration directories. We had rejected a delay
+before each founding, because it depends on timing. But without it the second cluster is certain, and with it that also takes a
+network fault. So the metadata group's hosts now send a notice to the removed founders, and a founder with an empty disk waits 5 s for
+one (`FoundingGuard`). A map ends the wait, so a replaced disk in a running cluster waits for one round trip.
+
+The notice is not the map. A node that gets the map deletes its replicas, and after a partition those would hold the second
+cluster's only copy of its commits. The notice has its own channel without acks, because the relay would probe a silent address for ever.
+A local cluster has no delay, because `cluster start` never starts a removed node.
 
 ## What remains
 
-All founders with empty disks and unused copies of their configuration directories have exactly the input of a
-first start. So have old disks whose map names none of the current nodes.
-
-So no rule on the founders can refuse the second founding and allow the first. The current nodes could keep calling the
-removed addresses, but a founding during a partition would still succeed. Only a founding command, given once by the operator,
-would separate the two. That changes how every cluster is installed, and was not built.
+Founders that no current node reaches have exactly the input of a first start: the same files, and no message from outside. So
+have the founders of a cluster that has no other nodes, and old disks whose map names none of the current nodes. No rule on the founders
+can refuse that founding and allow the first. Only a founding command, given once by the operator, would separate the two. That changes how
+every cluster is installed, and was not built.
 
 ## Cost
 
 After a power loss, a shard of three replicas waits while two or more other nodes are down. With one or two
 replicas, a rebooted node waits for all nodes that are not yet dead. Speed was not measured.
 
+A deployed cluster first serves 5 s later. Once a shard's founders are all removed, each host of the metadata group tries to connect to each
+removed founder once a second, without end.
+
 ## Test
 
 `MoveTest.formerMembersDoNotContinueTheGroupFromEmptyOrOldDisks`, and
 `DiskFaultTest.clusterWaitsForItsVolumesAfterAllMachinesRebootWithoutThem` on real processes.
+
+`ScalingScriptTest.removedFoundersThatAreDeployedAgainFoundNoSecondCluster` was expected to fail, and is unchanged.
+`ClusterCommandsTest.removedFounderThatIsDeployedAgainStartsNoReplica` does the same on real processes, and fails without the delay.
+`removedFoundersThatNoCurrentNodeReachesFoundNoSecondCluster` is expected to fail.

@@ -17,10 +17,14 @@ import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.ClusterEndpoint;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.node.NodeConfiguration;
 import io.nomadtree.server.node.NodeMain;
+import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.storage.SharedMemoryMarker;
+import io.nomadtree.server.topology.Topology;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -203,6 +207,36 @@ class ClusterCommandsTest {
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
     return output;
+  }
+
+  @Test
+  void removedFounderThatIsDeployedAgainStartsNoReplica() throws Exception {
+    runOnCluster("start", "--nodes=1", "--shards=1", "--base-port=0").assertSuccess();
+    runOnCluster("add-node").assertSuccess();
+    runOnCluster("drain", "--node=1").assertSuccess();
+    Path file = directory.resolve("node-1/node.json");
+    NodeConfiguration configuration = NodeConfiguration.read(file);
+    DurableFiles.deleteRecursively(configuration.dataDirectory());
+    try (DirectoryStream<Path> markers = Files.newDirectoryStream(file.getParent(), "used-*")) {
+      Files.delete(markers.iterator().next());
+    }
+    ClusterEndpoint endpoint = LocalCluster.open(directory).getEndpoint();
+    AdminClient client =
+        new AdminClient(
+            new ClusterEndpoint(List.of(configuration.formatUrl()), endpoint.tokenFile(), null));
+
+    Process removed = startProcess(List.of("server", "--config=" + file));
+    try {
+      assertThat(removed.inputReader().lines().anyMatch(line -> line.contains("listens on")))
+          .isTrue();
+      Thread.sleep(Topology.FOUNDING_DELAY_MILLIS + 2000);
+
+      assertThat(client.getClusterStatus().listGroups())
+          .allSatisfy(group -> assertThat(group.replicas()).isEmpty());
+    } finally {
+      removed.destroyForcibly().waitFor();
+      SharedMemoryMarker.delete(configuration.cluster().formatMarkerName(1));
+    }
   }
 
   private static Process startProcess(List<String> arguments) throws IOException {

@@ -66,11 +66,12 @@ final class Node implements AutoCloseable {
   static Node start(
       NodeConfiguration configuration,
       SystemEnvironment environment,
-      Supplier<SyncMarker> openMarker)
+      Supplier<SyncMarker> openMarker,
+      long foundingDelayMillis)
       throws IOException {
     Node node = new Node(configuration);
     try {
-      node.startComponents(environment, openMarker);
+      node.startComponents(environment, openMarker, foundingDelayMillis);
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -95,7 +96,8 @@ final class Node implements AutoCloseable {
     }
   }
 
-  private void startComponents(SystemEnvironment environment, Supplier<SyncMarker> openMarker)
+  private void startComponents(
+      SystemEnvironment environment, Supplier<SyncMarker> openMarker, long foundingDelayMillis)
       throws IOException {
     int nodeId = configuration.nodeId();
     ClusterLayout layout = configuration.cluster();
@@ -137,6 +139,7 @@ final class Node implements AutoCloseable {
             new NodeResources(
                 member.toNode(),
                 layout.createFoundingMap(),
+                foundingDelayMillis,
                 environment,
                 transport,
                 storage,

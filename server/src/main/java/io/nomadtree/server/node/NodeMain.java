@@ -3,6 +3,7 @@ package io.nomadtree.server.node;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.SystemEnvironment;
+import io.nomadtree.server.topology.Topology;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -31,7 +32,8 @@ public final class NodeMain {
     // Some locales have other digits, which would reach files and the options of RocksDB.
     Locale.setDefault(Locale.ROOT);
     try {
-      runNode(Path.of(arguments[0]));
+      // A local cluster never starts a removed node.
+      runNode(Path.of(arguments[0]), /* foundingDelayMillis= */ 0);
       System.exit(0);
     } catch (IOException | RuntimeException e) {
       System.err.println("nomadtree: " + Failures.describe(e));
@@ -41,6 +43,11 @@ public final class NodeMain {
 
   /** Starts the node and blocks. The node stops in a shutdown hook. */
   public static void runNode(Path configurationFile) throws IOException, InterruptedException {
+    runNode(configurationFile, Topology.FOUNDING_DELAY_MILLIS);
+  }
+
+  private static void runNode(Path configurationFile, long foundingDelayMillis)
+      throws IOException, InterruptedException {
     NodeConfiguration configuration = NodeConfiguration.read(configurationFile);
     Path logFile = configuration.logFile();
     if (logFile == null) {
@@ -55,7 +62,10 @@ public final class NodeMain {
     try {
       node =
           Node.start(
-              configuration, environment, () -> new NodeMarker(configurationFile, configuration));
+              configuration,
+              environment,
+              () -> new NodeMarker(configurationFile, configuration),
+              foundingDelayMillis);
     } catch (IOException | RuntimeException e) {
       if (logFile != null) {
         LOGGER.error("Cannot start", e);

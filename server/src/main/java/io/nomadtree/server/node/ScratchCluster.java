@@ -77,7 +77,8 @@ final class ScratchCluster implements AutoCloseable {
           Node.start(
               configuration,
               new SystemEnvironment(failureHandler),
-              SharedMemoryMarker::createPrivate));
+              SharedMemoryMarker::createPrivate,
+              /* foundingDelayMillis= */ 0));
     }
   }
 

@@ -32,6 +32,9 @@ import java.util.function.Function;
  * scheduler; the public methods are thread-safe.
  */
 public final class Topology {
+  /** It covers a connection attempt that times out, and the next removal notices. */
+  public static final long FOUNDING_DELAY_MILLIS = 5000;
+
   static final long TICK_MILLIS = 250;
 
   static final long TICKS_PER_SECOND = 1000 / TICK_MILLIS;
@@ -41,6 +44,7 @@ public final class Topology {
   private final MapStore store;
   private final LoadMeter loadMeter;
   private final ShardRouter router;
+  private final FoundingGuard foundingGuard;
   private final CompletableFuture<LocalReplicas> replicas = new CompletableFuture<>();
   private volatile ClusterMap map;
   private volatile boolean isStopped;
@@ -55,6 +59,7 @@ public final class Topology {
     scheduler = node.environment().createScheduler("topology");
     store = MapStore.open(node.storage(), node.foundingMap());
     map = store.getMap();
+    foundingGuard = new FoundingGuard(node);
     loadMeter = new LoadMeter(node.environment());
     router =
         new ShardRouter(
@@ -74,7 +79,7 @@ public final class Topology {
                     : shardFactory.apply(context),
             groupId -> execute(() -> addFork(groupId)));
     // A fork can be reported from now on, and waits for the future.
-    created.reconcile(map);
+    reconcileReplicas(created);
     replicas.complete(created);
     node.replication().setPlacementSource(this::findPlacement);
     node.transport().setReceiver(Transport.Channel.CLUSTER, new Receiver());
@@ -197,10 +202,20 @@ public final class Topology {
     replicas.join().reconcile(map);
   }
 
+  private void reconcileReplicas(LocalReplicas local) {
+    if (foundingGuard.allowsReplicas(map)) {
+      local.reconcile(map);
+    }
+  }
+
   private void tick() {
     scheduler.schedule(() -> execute(this::tick), TICK_MILLIS);
-    replicas.join().reconcile(map);
+    reconcileReplicas(replicas.join());
+    foundingGuard.countTick();
     if (tickCount % TICKS_PER_SECOND == 0) {
+      if (replicas.join().get(ClusterMaps.METADATA_GROUP_ID) != null) {
+        foundingGuard.sendNotices(map);
+      }
       loadMeter.update(replicas.join().getAll());
     }
     NodeReport report = createReport();

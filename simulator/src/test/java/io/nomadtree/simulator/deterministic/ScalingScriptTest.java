@@ -234,7 +234,6 @@ class ScalingScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void removedFoundersThatAreDeployedAgainFoundNoSecondCluster() {
     Simulation other = new Simulation(1);
     SimulatedCluster replaced = new SimulatedCluster(other, 1, 1, RetentionPolicy.DEFAULT);
@@ -244,6 +243,28 @@ class ScalingScriptTest extends ScriptedTestBase {
         ClusterChange.newBuilder().setDrainNode(DrainNodeRequest.newBuilder().setNodeId(1)));
     replaced.awaitSettled();
 
+    other.getNode(1).replaceDisk(new MemoryStorageEngine());
+    other.getNode(1).cutPower();
+    other.getNode(1).start();
+    other.runFor(10_000);
+
+    assertThat(replaced.getReplicas())
+        .filteredOn(replica -> replica.getShardId() == 1 && replica.getServing())
+        .hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void removedFoundersThatNoCurrentNodeReachesFoundNoSecondCluster() {
+    Simulation other = new Simulation(1);
+    SimulatedCluster replaced = new SimulatedCluster(other, 1, 1, RetentionPolicy.DEFAULT);
+    replaced.change(SimulatedCluster.createAddition(replaced.addMachine()));
+    other.runFor(2000);
+    replaced.change(
+        ClusterChange.newBuilder().setDrainNode(DrainNodeRequest.newBuilder().setNodeId(1)));
+    replaced.awaitSettled();
+
+    other.getNetwork().dropMessages((channel, _) -> channel == Transport.Channel.REMOVAL);
     other.getNode(1).replaceDisk(new MemoryStorageEngine());
     other.getNode(1).cutPower();
     other.getNode(1).start();

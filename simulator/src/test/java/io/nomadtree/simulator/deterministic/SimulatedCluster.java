@@ -26,6 +26,7 @@ import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.server.sync.NodeSettings;
 import io.nomadtree.server.topology.ClusterMaps;
 import io.nomadtree.server.topology.NodeResources;
+import io.nomadtree.server.topology.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,8 @@ final class SimulatedCluster {
             new NodeResources(
                 describeNode(nodeId),
                 foundingMap,
+                // The first start does without the delay, as that of a local cluster does.
+                programsByNodeId.containsKey(nodeId) ? Topology.FOUNDING_DELAY_MILLIS : 0,
                 process,
                 transport,
                 process.getStorage(),
