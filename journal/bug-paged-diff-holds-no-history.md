@@ -7,3 +7,6 @@ Script: `core/paged_diff_holds_no_history`. Found by a model's testing of the co
 **Cause, fix and cost.** It took no [lease](bug-read-lease-lost-on-leader-change.md).
 
 **Test.** `ReadLeaseScriptTest.keepsTheStartOfADiff`.
+
+**A lead that was no bug.** A model's reading noted that `TreeRequests.leaseTimestamp` ignores its reply. The call waits and throws on
+any failure, the shard answers only once the lease is logged, and the reply to an empty comparison has no content.

@@ -18,6 +18,9 @@ Compare the test's device with one that saved both orders before the withdrawal,
 same two requests, so it must commit both second orders or neither. A count of the pending work, or a mark on the last request, is the
 device's own claim: a dishonest one overstates it, and an honest one that has not downloaded still sells to an account that it is shown.
 
+A hash of the whole outbox in the first request would bind a device from then on. But SDK 0.2.0 sends none and its orders must commit,
+so a dishonest device would send none either. It was not built.
+
 ## Test
 
 `WithdrawnGrantScriptTest.deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant` is expected to fail.
