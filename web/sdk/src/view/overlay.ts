@@ -119,8 +119,15 @@ export class Overlay {
     const lastIncarnation = this.#changedNodes.get(id)?.incarnation ?? BASE_INCARNATION;
     const keepsChildren = this.#childrenByParent.has(id) && !this.findNode(id);
     const incarnation = keepsChildren ? lastIncarnation : lastIncarnation + 1;
-    const fields = new Map<string, Value>();
-    const node: ViewNode = { id, incarnation, validFrom, scope, fields, position: undefined };
+    const node: ViewNode = {
+      id,
+      incarnation,
+      validFrom,
+      scope,
+      initialScope: scope,
+      fields: new Map(),
+      position: undefined,
+    };
     this.#putEntry(this.#changedNodes, id, node);
     this.setPosition(node, parent, name);
     return node;

@@ -42,12 +42,14 @@ export class ReplicaNodes {
   decodeNode(stored: EncodedNode): ViewNode {
     const { id, parent, name } = stored;
     const { validFrom, fields } = stored.decodeContent();
-    const scope = parent ? this.findNode(parent)?.scope.findChild(name) : this.rootScope;
+    const scope =
+      (parent ? this.findNode(parent)?.initialScope.findChild(name) : this.rootScope) ?? Scope.STUB;
     return {
       id,
       incarnation: BASE_INCARNATION,
       validFrom,
-      scope: scope ?? Scope.STUB,
+      scope,
+      initialScope: scope,
       fields,
       position: parent && { parent, parentIncarnation: BASE_INCARNATION, name },
     };

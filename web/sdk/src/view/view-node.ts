@@ -22,6 +22,8 @@ export interface ViewNode {
   readonly validFrom: Timestamp;
   /** What the device knows about the node. A local move does not change it. */
   scope: Scope;
+  /** `scope` before a local merge narrowed it. Nodes of the replica inherit only this one. */
+  readonly initialScope: Scope;
   /** Null marks a field that is known to be absent. */
   readonly fields: Map<string, Value>;
   /** Undefined for the root. */

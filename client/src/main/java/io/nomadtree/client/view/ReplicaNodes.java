@@ -98,7 +98,7 @@ final class ReplicaNodes {
   private Scope getScope(ViewNode.Position position) {
     loadAncestors(position.parent());
     ViewNode parent = findNode(position.parent());
-    Scope scope = parent == null ? null : parent.scope.getChild(position.name());
+    Scope scope = parent == null ? null : parent.initialScope.getChild(position.name());
     return scope != null ? scope : Scope.STUB;
   }
 }

@@ -29,6 +29,9 @@ final class ViewNode {
   /** What the device knows about the node. A local move does not change it. */
   Scope scope;
 
+  /** {@code scope} before a local merge narrowed it. Nodes of the replica inherit only this one. */
+  final Scope initialScope;
+
   /** An absent value marks a field that is known to be absent. */
   final Map<String, Value> fields = new HashMap<>();
 
@@ -42,6 +45,7 @@ final class ViewNode {
     this.incarnation = incarnation;
     this.validFrom = validFrom;
     this.scope = scope;
+    initialScope = scope;
   }
 
   String getName() {
