@@ -18,9 +18,13 @@ link has to pass probes of the size that it failed at before it is used again.
 
 ## Cost
 
-Two fields of the relay's messages have changed, and a probe can have 9 KiB. It ran only in the simulation, which drops whole messages.
+Two fields of the relay's messages have changed, and a probe can have 9 KiB.
 
 ## Test
 
 `CutLinkScriptTest.commitsAcrossALinkThatLosesOnlyLargeMessages` was expected to fail, and is unchanged.
 `keepsRelayingUntilLargeMessagesPassAgain` covers the return.
+
+On three real processes, a proxy between two nodes stalled each connection from its first read above 1,400 bytes, for 40 s of 5 kB transactions.
+0.2.0 failed none, because a stalled stream loses its acks too. But it kept returning to the link: each node switched to a relay 6 times, and
+9 of 313 transactions took over 0.5 s. With the fix, each switched once, and 2 of 514 did. That is one run each, on a busy machine.

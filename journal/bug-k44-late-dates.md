@@ -28,3 +28,7 @@ The commits in the first second after a change of leader are acknowledged at its
 
 `SyncMessageScriptTest.coversEarlierCommitOfShardWhoseClockIsAhead` needed an acknowledged commit that is ahead of the time, which
 is this bug. Its second device now syncs once that commit is decided, before the acknowledgement, with the same assertions.
+
+On three real processes, the shard's leader was killed five times, with three commits after each. In 0.2.0, 6 of the 15 were dated after their
+acknowledgement, by up to 0.53 s; with the fix none was. No read at an instant missed its commit in either run. The first acknowledgement
+came 0.35 to 0.79 s after the kill in 0.2.0, and 0.82 to 1.02 s with the fix. That is one run each, on a busy machine.
