@@ -22,6 +22,9 @@ LevelDB's own repair was rejected by reading: it drops a log that it cannot conv
 Damage that raised only SQLite's `user_version` looked like a newer format. `application_id` now holds a copy of the
 version, and a newer format must raise both. If the newest orders are lost together with the state, their count is unknown, and they get one report.
 
+A model's test of the fix found that a changed byte could turn on auto-vacuum, which failed later writes
+(`java_header_byte_blocks_store`). That now counts as a damaged first page.
+
 ## Cost
 
 The dependency `snappyjs`, for the compressed tables of formats 1 and 2. A file write when the identity changes.

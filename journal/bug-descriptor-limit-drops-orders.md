@@ -13,6 +13,9 @@ and then deletes it. The state record rolled back with the entries, so no gap sh
 database with the log's writes, repeats the missing ones, and deletes the link. Sequence numbers identify a link that a refused
 open has left beside another process. Concurrent calls share one reopening. A failed open releases what it holds.
 
+**What failed.** The first fix linked no log if a read of the manifest failed, so two read errors still lost all orders. A model's
+test of it found that (`two_read_errors_drop_orders`). An unreadable manifest now fails the open.
+
 **Rejected by reading.** Comparing only the last sequence number misses a skipped log that another one follows.
 
 **Cost.** An open reads the log twice more, and each of its keys once. The log has about 64 KiB. No time was measured.

@@ -7,7 +7,7 @@ went on hold, and the outbox said only that all work was committed.
 
 **Cause.** The app looked a verdict's transaction up among the pending ones, and a resent one is not pending.
 
-**Fix.** The TypeScript SDK passes the transaction to verdict listeners. A resend without a fallback removes the earlier notice.
+**Fix.** The TypeScript SDK's `addCommitListener` reports each commit with its transaction. A resend without a fallback removes the earlier notice.
 
 **Cost.** A resend that is on hold again is announced again.
 

@@ -60,7 +60,7 @@ export function recordNotices(device: Device, repName: string): void {
     const former = listNotices(repName).find(
       ({ transactionId }) => transactionId === getFirstAttempt(transaction),
     );
-    if (former?.state === "committed" && !former.retryTimestamp) {
+    if (former && isOwnCommit(former)) {
       acknowledgeNotice(repName, former);
     }
   };
@@ -77,11 +77,7 @@ export function recordNotices(device: Device, repName: string): void {
     }
   };
 
-  device.addVerdictListener((verdict, transaction) => {
-    if (verdict.status === "committed") {
-      recordFallbacks(transaction, verdict);
-    }
-  });
+  device.addCommitListener(({ transaction, verdict }) => recordFallbacks(transaction, verdict));
   device.addResolutionListener(({ transaction, ...resolution }) =>
     recordResolution(transaction, resolution),
   );
@@ -94,11 +90,18 @@ export function listCurrentNotices(
   failures: readonly Refusal[],
 ): Notice[] {
   const failedIds = new Set(failures.map(({ transaction }) => getFirstAttempt(transaction)));
+  // The notice of a commit precedes its verdict.
+  const pendingIds = new Set(device.getPendingTransactions().map(getFirstAttempt));
   return device.read((reader) =>
     notices
+      .filter((notice) => !isOwnCommit(notice) || !pendingIds.has(notice.transactionId))
       .filter(({ transactionId }) => !failedIds.has(transactionId))
       .map((notice) => completeNotice(reader, device.getWatermark(), notice)),
   );
+}
+
+function isOwnCommit({ state, retryTimestamp }: Notice): boolean {
+  return state === "committed" && !retryTimestamp;
 }
 
 /** A redirect or a merge changes the account of an order or note, and a retry can skip any part. */

@@ -48,7 +48,9 @@ export async function signIn(tokenOrLink: string): Promise<boolean> {
   localStorage.setItem(getTokenKey(repName), token);
   // Each tab keeps its own rep, and a new tab starts as the last one who signed in.
   sessionStorage.setItem(REP_KEY, repName);
-  localStorage.setItem(REP_KEY, repName);
+  // If a kill loses the token, the app must not start as the former rep.
+  writeItem(REP_KEY, repName);
+  await waitForItems();
   return true;
 }
 

@@ -447,6 +447,53 @@ test("a notice, a draft and a sign-out outlast a kill that sets localStorage bac
   await ana.page.getByLabel("Sign-in link or token").waitFor();
 });
 
+test("a kill that loses a sign-in does not select the former rep", async () => {
+  const rep = await Rep.open(getSignInUrl("ana"));
+  await rep.waitForTopBar("Online");
+  const flushedItems = await rep.page.evaluate(() => Object.entries<string>(localStorage));
+  const tab = await rep.context.newPage();
+  await tab.goto(getSignInUrl("ben"));
+  await tab.getByRole("banner").getByText("Online").waitFor();
+
+  await tab.evaluate((items) => {
+    [localStorage, sessionStorage].forEach((storage) => storage.clear());
+    items.forEach(([key, value]) => localStorage.setItem(key, value));
+  }, flushedItems);
+  await tab.reload();
+
+  await tab.getByLabel("Sign-in link or token").waitFor({ timeout: 30_000 });
+});
+
+test("a hold is announced before its verdict is stored", async () => {
+  await createAccount("Early notice", 100);
+  await createProduct("Sumac", 5);
+  const ana = await openRepAtAccount("ana", "Early notice");
+  await ana.setOnline(false);
+  const number = await ana.placeOrder({ Sumac: 4 });
+  await commitInOffice((tx) => tx.add(tx.resolve("/sales/accounts/Early notice"), "credit", -99));
+  // Records the order of the writes to IndexedDB.
+  await ana.page.evaluate(() => {
+    const writes: string[] = [];
+    Object.assign(globalThis, { writes });
+    const put = Reflect.get(IDBObjectStore.prototype, "put");
+    IDBObjectStore.prototype.put = function (value: { key?: string }, key) {
+      writes.push(typeof key === "string" ? key : (value.key ?? ""));
+      return put.call(this, value, key);
+    };
+  });
+
+  await ana.setOnline(true);
+  await ana.waitForTopBar("1 notice");
+
+  const writes = await ana.page.evaluate(() => Reflect.get(globalThis, "writes") as string[]);
+  expect(writes.flatMap((key) => /notices|verdict/.exec(key) ?? [])).toEqual([
+    "notices",
+    "verdict",
+  ]);
+  await ana.openOutbox();
+  expect(await ana.findCard(number).innerText()).toMatch(/The order is on hold/);
+});
+
 test("products whose stock nodes are deleted go on backorder, in a retry and a new order", async () => {
   await createAccount("No stock");
   await createProduct("Quince", 5);

@@ -14,6 +14,7 @@ import { findSubject } from "./model/token-subject.js";
 import {
   getFirstAttempt,
   type Refusal,
+  type Commit,
   type ResolvedRefusal,
   type Transaction,
   type Verdict,
@@ -234,8 +235,16 @@ export class Device {
   }
 
   /** Adds a listener for each new verdict, and returns a function that removes it. */
-  addVerdictListener(listener: (verdict: Verdict, transaction: Transaction) => void): () => void {
-    return this.#local.verdictListeners.add((entry) => listener(entry.verdict, entry.transaction));
+  addVerdictListener(listener: (verdict: Verdict) => void): () => void {
+    return this.#local.verdictListeners.add(listener);
+  }
+
+  /**
+   * Adds a listener for each new commit, and returns a function that removes it. It runs in the tab
+   * that syncs, before the verdict is stored, so a crash can repeat a call but not omit it.
+   */
+  addCommitListener(listener: (commit: Commit) => void): () => void {
+    return this.#local.commitListeners.add(listener);
   }
 
   /**

@@ -34,6 +34,7 @@ export type {
   Refusal,
   RefusedVerdict,
   Resolution,
+  Commit,
   ResolvedRefusal,
   Transaction,
   Verdict,

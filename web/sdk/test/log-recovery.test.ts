@@ -1,6 +1,6 @@
 /** LevelDB deletes a log that it cannot open. The storage must still have each of its writes. */
-import { readdirSync, rmSync, symlinkSync } from "node:fs";
-import { link } from "node:fs/promises";
+import { readdirSync, readFileSync, rmSync, symlinkSync } from "node:fs";
+import { link, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { afterEach, expect, test, vi } from "vitest";
@@ -8,7 +8,11 @@ import { DirectoryStorage } from "../src/node.js";
 import { createDirectory } from "./store-files.js";
 
 vi.mock("node:fs", { spy: true });
-afterEach(() => vi.restoreAllMocks());
+vi.mock("node:fs/promises", { spy: true });
+afterEach(() => {
+  vi.restoreAllMocks();
+  vi.mocked(readFile).mockReset();
+});
 
 function listLogs(directory: string): string[] {
   const names = readdirSync(directory).filter((name) => name.endsWith(".log"));
@@ -106,6 +110,42 @@ test("keeps a write that is equal to a later, failed one", async () => {
   vi.spyOn(ClassicLevel.prototype, "batch").mockRejectedValueOnce(new Error("failed write"));
 
   await expect(writeValue(storage, "c", LONG_TEXT)).rejects.toThrow(/failed write/);
+
+  expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+  await storage.close();
+});
+
+/** Reads of the files whose path has `namePart` fail, while `isFailing` returns true. */
+function failReads(namePart: string, isFailing: () => boolean): void {
+  vi.mocked(readFile).mockImplementation(((path: string) =>
+    path.includes(namePart) && isFailing()
+      ? Promise.reject(Object.assign(new Error("i/o error"), { code: "EIO" }))
+      : new Promise((resolve) => resolve(readFileSync(path)))) as typeof readFile);
+}
+
+test("keeps a log that fails to open after a failed read of the manifest", async () => {
+  const directory = await createDirectory();
+  await (await createStorage(directory)).close();
+  let readCount = 0;
+  // The first read is that of the repair.
+  failReads("MANIFEST", () => ++readCount === 2);
+  failNextLogOpen();
+
+  const storage = await DirectoryStorage.open(directory).catch(() =>
+    DirectoryStorage.open(directory),
+  );
+
+  expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+  await storage.close();
+});
+
+// Overwriting what cannot be read would destroy it, if the failure is temporary.
+test.fails("opens with the writes of the log if a table cannot be read", async () => {
+  const directory = await createDirectory();
+  await (await createStorage(directory)).close();
+  failReads(".ldb", () => true);
+
+  const storage = await DirectoryStorage.open(directory);
 
   expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
   await storage.close();

@@ -93,7 +93,7 @@ test("resends the acknowledged work that a restore has lost, and applies each or
 
   expect(await syncDevice(early)).toEqual(["invalid", "invalid"]);
   const resent: unknown[] = [];
-  uploader.addVerdictListener((_, transaction) => resent.push(...transaction.operations));
+  uploader.addCommitListener(({ transaction }) => resent.push(...transaction.operations));
   expect(await syncDevice(uploader)).toEqual(["committed"]);
   expect(resent).toMatchObject([{ node: acme, field: "total" }]);
   // The retry overwrote the office's edit, so that has no effect when it is resent.

@@ -116,6 +116,12 @@ export interface ResolvedRefusal extends Resolution {
   readonly transaction: Transaction;
 }
 
+/** A transaction that has committed, for the first time or as a resend after a restore. */
+export interface Commit {
+  readonly transaction: Transaction;
+  readonly verdict: CommittedVerdict;
+}
+
 /** Returns the ID that all attempts of the work of `attempt` share. */
 export function getFirstAttempt(attempt: Transaction): TransactionId {
   return attempt.firstAttempt ?? attempt.id;

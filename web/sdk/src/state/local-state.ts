@@ -2,8 +2,7 @@ import { dequal } from "dequal";
 import { toTimestamp, type NodeId } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
 import type { SubjectSelection } from "../model/token-subject.js";
-import type { ResolvedRefusal } from "../model/transaction.js";
-import { isDecided, type DecidedEntry } from "../store/outbox-entry.js";
+import type { Commit, ResolvedRefusal, Verdict } from "../model/transaction.js";
 import { DeviceStore } from "../store/device-store.js";
 import { LocalLocks } from "../store/local-locks.js";
 import { clearLog, replayChunks } from "../store/replica-log.js";
@@ -45,7 +44,8 @@ export class LocalState {
   /** While a listener runs, no further request of this tab may be granted the state lock. */
   readonly #queue = new LocalLocks();
   readonly changeListeners = new Listeners<ChangeCause>(this.#dispatch);
-  readonly verdictListeners = new Listeners<DecidedEntry>(this.#dispatch);
+  readonly verdictListeners = new Listeners<Verdict>(this.#dispatch);
+  readonly commitListeners = new Listeners<Commit>(this.#dispatch);
   readonly resolutionListeners = new Listeners<ResolvedRefusal>(this.#dispatch);
   readonly liveQueries = new LiveQueries(
     (query, dependencies) => this.read(query, dependencies),
@@ -126,17 +126,13 @@ export class LocalState {
   }
 
   /** Discards the view after a change of the verdicts, or of the replica's `changedIds`. */
-  publishRebuild(
-    cause: ChangeCause,
-    changedIds: ChangedIds,
-    decided: readonly DecidedEntry[] = [],
-  ) {
+  publishRebuild(cause: ChangeCause, changedIds: ChangedIds, verdicts: readonly Verdict[] = []) {
     const formerIds = this.#view?.changedIds ?? [];
     this.#view = undefined;
     if (!this.liveQueries.isEmpty) {
       this.liveQueries.update(uniteChangedIds([changedIds, formerIds, this.getView().changedIds]));
     }
-    decided.forEach((entry) => this.verdictListeners.publish(entry));
+    verdicts.forEach((verdict) => this.verdictListeners.publish(verdict));
     this.changeListeners.publish(cause);
   }
 
@@ -174,7 +170,7 @@ export class LocalState {
     const isSameSubject = store.name === this.store.name;
     const outbox = await loadRepairedOutbox(store, this.storage.hasLostLastWrite ?? false);
     this.storage.hasLostLastWrite &&= false;
-    const decided = wasLoaded && isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
+    const verdicts = wasLoaded && isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
     const log = store.chunkLog;
     const isSameLog = isSameSubject && log.generation === this.store.chunkLog.generation;
     const firstIndex = isSameLog ? this.store.chunkLog.appliedEndIndex : log.firstIndex;
@@ -196,7 +192,7 @@ export class LocalState {
     this.store = store;
     this.outbox = outbox;
     const cause = isSameSubject ? "otherTab" : "subjectChanged";
-    this.publishRebuild(cause, changedIds && isSameScope ? changedIds : "all", decided);
+    this.publishRebuild(cause, changedIds && isSameScope ? changedIds : "all", verdicts);
   }
 
   async #loadStore(): Promise<DeviceStore> {
@@ -212,13 +208,13 @@ export class LocalState {
     return store;
   }
 
-  /** Returns the entries that have a verdict in `store`, and had none here. */
-  async #readNewVerdicts(store: DeviceStore, outbox: Outbox): Promise<DecidedEntry[]> {
+  /** Returns the verdicts that `store` has for the transactions that had none here. */
+  async #readNewVerdicts(store: DeviceStore, outbox: Outbox): Promise<Verdict[]> {
     const getFirstUndecided = (each: Outbox) => each.pending[0]?.sequence ?? each.lastSequence + 1n;
     const firstSequence = getFirstUndecided(this.outbox);
     const count = Number(getFirstUndecided(outbox) - firstSequence);
     const entries = count > 0 ? await store.readEntries(firstSequence, count) : [];
-    return entries.filter(isDecided);
+    return entries.flatMap((entry) => entry.verdict ?? []);
   }
 
   #buildView(): LocalView {

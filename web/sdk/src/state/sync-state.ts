@@ -132,9 +132,14 @@ export class SyncState {
     newlyDecided: readonly DecidedEntry[],
     resolutions: ReadonlyMap<TransactionId, Resolution>,
   ): Promise<void> {
-    if (resolutions.size > 0) {
+    if (resolutions.size > 0 || newlyDecided.length > 0) {
       // The listeners run before the write, so that a crash cannot omit their call.
-      await this.#runExclusive(() => this.#publishResolutions(resolutions));
+      await this.#runExclusive(() => {
+        if (this.local.store.state.homeKey === homeKey) {
+          this.#publishCommits(newlyDecided);
+          this.#publishResolutions(resolutions);
+        }
+      });
     }
     return this.#runExclusive(async () => {
       if (this.local.store.state.homeKey !== homeKey) {
@@ -144,7 +149,11 @@ export class SyncState {
         );
       }
       await this.local.outbox.storeVerdicts(decided, resolutions);
-      this.local.publishRebuild("verdictsReceived", [], newlyDecided);
+      this.local.publishRebuild(
+        "verdictsReceived",
+        [],
+        newlyDecided.map(({ verdict }) => verdict),
+      );
     });
   }
 
@@ -266,6 +275,14 @@ export class SyncState {
       }
       return true;
     });
+  }
+
+  #publishCommits(entries: readonly DecidedEntry[]): void {
+    for (const { transaction, verdict } of entries) {
+      if (verdict.status === "committed") {
+        this.local.commitListeners.publish({ transaction, verdict });
+      }
+    }
   }
 
   #publishResolutions(resolutions: ReadonlyMap<TransactionId, Resolution>): void {

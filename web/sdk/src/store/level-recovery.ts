@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import type { ClassicLevel } from "classic-level";
 import { locateRecords, readRecoverableRecords } from "./level-log.js";
-import { readManifest } from "./level-manifest.js";
+import { readManifest, type Manifest } from "./level-manifest.js";
 import type { Batch } from "./storage.js";
 
 export type Database = ClassicLevel<string, Uint8Array>;
@@ -78,8 +78,17 @@ function decodeBatch(record: Buffer): Batch {
   return batch;
 }
 
+/** Returns undefined for a new database. Without the manifest, no link can be told from an old one. */
+async function readIntactManifest(directory: string): Promise<Manifest | undefined> {
+  const manifest = await readManifest(directory);
+  if (!manifest && (await readdir(directory)).includes("CURRENT")) {
+    throw new Error("the manifest is unreadable");
+  }
+  return manifest;
+}
+
 async function linkLiveLogs(directory: string): Promise<void> {
-  const firstLiveNumber = (await readManifest(directory))?.logNumber ?? Infinity;
+  const firstLiveNumber = (await readIntactManifest(directory))?.logNumber ?? 0;
   for (const name of await readdir(directory)) {
     if (/^\d+\.log$/.test(name) && parseInt(name) >= firstLiveNumber) {
       const path = join(directory, name);
@@ -96,7 +105,10 @@ async function deleteOutdatedLinks(directory: string): Promise<void> {
   const lastSequence = (await readBatches(links))
     .map((batch) => Number(batch.readBigUInt64LE()) + batch.readUInt32LE(8) - 1)
     .reduce((left, right) => Math.max(left, right), 0);
-  if (links.length > 0 && ((await readManifest(directory))?.lastSequence ?? 0) > lastSequence) {
+  if (
+    links.length > 0 &&
+    ((await readIntactManifest(directory))?.lastSequence ?? 0) > lastSequence
+  ) {
     await deleteFiles(links);
   }
 }

@@ -306,12 +306,14 @@ class DamagedStoreTest extends TabletTestBase {
     assertThat(tablet.device().getRefusals()).hasSize(1);
   }
 
-  @Test
-  void uploadsTheOrdersBehindAChangedFormatVersion() throws IOException {
+  /** The offsets are in the largest root page, which turns on auto-vacuum, and in user_version. */
+  @ParameterizedTest
+  @ValueSource(ints = {52, 55, 63})
+  void uploadsTheOrdersBehindAChangedHeaderField(int offset) throws IOException {
     saveOrders(2);
     closeTablet();
     byte[] content = Files.readAllBytes(store.resolve("device.sqlite"));
-    content[ /* the low byte of user_version */63] ^= 4;
+    content[offset] ^= 4;
     Files.write(store.resolve("device.sqlite"), content);
 
     openTablet(store);

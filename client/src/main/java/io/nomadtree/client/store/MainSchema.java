@@ -72,6 +72,7 @@ final class MainSchema {
     }
     // The check of the schema's table includes the list of free pages.
     if ((versionCopy == FORMAT_VERSION && version != FORMAT_VERSION)
+        || database.query("PRAGMA auto_vacuum", row -> row.getInt(1)).get(0) != 0
         || !database.isIntact("sqlite_schema")
         || (version == FORMAT_VERSION
             && !TABLES.stream().allMatch(table -> table.isDefined(database)))) {

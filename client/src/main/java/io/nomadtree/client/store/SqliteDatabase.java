@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
@@ -36,6 +37,8 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Whether the log could not be trimmed. It takes many times the space of the rows in it. */
   private boolean isTrimDue;
+
+  private Runnable readCheck = () -> {};
 
   SqliteDatabase(Path file) {
     this(file, "WAL");
@@ -69,6 +72,14 @@ final class SqliteDatabase implements AutoCloseable {
   /** Opens a new file without a log. The caller deletes it unless its transaction commits. */
   static SqliteDatabase createUnlogged(Path file) {
     return new SqliteDatabase(file, "OFF");
+  }
+
+  /**
+   * SQLite reports a failed read as damage. {@code check} throws if the disk fails for now, so that
+   * no repair discards intact rows.
+   */
+  void setReadCheck(Runnable check) {
+    readCheck = check;
   }
 
   /** Moves the committed pages of the log into the database, and frees the log's disk space. */
@@ -106,8 +117,21 @@ final class SqliteDatabase implements AutoCloseable {
       } catch (StoreException trimFailure) {
         isTrimDue = trimFailure.getKind() == StoreException.Kind.NO_SPACE;
         e.addSuppressed(trimFailure);
+        tryOverwriteFailedCommit(e);
       }
       throw e;
+    }
+  }
+
+  /**
+   * A commit whose sync has failed is in the log, and the next open would apply it. A write that
+   * changes nothing takes its place there, even if its own sync fails.
+   */
+  private void tryOverwriteFailedCommit(Throwable failure) {
+    try {
+      setPragma("user_version = " + query("PRAGMA user_version", row -> row.getInt(1)).get(0));
+    } catch (StoreException e) {
+      failure.addSuppressed(e);
     }
   }
 
@@ -183,20 +207,32 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** As {@link #query}, but it returns null if the query meets damage. */
   <T> @Nullable List<T> queryIntact(String sql, RowParser<T> parser, Object... parameters) {
-    try {
-      return query(sql, parser, parameters);
-    } catch (StoreException e) {
-      if (e.getKind() != StoreException.Kind.DAMAGED) {
-        throw e;
-      }
-      return null;
-    }
+    return readIntact(() -> query(sql, parser, parameters));
   }
 
   /** Reads all pages of {@code table} and its indexes, and returns whether they are consistent. */
   boolean isIntact(String table) {
-    return "ok"
-        .equals(queryFirstIntact("PRAGMA integrity_check(" + table + ")", row -> row.getString(1)));
+    String sql = "PRAGMA integrity_check(" + table + ")";
+    return readIntact(() -> "ok".equals(queryFirst(sql, row -> row.getString(1))) ? table : null)
+        != null;
+  }
+
+  /** Returns null if {@code read} meets damage or returns null, twice, on a disk that works. */
+  private <T> @Nullable T readIntact(Supplier<@Nullable T> read) {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try {
+        T result = read.get();
+        if (result != null) {
+          return result;
+        }
+      } catch (StoreException e) {
+        if (e.getKind() != StoreException.Kind.DAMAGED) {
+          throw e;
+        }
+      }
+      readCheck.run();
+    }
+    return null;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.nomadtree.client.store;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.math.BigInteger;
@@ -9,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ final class SqlitePages implements AutoCloseable {
 
   private final Path path;
   private @Nullable RandomAccessFile file;
+  private boolean hasCheckedAllPages;
 
   SqlitePages(Path path) {
     this.path = path;
@@ -65,6 +68,28 @@ final class SqlitePages implements AutoCloseable {
       getFile().getFD().sync();
     } catch (IOException e) {
       throw new StoreException(StoreException.Kind.NO_SPACE, "cannot repair " + path + ": " + e, e);
+    }
+  }
+
+  /**
+   * Throws if reads fail too widely for bad sectors: that of the first page, which the open has
+   * read or written, or those of more than a quarter of all pages. Such a failure can be temporary.
+   */
+  void checkReadable() {
+    long pageCount = hasCheckedAllPages ? 0 : path.toFile().length() / PAGE_BYTES;
+    long failureCount = LongStream.range(0, pageCount).filter(index -> !isReadable(index)).count();
+    if (failureCount > pageCount / 4 || !isReadable(0)) {
+      throw new StoreException("cannot read " + path, null);
+    }
+    hasCheckedAllPages = true;
+  }
+
+  private boolean isReadable(long pageIndex) {
+    try {
+      readOnce(pageIndex * PAGE_BYTES, PAGE_BYTES);
+      return true;
+    } catch (IOException e) {
+      return e instanceof EOFException;
     }
   }
 
@@ -178,6 +203,15 @@ final class SqlitePages implements AutoCloseable {
   }
 
   private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
+    try {
+      return readOnce(offset, byteCount);
+    } catch (IOException e) {
+      checkReadable();
+      return readOnce(offset, byteCount);
+    }
+  }
+
+  private ByteBuffer readOnce(long offset, int byteCount) throws IOException {
     byte[] bytes = new byte[byteCount];
     getFile().seek(offset);
     getFile().readFully(bytes);

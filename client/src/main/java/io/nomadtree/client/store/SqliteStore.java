@@ -40,6 +40,7 @@ public final class SqliteStore implements DeviceStore {
     this.reserve = reserve;
     main = MainSchema.openDatabase(directory.resolve(FILE_NAME));
     mainPages = new SqlitePages(directory.resolve(FILE_NAME));
+    main.setReadCheck(mainPages::checkReadable);
     schema = new MainSchema(directory, main);
     outbox = new SqliteOutbox(main);
     replicas = new ReplicaFiles(directory, main);

@@ -1,0 +1,123 @@
+package io.nomadtree.client.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.Transaction;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another process uses a store, while strace fails its system calls from some call on. */
+class FailingDiskTest {
+  private static final int ENTRY_COUNT = 600;
+  private static final DeviceState STATE =
+      DeviceState.newBuilder().setHomeKey(7).setSubject("ana").build();
+
+  @TempDir Path directory;
+
+  /** Opens the store, and saves as many entries as the second argument says. */
+  static final class Saver {
+    private Saver() {}
+
+    public static void main(String[] arguments) {
+      System.out.println("started");
+      try (SqliteStore store = SqliteStore.open(Path.of(arguments[0]))) {
+        for (int index = 1; index <= Integer.parseInt(arguments[1]); index++) {
+          store.writeEntries(STATE, List.of(createEntry(ENTRY_COUNT + index)));
+          System.out.println("saved");
+        }
+      } catch (StoreException e) {
+        System.out.println("failed");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 8})
+  void readsThatFailDuringOneOpenLoseNothing(int firstFailedRead) throws Exception {
+    List<OutboxEntry> expected = saveEntries();
+
+    List<String> output =
+        runSaver(
+            0,
+            SqliteStore.FILE_NAME,
+            "--inject=pread64:error=EIO:when=" + firstFailedRead + "+",
+            "--inject=read:error=EIO");
+
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.readEntries(1, Integer.MAX_VALUE)).isEqualTo(expected);
+      assertThat(store.readState().getSubject()).isEqualTo("ana");
+    }
+    assertThat(output).contains("failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void aSaveWhoseSyncFailsIsNotQueued(int firstFailedSync) throws Exception {
+    saveEntries();
+
+    List<String> output =
+        runSaver(
+            10,
+            SqliteStore.FILE_NAME + "-wal",
+            "--inject=fsync,fdatasync:error=EIO:when=" + firstFailedSync + "+");
+
+    assertThat(output).contains("failed");
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.readEntries(ENTRY_COUNT + 1, Integer.MAX_VALUE))
+          .hasSize((int) output.stream().filter(line -> line.equals("saved")).count());
+    }
+  }
+
+  private static OutboxEntry createEntry(long sequence) {
+    return new OutboxEntry(
+        sequence, Transaction.newBuilder().setId(TransactionIds.create(7, sequence)).build(), null);
+  }
+
+  private List<OutboxEntry> saveEntries() {
+    List<OutboxEntry> entries =
+        LongStream.rangeClosed(1, ENTRY_COUNT).mapToObj(FailingDiskTest::createEntry).toList();
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      store.writeEntries(STATE, entries);
+    }
+    return entries;
+  }
+
+  private List<String> runSaver(int saveCount, String fileName, String... injections)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(List.of("strace", "--follow-forks", "--output=/dev/null"));
+    command.add("--trace-path=" + directory.toRealPath().resolve(fileName));
+    command.addAll(List.of(injections));
+    command.addAll(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx64m",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Saver.class.getName(),
+            directory.toString(),
+            String.valueOf(saveCount)));
+    Process process;
+    try {
+      process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    } catch (IOException commandNotFound) {
+      return abort("install the package strace");
+    }
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    process.waitFor();
+    assumeTrue(!output.contains("ptrace"), "strace may not trace a process");
+    assertThat(output).contains("started");
+    return output.lines().toList();
+  }
+}
