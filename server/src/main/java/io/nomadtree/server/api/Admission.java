@@ -7,6 +7,8 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.metrics.NodeMetrics;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -34,6 +36,9 @@ final class Admission {
   /** A reader can lose its buffer to another after the stall timeout divided by this. */
   private static final int EVICTION_TIMEOUT_DIVISOR = 12;
 
+  /** Identifies the requests of one client across its reconnections. */
+  private record ClientKey(String subject, long id) {}
+
   private final ApiLimits limits;
   private final LongSupplier monotonicMillis;
   private final PermitQueue workQueue;
@@ -50,6 +55,18 @@ final class Admission {
           .expireAfterAccess(Duration.ofMinutes(10))
           .executor(Runnable::run)
           .build();
+
+  /**
+   * A slow reader looks like a stalled one, but only the slow one returns. It then keeps its
+   * buffer, or slow readers would evict each other before any has received a large value.
+   */
+  private final Set<ClientKey> evictedClients =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder()
+              .expireAfterWrite(Duration.ofMinutes(10))
+              .executor(Runnable::run)
+              .<ClientKey, Boolean>build()
+              .asMap());
 
   Admission(ApiLimits limits, LongSupplier monotonicMillis) {
     this.limits = limits;
@@ -145,9 +162,28 @@ final class Admission {
       this.quota = quota;
     }
 
-    /** Lets other requests evict this one's buffer if {@code reader} stalls. */
-    void setReader(ReplyBuffers.Reader reader) {
-      this.reader = reader;
+    /**
+     * Lets other requests evict this one's buffer if {@code connection} stalls, unless its client
+     * was evicted recently. {@code clientId} is the same in each attempt of that client.
+     */
+    void allowEviction(ReplyBuffers.Reader connection, String subject, long clientId) {
+      ClientKey client = new ClientKey(subject, clientId);
+      if (evictedClients.contains(client)) {
+        return;
+      }
+      reader =
+          new ReplyBuffers.Reader() {
+            @Override
+            public long getStalledMillis() {
+              return connection.getStalledMillis();
+            }
+
+            @Override
+            public void abortConnection() {
+              evictedClients.add(client);
+              connection.abortConnection();
+            }
+          };
     }
 
     /** Accounts for {@code byteCount} more bytes of heap, which the caller then allocates. */

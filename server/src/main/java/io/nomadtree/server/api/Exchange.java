@@ -19,6 +19,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.ContextInternal;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -87,11 +88,19 @@ final class Exchange {
                     upload,
                     (body, reserver) ->
                         upload.decoder.decodeBody(body, endpoint.prototype(), reserver))
-                .thenCompose(message -> endpoint.handler().apply(upload.principal, message))
+                .thenCompose(
+                    message -> {
+                      allowEviction(upload, Arrays.hashCode(upload.body));
+                      return endpoint.handler().apply(upload.principal, message);
+                    })
                 .thenApply(reply -> reserveReply(upload, reply, 2L * reply.getSerializedSize()))
                 .thenApplyAsync(replyFormat::encodeMessage, resources.codecPool)
                 .thenCompose(
                     body -> writer.writeLastPart(reserveReply(upload, body, body.size()))));
+  }
+
+  private void allowEviction(Upload upload, long clientId) {
+    upload.ticket.allowEviction(replyStallTimer, upload.principal.subject(), clientId);
   }
 
   /** Returns {@code reply}, or throws if there is no room for {@code byteCount} bytes. */
@@ -250,7 +259,6 @@ final class Exchange {
       Principal principal, Supplier<RequestDecoder> decoderSupplier) {
     Admission.Ticket admitted = resources.admission.admitRequest(principal);
     ticket = admitted;
-    admitted.setReader(replyStallTimer);
     resources.connections.beginRequest(request.connection());
     RequestDecoder decoder = decoderSupplier.get();
     return bodyReader
@@ -304,6 +312,7 @@ final class Exchange {
   /** A queued sync holds only its undecoded body, which is much smaller than the message. */
   private CompletableFuture<SyncInput> admitSync(
       NodeService service, Upload upload, SyncInput input, SyncPermits permits) {
+    allowEviction(upload, input.request().getHomeKey());
     CompletableFuture<Void> wait = permits.beginUpload(input, service, upload.body.length);
     return wait == null
         ? CompletableFuture.completedFuture(input)

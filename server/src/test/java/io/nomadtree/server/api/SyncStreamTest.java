@@ -179,6 +179,38 @@ class SyncStreamTest {
   }
 
   @Test
+  void keepsTheBufferOfADeviceThatReturnsAfterItsEviction() throws Exception {
+    // One page fits, and a reader counts as stalled after 2 s.
+    api = new ApiFixture(new ApiLimits(0, 0, 0, 16, 0, 0, 24_000, 0));
+    SyncFrame page = createChunk(4 << 20);
+    List<Socket> sockets = new ArrayList<>();
+    List<SyncCall> calls = new ArrayList<>();
+    try {
+      for (long homeKey : List.of(1L, 2L, 1L, 3L)) {
+        SyncRequest request = SyncRequest.newBuilder().setHomeKey(homeKey).build();
+        sockets.add(api.sendSyncHeaders(api.token, request.getSerializedSize()));
+        request.writeTo(sockets.getLast().getOutputStream());
+        calls.add(api.service.syncCalls.take());
+        if (homeKey != 3) {
+          while (!calls.getLast().sink().tryReserveChunks(List.of(page.getChunk()))) {
+            Thread.sleep(50);
+          }
+          var _ = calls.getLast().sink().send(page);
+        }
+      }
+      Thread.sleep(3000);
+
+      assertThat(calls.getLast().sink().tryReserveChunks(List.of(page.getChunk()))).isFalse();
+      assertThat(sockets.get(2).getInputStream().readNBytes(4 << 20)).hasSize(4 << 20);
+    } finally {
+      calls.forEach(call -> call.result().completeExceptionally(failure));
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void failsProducerWhenDeviceDisconnects() throws Exception {
     api = new ApiFixture(ApiLimits.createDefault());
     SyncCall call;
