@@ -232,9 +232,18 @@ final class ColumnType {
             token ->
                 token.group().matches("dd|MM|HH|hh")
                         && !ADJACENT_FIELD.matcher(pattern.substring(token.end())).lookingAt()
-                        && !PRECEDING_FIELD.matcher(pattern.substring(0, token.start())).find()
+                        && !canFollowField(pattern.substring(0, token.start()), token.group())
                     ? token.group().substring(1)
                     : Matcher.quoteReplacement(token.group()));
+  }
+
+  /**
+   * Returns whether {@code field} can follow one of {@code prefix} without a separator. Adjacent
+   * sections that both have {@code field}, as in {@code [dd/MM][dd.MM]}, are alternatives.
+   */
+  private static boolean canFollowField(String prefix, String field) {
+    return PRECEDING_FIELD.matcher(prefix).find()
+        && !prefix.matches(".*\\[[^\\[\\]]*" + field + "[^\\[\\]]*\\]\\[");
   }
 
   /** Returns ISO 8601 text, or null if that would lose a part of {@code parsed}. */

@@ -35,6 +35,7 @@ class ColumnTypeTest {
           date:yyyyMMdd             | 19960102                | 1996-01-02
           date:dd[/]MM[/]yyyy       | 03072025                | 2025-07-03
           date:[dd/MM/yyyy][yyyy-MM-dd] | 3/7/2025            | 2025-07-03
+          date:[dd/MM/yyyy][dd.MM.yyyy] | 3.7.2025            | 2025-07-03
           dateTime:yyyy-MM-dd[ HH[:]mm] | 2025-7-3 0830       | 2025-07-03T08:30:00
           dateTime:yyyyMMdd HHmm z  | 20260701 1200 US/Eastern | 2026-07-01T12:00:00-04:00
           dateTime:yyyyMMdd HHmm z  | 20260701 1200 Etc/GMT+5 | 2026-07-01T12:00:00-05:00
@@ -76,6 +77,7 @@ class ColumnTypeTest {
           integer                  | 1.000
           date:yyyyMMdd            | 2025111
           date:yyyy[-]MM[-]dd      | 2024112
+          date:[yyyy][MM][dd]      | 2024112
           date:yyyy[[-]MM[[-]dd]]  | 2024112
           dateTime:yyyyMMdd HHmm z | 20260701 1200 BST
           dateTime:yyyyMMdd HHmm z | 20260115 1200 IST
