@@ -4,6 +4,7 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,8 @@ final class TotalRowDetector {
 
   /** A shorter sum, as in the rows 1, 2, 3, is often a coincidence. */
   private static final int MIN_SIGNIFICANT_DIGIT_COUNT = 3;
+
+  private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
 
   private final Mapping.Table table;
   private final List<String> amountColumns;
@@ -72,20 +75,19 @@ final class TotalRowDetector {
     if (isTotalRow(row, amounts)) {
       groupSums = new Sums();
       if (shortSums.matches(amounts)) {
-        shortSums.endGroup();
+        shortSums.endGroup(/* isConfirmed= */ true);
       } else {
         // These totals count the suspected rows as data.
         shortSums = new ShortSums(tableSums.createCopy());
       }
       throw new BadRowException(MESSAGE);
     }
-    if (findLabel(row) != null
-        && (shortSums.matches(amounts)
-            || tableSums.matches(amounts)
-            || groupSums.matches(amounts))) {
-      shortSums.addSuspectedRow(location);
+    String label = findLabel(row);
+    boolean matchesAllRows = tableSums.matches(amounts) || groupSums.matches(amounts);
+    if (label != null && (matchesAllRows || shortSums.matches(amounts))) {
+      shortSums.addSuspectedRow(location, label, matchesAllRows);
     } else {
-      shortSums.addDataRow(amounts);
+      shortSums.addDataRow(label, amounts);
     }
     filledColumns.retainAll(row.keySet());
     tableSums.addRow(amounts);
@@ -97,7 +99,9 @@ final class TotalRowDetector {
    * last group of one row. They are then as likely totals as a coincidence.
    */
   void checkEndOfTable() throws IOException {
-    if (shortSums.suspectedCount > 0 && shortSums.trailingRowCount <= 1) {
+    if (shortSums.suspectedCount > 0
+        && shortSums.trailingRowCount <= 1
+        && shortSums.isUnlikelyByChance()) {
       throw new IOException(
           shortSums.firstLocation
               + ": "
@@ -143,8 +147,15 @@ final class TotalRowDetector {
     private Sums groupSums = new Sums();
     private long trailingRowCount;
     private long suspectedCount;
+    private long adjacentCount;
     private String firstLocation = "";
     private String lastLocation = "";
+
+    /** The words of each suspected row's label that no data row after the first of them has. */
+    private final Set<String> labelWords = new HashSet<>();
+
+    /** Whether the last row has the sums of the table, or is known to hold totals. */
+    private boolean endsWithTotals;
 
     ShortSums(Sums tableSums) {
       this.tableSums = tableSums;
@@ -155,21 +166,42 @@ final class TotalRowDetector {
       return tableSums.matches(amounts) || groupSums.matches(amounts, suspectedCount > 0 ? 1 : 2);
     }
 
-    void addDataRow(Map<String, BigDecimal> amounts) {
+    /**
+     * A sum of amounts with both signs returns to each small value again and again, so its matches
+     * need other evidence.
+     */
+    boolean isUnlikelyByChance() {
+      return !tableSums.hasMixedSigns() || endsWithTotals || !labelWords.isEmpty();
+    }
+
+    void addDataRow(@Nullable String label, Map<String, BigDecimal> amounts) {
+      if (label != null && !labelWords.isEmpty()) {
+        splitWords(label).forEach(labelWords::remove);
+      }
+      endsWithTotals = false;
       tableSums.addRow(amounts);
       groupSums.addRow(amounts);
       trailingRowCount++;
     }
 
-    void addSuspectedRow(String location) {
+    void addSuspectedRow(String location, String label, boolean matchesAllRows) {
+      // A table has only one grand total, which directly follows a subtotal.
+      boolean isGrandTotal = suspectedCount > 0 && trailingRowCount == 0 && ++adjacentCount == 1;
       if (suspectedCount++ == 0) {
         firstLocation = location;
+        labelWords.addAll(splitWords(label));
       }
+      labelWords.retainAll(splitWords(label));
       lastLocation = location;
-      endGroup();
+      endGroup(matchesAllRows || isGrandTotal);
     }
 
-    void endGroup() {
+    private static Set<String> splitWords(String label) {
+      return Set.copyOf(Arrays.asList(WORD_SEPARATOR.split(label)));
+    }
+
+    void endGroup(boolean isConfirmed) {
+      endsWithTotals = isConfirmed;
       groupSums = new Sums();
       trailingRowCount = 0;
     }
@@ -179,16 +211,32 @@ final class TotalRowDetector {
   private static final class Sums {
     private final Map<String, BigDecimal> sumsByColumn = new HashMap<>();
 
+    private final Set<String> positiveColumns = new HashSet<>();
+    private final Set<String> negativeColumns = new HashSet<>();
+
     /** Excludes the rows without an amount other than zero. */
     private long rowCount;
 
     void addRow(Map<String, BigDecimal> amounts) {
-      amounts.forEach((column, amount) -> sumsByColumn.merge(column, amount, BigDecimal::add));
+      amounts.forEach(
+          (column, amount) -> {
+            sumsByColumn.merge(column, amount, BigDecimal::add);
+            if (amount.signum() != 0) {
+              (amount.signum() > 0 ? positiveColumns : negativeColumns).add(column);
+            }
+          });
       rowCount += hasNonzeroAmount(amounts) ? 1 : 0;
+    }
+
+    /** Returns whether each column has amounts of both signs, or only zeros. */
+    boolean hasMixedSigns() {
+      return positiveColumns.equals(negativeColumns);
     }
 
     Sums createCopy() {
       Sums copy = new Sums();
+      copy.positiveColumns.addAll(positiveColumns);
+      copy.negativeColumns.addAll(negativeColumns);
       copy.sumsByColumn.putAll(sumsByColumn);
       copy.rowCount = rowCount;
       return copy;

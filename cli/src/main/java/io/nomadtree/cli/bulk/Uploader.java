@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -44,6 +45,10 @@ final class Uploader {
   private final int epoch;
   private final Report report;
   private final AtomicLong committedCount = new AtomicLong();
+
+  /** A node holds the locks and facts of each guard in flight on its heap. */
+  private final Semaphore guardPermits = new Semaphore(Updater.MAX_GUARD_COUNT);
+
   private volatile boolean hasFailed;
   private volatile boolean hasWritten;
 
@@ -96,7 +101,7 @@ final class Uploader {
       for (PlanStore.StoredBatch batch = store.takeBatch(wave.index());
           batch != null && !hasFailed;
           batch = store.takeBatch(wave.index())) {
-        timestamp = Math.max(timestamp, commitBatch(batch, wave, urlIndex));
+        timestamp = Math.max(timestamp, commitWithGuardPermits(batch, wave, urlIndex));
         long count = committedCount.incrementAndGet();
         report.reportProgress(
             () -> "committed " + count + " of " + wave.planBatchCount() + " transactions");
@@ -105,6 +110,20 @@ final class Uploader {
     } catch (IOException | RuntimeException e) {
       hasFailed = true;
       throw e;
+    }
+  }
+
+  /** As {@link #commitBatch}, but first waits until few enough guards are in flight. */
+  private long commitWithGuardPermits(
+      PlanStore.StoredBatch batch, Wave wave, AtomicInteger urlIndex) throws InterruptedException {
+    long guardCount =
+        batch.transaction().getOperationsList().stream().filter(Operation::hasExpect).count();
+    int permitCount = (int) Math.min(guardCount, Updater.MAX_GUARD_COUNT);
+    guardPermits.acquire(permitCount);
+    try {
+      return commitBatch(batch, wave, urlIndex);
+    } finally {
+      guardPermits.release(permitCount);
     }
   }
 

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,33 @@ class ImportKnownIssuesTest extends BulkTestBase {
     assertThat(readSubtree(target + "/a")).hasSize(1);
   }
 
+  /** The update has two transactions, whose guards together exceed the limit. */
+  @Test
+  void uploadsTransactionsWithManyGuardsOneAtATime() throws Exception {
+    int listedCount = Updater.MAX_GUARD_COUNT / 2 + 1;
+    String listedRows = createLines(listedCount, "item#,");
+    writeInput("'name': '{id}'", listedRows + createLines(listedCount / 4 + 1, "old#,"));
+    assertExitCode(runImport(), 0);
+    writeInput("'name': '{id}'", listedRows);
+    CompletableFuture<Boolean> hasOverlap = new CompletableFuture<>();
+
+    int exitCode =
+        InterceptedImport.runImport(
+            createClientOptions(),
+            Stream.concat(getImportArguments(), Stream.of("--update", "--delete-missing")),
+            /* parallelism= */ 2,
+            uploadNumber -> {
+              if (uploadNumber == 1) {
+                hasOverlap.completeOnTimeout(false, 2, TimeUnit.SECONDS).join();
+              } else {
+                hasOverlap.complete(true);
+              }
+            });
+
+    assertThat(hasOverlap).isCompletedWithValue(false);
+    assertThat(exitCode).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -90,6 +119,33 @@ class ImportKnownIssuesTest extends BulkTestBase {
         .contains("rows.csv:4: the row appears to hold totals");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,5\nb,-2\nRazem 1,3\nc,4\nd,1\nRazem 2,5\n",
+        "a,5\nb,-2\nNorth,3\nc,4\nd,1\nSouth,5\nAll,8\n"
+      })
+  void rejectsShortSubtotalsOfSignedAmounts(String rows) throws IOException {
+    writeInput("'name': '{id}'", rows);
+
+    assertThat(assertExitCode(runImport(), 1))
+        .contains("rows.csv:4: the row appears to hold totals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s1,1\ns2,-1\ns3,1\ns4,1\ns5,1\ns6,1\ns7,-1\ns8,-1\n",
+        "s1,1\ns2,-1\ns3,1\ns4,1\ns5,1\ns6,1\ns7,1\ns8,2\ns9,-1\ns10,-1\ns11,1\ns12,1\n"
+      })
+  void importsSignedAmountsThatEqualSumsByCoincidence(String rows) throws IOException {
+    writeInput("'name': '{id}'", rows);
+
+    assertExitCode(runImport(), 0);
+
+    assertThat(readSubtree(target)).hasSize(1 + (int) rows.lines().count());
+  }
+
   @Test
   void importsRanksThatEqualASumByCoincidence() throws IOException {
     writeInput("'name': '{id}'", "a,1\nb,2\nc,3\nd,4\ne,5\n");
@@ -101,6 +157,14 @@ class ImportKnownIssuesTest extends BulkTestBase {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsTheOnlySubtotalOfAFileWithoutATotal() throws IOException {
     writeInput("'name': '{id}'", "a,1\nb,2\nRazem,3\nd,4\ne,5\n");
+
+    assertExitCode(runImport(), 1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsSubtotalsOfSignedAmountsWithUnrelatedLabels() throws IOException {
+    writeInput("'name': '{id}'", "a,5\nb,-2\nNorth,3\nc,4\nd,1\nSouth,5\n");
 
     assertExitCode(runImport(), 1);
   }

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 
-/** Runs {@code import} with one transaction in flight, and a callback before each upload. */
+/** Runs {@code import} with a callback before each upload. */
 public final class InterceptedImport {
   private InterceptedImport() {}
 
@@ -28,12 +28,21 @@ public final class InterceptedImport {
   /** Returns the exit code, or throws the failure for which the command exits with 1. */
   public static int runImport(ClientOptions options, Stream<?> arguments, UploadCallback callback)
       throws Exception {
+    return runImport(options, arguments, /* parallelism= */ 1, callback);
+  }
+
+  /** With a {@code parallelism} above 1, {@code callback} must be thread-safe. */
+  public static int runImport(
+      ClientOptions options, Stream<?> arguments, int parallelism, UploadCallback callback)
+      throws Exception {
     ImportCommand command = new ImportCommand();
     new CommandLine(command)
         .setOut(new PrintWriter(Writer.nullWriter()))
         .setErr(new PrintWriter(Writer.nullWriter()))
         .parseArgs(
-            Stream.concat(arguments.map(Object::toString), Stream.of("--parallelism=1", "--jobs=1"))
+            Stream.concat(
+                    arguments.map(Object::toString),
+                    Stream.of("--parallelism=" + parallelism, "--jobs=1"))
                 .toArray(String[]::new));
     return command.importInput(
         options.withConnection(

@@ -1,0 +1,20 @@
+# The importer took small signed amounts for totals
+
+Found by a model's testing of [the fix for short subtotals](bug-import-short-totals.md), which caused it.
+
+**How it showed.** Of 12 files with 200 stock movements of 1 or -1, nine stopped with "the row appears to hold totals". 0.2.0 imported all.
+
+**Cause.** The detector relied on the sums never matching again after a coincidence. A sum of amounts with both signs keeps returning.
+
+**Fix.** If each column has both signs, the matches need other evidence: a word that the suspected labels share and later data rows
+lack, or a last row with the total of the file.
+
+**Failed attempt.** Any last row that matched the sum without the suspected rows counted as a grand total. That sum stays small, so six of the
+12 files were still refused. A grand total now has to be the only suspected row that directly follows another.
+
+**Open.** Short subtotals of signed amounts, with unrelated labels and no grand total, are data again, as in 0.2.0. Nothing tells
+`a,5`, `b,-2`, `North,3`, `c,4`, `d,1`, `South,5` from six movements.
+
+**Cost.** A file whose last row equals the sum of all others by chance still needs `keepTotalRows`.
+
+**Test.** The tests of `ImportKnownIssuesTest` with `Signed` in their names.
