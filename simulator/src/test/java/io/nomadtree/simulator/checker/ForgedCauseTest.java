@@ -4,6 +4,7 @@ import static io.nomadtree.protocol.GuardFailure.BOUND_BROKEN;
 import static io.nomadtree.protocol.GuardFailure.CHILDREN_CHANGED;
 import static io.nomadtree.protocol.GuardFailure.NODE_MISSING;
 import static io.nomadtree.protocol.GuardFailure.UNSEEN_CHANGE;
+import static io.nomadtree.simulator.checker.Operations.addFallback;
 import static io.nomadtree.simulator.checker.Operations.addWithin;
 import static io.nomadtree.simulator.checker.Operations.createField;
 import static io.nomadtree.simulator.checker.Operations.createPinnedReference;
@@ -12,18 +13,22 @@ import static io.nomadtree.simulator.checker.Operations.ensure;
 import static io.nomadtree.simulator.checker.Operations.expectChildren;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
+import static io.nomadtree.simulator.checker.Operations.move;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.EAST;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +89,55 @@ class ForgedCauseTest {
       sale.reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
     }
     assertResult(isForged, "expected {INVALID");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeIsNoCauseBelowAParentThatNoViewHasShown(boolean isForged) {
+    rep.evictEast();
+    office.commit(move(BOLT, TERMS), move(BOLT, EAST));
+    Upload merged = rep.commit(mergeWithChildren(ACME, TERMS));
+    Upload sale =
+        rep.send(ensure(BOLT, "stock"), addWithin(getEnsuredId(BOLT, "stock"), "n", -1, "0", ""))
+            .setOperationIndex(1);
+    if (isForged) {
+      sale.refuse(BOUND_BROKEN, merged.getOperation(0));
+    } else {
+      sale.reject(ErrorCode.GUARD_FALSE_AT_BASE, BOUND_BROKEN);
+    }
+    assertResult(isForged, "expected {INVALID");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"prediction", "delta", "bound", "fallback"})
+  void replayCanChangeOnlyItsPrediction(String changedPart) {
+    Upload first =
+        scenario.refuseAfter(
+            office,
+            rep,
+            insert(ACME, "order"),
+            addFallback(
+                addWithin(ACME, "stock", -1, "0", ""),
+                set(new NodeId(0, 3, 0).toBytes(), "status", "hold")));
+    office.advanceBase();
+    office.commit(set(TERMS, "days", null));
+    rep.advanceBase();
+    Transaction.Builder retry = rep.saveRetry(first).toBuilder();
+    Add.Builder addition = retry.getOperationsBuilder(2).getAddBuilder();
+    switch (changedPart) {
+      case "prediction" -> addition.setPredictsFallback(true);
+      case "delta" -> addition.setDelta("-2");
+      case "bound" -> addition.setMin("1");
+      default -> addition.getOtherwiseBuilder(0).setField("note");
+    }
+
+    rep.send(retry.build()).commit();
+
+    if (changedPart.equals("prediction")) {
+      scenario.assertPasses();
+    } else {
+      scenario.assertViolates(Promise.EXACTLY_ONCE, "replays operations");
+    }
   }
 
   @ParameterizedTest

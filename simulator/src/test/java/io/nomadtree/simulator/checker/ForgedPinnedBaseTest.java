@@ -107,6 +107,29 @@ class ForgedPinnedBaseTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pinnedReceiptKeepsItsBasesThroughASecondRestore(boolean isForged) {
+    Upload first = failFirstAttempt(SETUP_TIMESTAMP);
+    long backupTimestamp = scenario.getLastTimestamp();
+    scenario.addDevice("newcomer").commit(set(TERMS, "days", 30));
+    rep.advanceBase();
+    Transaction retry = rep.saveRetry(first);
+    scenario.restoreBackup(backupTimestamp);
+    Upload upload = rep.resend(retry, first.verdict.getReceipt());
+    if (isForged) {
+      upload.verdict.setReceipt(createReceipt(retry, SETUP_TIMESTAMP));
+    }
+
+    upload.setOperationIndex(1).setEffectiveBase(0).reject(ErrorCode.BASE_LOST, VALUE_CHANGED);
+
+    if (isForged) {
+      assertThat(scenario.check().formatSummary()).contains("has a receipt with pending_base");
+    } else {
+      scenario.assertPasses();
+    }
+  }
+
   private Upload failFirstAttempt(long pinnedBase) {
     office.commit(set(ACME, "phone", "2"));
     rep.advanceBase();

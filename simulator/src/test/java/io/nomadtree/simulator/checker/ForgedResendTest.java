@@ -168,6 +168,59 @@ class ForgedResendTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editBehindRecomputedResendNeedsEquality(boolean isForged) {
+    Upload first = rep.send(set(ACME, "stock", 5)).signReceipt().commit();
+    Transaction pending = rep.save(set(ACME, "stock", 0));
+    Upload later = office.send(add(ACME, "stock", 3)).signReceipt().commit();
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    office.resend(later).commit();
+    Upload resend = rep.resend(first);
+    resend.verdict.addRecomputedIndexes(0);
+    resend.commit();
+    if (isForged) {
+      rep.send(pending).commit();
+      scenario.assertViolates(Promise.SERIALIZABLE, "VALUE_CHANGED");
+    } else {
+      scenario.assertPasses();
+    }
+  }
+
+  @Test
+  void reportsCommitThatClaimsToBeSuperseded() {
+    Upload first = rep.send(set(ACME, "stock", 5)).signReceipt().commit();
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    Upload resend = rep.resend(first);
+    resend.verdict.addSupersededIndexes(0);
+    resend.commit();
+    scenario.assertViolates(Promise.SERIALIZABLE, "superseded 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteIgnoresOnlyLaterWritesOfAnEndedInterval(boolean isReopened) {
+    Upload first = rep.send(delete(ACME_ORDERS)).signReceipt().commit();
+    office.advanceBase();
+    Upload later = office.commit(ensure(ACME, "orders"), set(ACME_ORDERS, "note", null));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    Receipt unsigned =
+        Receipt.newBuilder().setEpoch(1).setTimestamp(later.verdict.getTimestamp()).build();
+    office.resend(later.transaction, unsigned).commit();
+    if (isReopened) {
+      warehouse.advanceBase();
+      warehouse.commit(delete(ACME_ORDERS), ensure(ACME, "orders"));
+    }
+
+    rep.resend(first).commit();
+
+    if (isReopened) {
+      scenario.assertPasses();
+    } else {
+      scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
+    }
+  }
+
   @Test
   void reportsEnsureThatFollowsLaterMerge() {
     resendBehindLaterWrite(ensure(ACME, "orders"), merge(ACME, BOLT))
