@@ -190,8 +190,9 @@ class SyncMessageScriptTest {
   }
 
   /** Its timestamp exceeds those of the rep's upload, as after a change of leader. */
-  @Test
-  void coversEarlierCommitOfShardWhoseClockIsAhead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coversEarlierCommitOfShardWhoseClockIsAhead(boolean isAcknowledged) {
     populate(12);
     fleet.drain(List.of(rep));
     commit(rep, this::addOrder);
@@ -203,7 +204,9 @@ class SyncMessageScriptTest {
     simulation.getNode(getShardId(PRICES_INDEX)).kill();
     TransactionId repricing = clerk.getDevice().transact(tx -> tx.set(prices, "price", 7)).id();
     clerk.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
-    // Its acknowledgement waits until the time has passed it, so the rep must not wait for that.
+    if (isAcknowledged) {
+      fleet.awaitSyncs(List.of(clerk));
+    }
     ShardRequest.Builder lookup =
         ShardRequest.newBuilder()
             .setInspection(InspectionRequest.newBuilder().setTransaction(repricing));
@@ -219,8 +222,11 @@ class SyncMessageScriptTest {
         cluster.getTraffic().record(() -> fleet.drain(List.of(rep)));
     fleet.awaitSyncs(List.of(clerk));
 
-    assertThat(messages)
-        .anyMatch(message -> message.rpc().getResponse().getScan().getHasLaterCommit());
+    // The acknowledgement waits until the time has passed the commit, which is then not later.
+    if (!isAcknowledged) {
+      assertThat(messages)
+          .anyMatch(message -> message.rpc().getResponse().getScan().getHasLaterCommit());
+    }
     assertThat(rep.getDevice().getWatermark())
         .isGreaterThanOrEqualTo(clerk.getDevice().findVerdict(repricing).getTimestamp());
     simulation.getNode(getShardId(PRICES_INDEX)).start();

@@ -1,0 +1,88 @@
+# A model's review of the checker and the changed tests of 0.3.0
+
+A model that had written none of this code forged histories against each commit that lets the checker accept more. It also
+read the removed and altered lines of existing tests since 6cee6fea, up to 0614abcc.
+
+## Forged histories
+
+The forgeries are the tests `Forged*Test` of the checker's package.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| 26e4c3a7, reverted fields | A value of only one of the two bases; a revert of an own set, addition or forwarded addition; a reopened node; a retry | All reported |
+| 26e4c3a7, own paths | An ancestor that the chain did not place; a forwarded insert; a failed move; another device's move or child; a move before a download or verdict; a delete with a hash | All reported |
+| 26e4c3a7, b29cb140, bc14e50c | The lower-ranked fact or child as the cause; an unrelated merge as the cause; no cause behind a related merge | All reported. b29cb140 also removes alternative verdicts |
+| 78dacb4f | A commit of the hidden delete; a dependency of a displayed one | Reported |
+| bd5e6701, cf865bff | Writes over a successor; forwarding through a later merge; grants of an unsigned resend | Reported |
+| bd5e6701, cf865bff, bc6c8f60 | Wrong or missing redirects, namesakes, ended nodes, hashes and pending bases; an altered receipt; that of other work; an unsigned one with a hash | **17 cases passed.** A receipt could justify any discard and any grant |
+| bc6c8f60, b086b42a | A merge with other namesakes; an outdated abbreviated hash | Reported |
+| e11aba14 | A retry that commits a missing pin; a failure of a first attempt, of a resend, or over an ended target | All reported |
+| 23520e63 | A commit over a repin, a failed own repin, or a pin between the backup and a lost base; needless refusals | Reported. **`HISTORY_PRUNED` of a replayed `expect` passed** |
+| f2fa5313 | Grants from an unsigned resend, or from one above the lost base | Reported |
+| f2fa5313 | A pinned base of changed work, of other work, never issued, or not the attempt's; a dropped receipt; unrelated former nodes | **8 cases passed** |
+| 3a34d9c1 | An edit over a recomputed resend; a false claim to be superseded; a parent that no view showed | Reported. `Chain` now reads two lists of the verdict, but these are checked themselves |
+| 1651cf6f | A resent delete over a later write of the current interval | Reported |
+| 7ea34aa3 | A replay with another delta, bound or fallback | Reported |
+
+All that passed are now reported, mostly by `ReceiptContentChecker`, `ReceiptProvenanceChecker` and `IssuedReceipts`.
+A grant at a lost base was only possible, and is now certain, as in the contract.
+
+To test the forgeries, 28 conditions of the checker up to e11aba14 were removed or changed one at a time. They detect 26.
+The other two are implied by clause (a): that a reverted field's operation is not replayed, and that an own path is not forwarded.
+
+## Can fbc91820 lose data?
+
+No case was found. A reverted field has the value of both bases and no own write, so the view had it wherever it would have had an
+unchanged one. An own path consists of positions that the author named last, and others' changes below it still fail clause (a).
+`ConflictScenario`, changed so that 7 of 8 reps queue work of 0.1.0, passed 4,000 seeds. They had 43,980 such transactions,
+and checked 56,946 operations of all devices against their views.
+
+The test for "no download" compares bases, so it misses a download that ends at the same watermark. That could only turn an own move into
+a skipped one, whose parent counts as shown anyway.
+
+## Seeds
+
+| Checker | `conflict` | `reorder` | `resend` | `restore` |
+|---|---|---|---|---|
+| With the checks of receipts | 5,000 | 2,500 | 600 | 750 |
+| With those of pinned bases and former nodes | 3,000 | 1,000 | 400 | 450 |
+
+Two failures were mistakes of the new checks, and are corrected. A reopened node can have a forwarded ensure's tombstone on top of its end.
+A pinned receipt keeps its pending base through a second restore; that check failed many `restore` seeds of a run that is not counted above.
+Two `restore` seeds exhausted a heap of 1.5 GB. One passes alone, and the other exhausts it also without these checks.
+
+Four failures are the product's or the scenario's, and were open at the end of this review. They ran on a build shortly before 05c682fb.
+
+| Seed | Finding |
+|---|---|
+| `restore` 74000247 | The Java view treats a carried node as a stub, so it queues a false `expect`. `Overlay.markChildrenUnknown` narrows a node before it has loaded the deeper ones, which are then cached as stubs |
+| `conflict` 74001384 | A receipt lists a former node that has never left its position. The likely cause is a move that failed in the same chunk |
+| `conflict` 74002204 | The receipt of a forwarded `ensure` lists an ended node, although it took another child |
+| `resend` 74000145 | A resend still waits after the last sync, although its reference's target is back. The likely cause is the interval between retries |
+
+## Changed tests
+
+| Class or commit | Conclusion |
+|---|---|
+| `CauseSearch`, `ExpectedVerdict`, `VerdictChecker` | Stricter: the alternatives for shared locks and for a concurrent `resolve` are gone |
+| `Evaluation`, `Authorization`, `TransactionEntry`, `Verdicts`, `ModelHashes`, `DisplayedTree` | What they newly accept is in the contract. The holes were the receipts above |
+| 3b0c1133, `ModelValues` | Stricter |
+| `ModelTree`, `SeedRunner`, both `SimulatedCluster`s, `BackupOperator`, `CommitCrashTest` | Only restructured or extended |
+| `RestoreScenario`, `OfficeAuditor`, `UploadFaultTest` | Stricter: two exemptions are gone, pinned timestamps are compared, and a newer protocol is refused too |
+| `CauseSearchTest`, `AmendedRuleTest` | Verdicts that passed must now be reported |
+| `RuleBoundaryTest` | As strict. Step 4 no longer applies to the addition, so the three cases need the rename to reach it. `ForgedCauseTest` has the addition |
+| a35faaeb, 326d53b4 | As strict. With only a reverted field, they would no longer reach their subject |
+| `RestoreScriptTest`, `RestoreReplayTest`, `server-faults.test.ts` | As strict in their final states. A signed resend now commits at once. The TypeScript test no longer asserts the verdicts of one sync |
+| `RestoreTest` | It had lost its check of the counter after the first sync. Restored, with the new value |
+| `SyncMessageScriptTest` | It had lost the case in which the commit is acknowledged before the sync. It now runs both timings |
+| `StalledReaderTest` | As strict: at least one reader must go without its buffer. If its loop took over 60 s, the stall timeout would pass for an eviction |
+| `LinkFaultTest`, `link.test.ts`, `AutomaticRetryTest`, `SyncProtocolTest`, `store.test.ts`, `EscrowTest`, `OrderLookupTest`, `ReleasedOutboxTest` | They assert the changed behavior as exactly as the old |
+| The corrected `failed_backup_advances_horizon` | By reading, as strict: it keeps the original kill, and adds a backup that must fail, with orders of its own to lose. The first correction could pass without any failed backup |
+| The other tests | Signatures, version numbers, texts, moved bodies and removed marks of known issues |
+
+## Not done
+
+- [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.
+  It also trusts `predicts_fallback`, and does not require the receipt of a dependent's first failure.
+- The contract does not say clearly which base a retry has after a second restore. The server keeps the first in a pinned receipt, and otherwise takes the higher.
+- No `full` or `small` seeds, fault tests or web tests ran, and the corrected script was not run. The three other corrected scripts were not reviewed.
