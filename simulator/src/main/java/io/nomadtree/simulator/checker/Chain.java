@@ -187,10 +187,15 @@ final class Chain {
     }
   }
 
+  /** Returns whether a mispredicted own operation above {@code base} was to write {@code fact}. */
+  boolean isMispredicted(Fact fact, long base) {
+    return hasUnpredictedWrite(fact, isReplayed() ? entry.getTimestamp() - 1 : base);
+  }
+
   /** Returns whether the author has seen the newest version of {@code fact} that matters. */
   boolean isUnchanged(Fact fact, long base) {
     boolean isReplayed = isReplayed();
-    if (hasUnpredictedWrite(fact, isReplayed ? entry.getTimestamp() - 1 : base)) {
+    if (isMispredicted(fact, base)) {
       return false;
     }
     boolean isEdge = fact.aspect() == Fact.Aspect.CHILDREN;

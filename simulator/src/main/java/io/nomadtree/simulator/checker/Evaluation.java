@@ -407,6 +407,9 @@ final class Evaluation {
     readsHistory = true;
     if (!expect.getObservedHash().isEmpty()
         || !chain.isUnchanged(edges, chain.getEffectiveBase())
+        || facts.stream()
+            .filter(fact -> !fact.nodeId().equals(node.getId()))
+            .anyMatch(fact -> chain.isMispredicted(fact, chain.getEffectiveBase()))
         || chain.findFailedWriter(facts, _ -> true) != null
         || chain.findOwnExpansion() != null) {
       addFailure(FailedGuard.of(GuardFailure.CHILDREN_CHANGED, facts));
