@@ -13,3 +13,7 @@ A superseded write had the same fault if the later write repeated the backup's v
 **Cost.** Pending work behind such a write needs equality with what it observed. Otherwise it goes to the inbox.
 
 **Test.** `HiddenByOwnWorkScriptTest.pendingEditDoesNotOverwriteWhatWasAppliedToAnOwnResend` and `pendingEditDoesNotOverwriteWhatSupersededAnOwnResend`.
+
+**Second fix.** A model's test of this fix on real processes found that an `expectChildren` of SDK 0.1.0 still committed behind a superseded move, on a child that its view
+had shown elsewhere. A move names the edges of its destination only. The guard now also fails if an own operation on a current child was mispredicted.
+`unobservedExpectChildrenFailsBehindASupersededMoveOfAChild` was seen to fail before. Later SDKs record a hash of the children, and were not affected.

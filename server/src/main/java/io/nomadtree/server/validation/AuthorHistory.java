@@ -15,12 +15,17 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** Returns whether every write that makes up {@code fact} is at or below a base, or seen. */
   boolean isUnchanged(Fact fact, long base) {
-    // A replayed operation relies on no predecessor, whose operations can have been pruned.
-    long since = chain.isReplayed() ? chain.getCurrent().timestamp - 1 : base;
-    if (chain.hasMispredicted(fact, since)) {
+    if (isMispredicted(fact, base)) {
       return false;
     }
     return chain.isReplayed() ? isWrittenByTransaction(fact) : isWrittenByChain(fact, base);
+  }
+
+  /** Returns whether an own operation above {@code base} on {@code fact} was mispredicted. */
+  boolean isMispredicted(Fact fact, long base) {
+    // A replayed operation relies on no predecessor, whose operations can have been pruned.
+    long since = chain.isReplayed() ? chain.getCurrent().timestamp - 1 : base;
+    return chain.hasMispredicted(fact, since);
   }
 
   /** Returns whether, above {@code base}, only the chain has written what {@code fact} holds. */

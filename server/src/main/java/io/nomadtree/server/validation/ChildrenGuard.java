@@ -62,6 +62,10 @@ record ChildrenGuard(
         observedHash.isEmpty()
             && chain.findLastExpansion() == null
             && edges.stream().allMatch(edge -> author.isUnchanged(edge, chain.getEffectiveBase()))
+            // A move that was to take a child away names no fact of the parent.
+            && facts.stream()
+                .filter(fact -> !fact.node().equals(parent))
+                .noneMatch(fact -> author.isMispredicted(fact, chain.getEffectiveBase()))
             && facts.stream().allMatch(fact -> chain.findLastFailed(fact, _ -> true) == null);
     if (!isProven) {
       throw new FailedGuard(GuardFailure.CHILDREN_CHANGED, problem, facts);

@@ -87,6 +87,26 @@ class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void unobservedExpectChildrenFailsBehindASupersededMoveOfAChild() {
+    // This puts the backup above the rep's base, so that its view is not lost.
+    commit(office, tx -> tx.set(bolt, "phone", "1"));
+    BackupOperator.Backup backup = createBackup();
+    queue(tx -> tx.move(contact, bolt));
+    rep.removeUnsentObservations();
+    SimulatedDevice copy = fleet.addClone(rep);
+    sync(copy);
+    sync(office);
+    commit(office, tx -> tx.move(contact, acme));
+    TransactionId read = queue(tx -> tx.expectChildren(acme));
+    rep.removeUnsentObservations();
+
+    restoreBackup(backup);
+    List.of(office, copy, rep).forEach(this::sync);
+
+    assertThat(getVerdict(read).getGuardFailure()).isEqualTo(GuardFailure.CHILDREN_CHANGED);
+  }
+
+  @Test
   void deletesAnUncarriedChildThatAFailedDeleteWasToEnd() {
     rep = fleet.addDevice(Principal.createAdministrator("west-rep"), new MemoryStore());
     rep.getDevice()
