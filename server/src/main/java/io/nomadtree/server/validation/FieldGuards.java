@@ -137,7 +137,7 @@ record FieldGuards(
    * Returns whether an operation of a resend holds without a guard, and leaves its field as it is.
    */
   private boolean isSettled(DecodedOperation.FieldAccess field) {
-    boolean isLive = resolver.findEnd(field.node(), getRight(field), "") == null;
+    boolean isLive = resolver.isLive(field.node(), getRight(field), "");
     if (order.areFieldsDiscardedLater(field.node())) {
       return field.kind() != OperationKind.EXPECT || order.isSigned();
     }

@@ -58,6 +58,14 @@ final class NodeResolver {
     return findTombstone(node);
   }
 
+  /**
+   * As {@link #findEnd}, but returns only whether {@code node} is live. So it also accepts an ID
+   * that has no tombstone because only the chain forwards it.
+   */
+  boolean isLive(NodeId node, Grants.Right right, String childName) {
+    return findUnstoredForwarding(node) == null && findEnd(node, right, childName) == null;
+  }
+
   private void checkGrant(NodeId node, Grants.Right right, String childName) {
     try {
       access.check(node, childName, right);
@@ -123,7 +131,7 @@ final class NodeResolver {
    * ID. Before data format 4, only the verdict of such an ensure recorded its target.
    */
   private @Nullable OwnOperation findUnstoredForwarding(NodeId node) {
-    if (!node.isEnsured() || chain.isReplayed() || resend.hasReceipt() || !hasNeverExisted(node)) {
+    if (!node.isEnsured() || chain.isReplayed() || !hasNeverExisted(node)) {
       return null;
     }
     return chain.findLastCommitted(
@@ -225,7 +233,8 @@ final class NodeResolver {
       return value;
     }
     boolean isCopy = value.getReference().getIsCopy();
-    Header end = isCopy || resend.hasReceipt() ? findEnd(target, Grants.Right.READ, "") : null;
+    boolean hasEnded = (isCopy || resend.hasReceipt()) && !isLive(target, Grants.Right.READ, "");
+    Header end = hasEnded && !hasNeverExisted(target) ? findTombstone(target) : null;
     boolean staysDangling =
         end != null
             && ((order.isEndedLater(target) && !resend.wasForwarded(target))

@@ -74,7 +74,8 @@ record PositionGuards(
     String name = ensure.name();
     NodeId requestedParent = ensure.parent();
     if (order.resend.hasReceipt()) {
-      resolver.findEnd(requestedParent, Grants.Right.WRITE, name);
+      // This throws unless the parent has existed and has the grant.
+      var _ = resolver.isLive(requestedParent, Grants.Right.WRITE, name);
       tree.getEnsuredHistory(requestedParent, ensure.node());
       if (order.isEndedLater(ensure.node()) && !order.resend.wasForwarded(ensure.node())) {
         order.resend.recordSuperseded();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.DiscardedFacts;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
@@ -142,6 +143,18 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
     assertThat(rep.getDevice().previewRetry(createRetry(delete))).hasSize(1);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void expectOfAnEarlierSdkCommitsOnAReferenceThatItsOwnMergeCopied() {
+    NodeId source = shareEnsured(acme, "prices");
+    share(tx -> tx.repoint(source, "terms", NodeReference.pinned(bolt)));
+    queue(tx -> tx.mergeWithChildren(acme, bolt));
+    NodeId copy = NodeId.ofEnsured(bolt, "prices");
+
+    assertCommitted(
+        queueUnobservedExpect(tx -> tx.expectEquals(copy, "terms", NodeReference.pinned(bolt))));
+  }
+
   /** Returns an order that was refused for its stock, which has been replenished since. */
   private TransactionId refuseOrderWithDependentDelete() {
     share(tx -> tx.set(contact, "note", "call"));
@@ -172,9 +185,13 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
   }
 
   private TransactionId queueUnobservedExpect() {
+    return queueUnobservedExpect(this::expectTerms);
+  }
+
+  private TransactionId queueUnobservedExpect(Consumer<TransactionBuilder> expect) {
     long base = rep.getDevice().getWatermark();
     return queueRewritten(
-        this::expectTerms,
+        expect,
         operation -> operation.getExpectBuilder().setEquals(Values.ofPinnedReference(bolt, base)));
   }
 
