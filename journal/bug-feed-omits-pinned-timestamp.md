@@ -7,4 +7,6 @@ which price an order had quoted. The values that an insert, set or repoint write
 test of it found (`feed_repoint_omits_pinned_timestamp`). It costs about 40 bytes for each
 pinned reference in an event.
 
+Adding it to all recorded operations changed the output that `ReleasedFormatsTest` compares with earlier releases, so only effects have it.
+
 The test is `ChangeFeedTest.showsTheTimestampsOfPinnedReferences`.

@@ -5,6 +5,7 @@ import static io.nomadtree.server.json.ValueJson.formatOptional;
 import static io.nomadtree.server.json.ValueJson.formatTimestamp;
 import static io.nomadtree.server.json.ValueJson.formatValue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
@@ -21,7 +22,6 @@ import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
-import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
@@ -171,6 +171,29 @@ public final class TransactionJson {
     return createdNode == null ? json : json.put("id", createdNode.toString());
   }
 
+  /** Adds the timestamps of the pinned references that {@code operation} writes to its JSON. */
+  public static void addPinnedTimestamps(ObjectNode json, Operation operation) {
+    switch (operation.getKindCase()) {
+      case INSERT ->
+          operation
+              .getInsert()
+              .getFieldsList()
+              .forEach(
+                  field ->
+                      addPinnedTimestamp(
+                          json.path("fields").path(field.getName()), field.getValue()));
+      case SET -> addPinnedTimestamp(json.path("value"), operation.getSet().getValue());
+      case REPOINT -> addPinnedTimestamp(json, operation.getRepoint().getValue());
+      default -> {}
+    }
+  }
+
+  private static void addPinnedTimestamp(JsonNode json, Value value) {
+    if (value.getReference().getPinned() && json instanceof ObjectNode reference) {
+      reference.put("pinnedTimestamp", formatTimestamp(value.getReference().getPinnedTimestamp()));
+    }
+  }
+
   private static ObjectNode createOperation(Operation operation) {
     return Json.createObject()
         .put("op", formatKind(OperationKind.forNumber(operation.getKindCase().getNumber())));
@@ -185,7 +208,11 @@ public final class TransactionJson {
       case SET -> addSetField(json, operation.getSet());
       case MAX -> addSetField(json, operation.getMax());
       case MIN -> addSetField(json, operation.getMin());
-      case REPOINT -> addRepoint(json, operation.getRepoint());
+      case REPOINT ->
+          json.put("node", formatNode(operation.getRepoint().getNode()))
+              .put("field", operation.getRepoint().getField())
+              .put("target", formatNode(operation.getRepoint().getValue().getReference().getNode()))
+              .put("pinned", operation.getRepoint().getValue().getReference().getPinned());
       case MOVE ->
           json.put("node", formatNode(operation.getMove().getNode()))
               .put("parent", formatNode(operation.getMove().getParent()));
@@ -216,19 +243,7 @@ public final class TransactionJson {
     ObjectNode fields = json.putObject("fields");
     insert
         .getFieldsList()
-        .forEach(
-            field -> fields.set(field.getName(), ValueJson.formatDetailedValue(field.getValue())));
-  }
-
-  private static void addRepoint(ObjectNode json, SetField repoint) {
-    Reference reference = repoint.getValue().getReference();
-    json.put("node", formatNode(repoint.getNode()))
-        .put("field", repoint.getField())
-        .put("target", formatNode(reference.getNode()))
-        .put("pinned", reference.getPinned());
-    if (reference.getPinned()) {
-      json.put("pinnedTimestamp", formatTimestamp(reference.getPinnedTimestamp()));
-    }
+        .forEach(field -> fields.set(field.getName(), formatValue(field.getValue())));
   }
 
   private static void addAddition(ObjectNode json, Add add) {
@@ -247,13 +262,7 @@ public final class TransactionJson {
   private static void addExpect(ObjectNode json, Expect expect) {
     json.put("node", formatNode(expect.getNode())).put("field", expect.getField());
     if (expect.hasEquals()) {
-      // In JSON, a pinned timestamp is an exact condition, which only an observed one is.
-      Value value = expect.getEquals();
-      json.set(
-          "equals",
-          value.getReference().getIsObserved()
-              ? ValueJson.formatDetailedValue(value)
-              : formatValue(value));
+      json.set("equals", formatValue(expect.getEquals()));
     }
     if (expect.hasMin()) {
       json.set("min", formatValue(expect.getMin()));
@@ -273,6 +282,6 @@ public final class TransactionJson {
   private static void addSetField(ObjectNode json, SetField set) {
     json.put("node", formatNode(set.getNode()))
         .put("field", set.getField())
-        .set("value", ValueJson.formatDetailedValue(set.getValue()));
+        .set("value", formatValue(set.getValue()));
   }
 }

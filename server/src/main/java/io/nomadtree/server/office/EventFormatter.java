@@ -213,6 +213,7 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
     if (json == null) {
       return null;
     }
+    TransactionJson.addPinnedTimestamps(json, effect.operation());
     return effect.isFallback()
         ? json.put("fallback", true)
         : json.remove(List.of("min", "max", "otherwise"));
