@@ -1,6 +1,6 @@
 import { ApiError, formatTarget, requestJson } from "./api.js";
 import { useReply } from "./hooks.js";
-import type { HistoryPage, Operation, Refusal, Verdict } from "./replies.js";
+import type { HistoryPage, Operation, Refusal, TransactionPage, Verdict } from "./replies.js";
 
 /** Returns the node of `failed` that a retry must replace, or null while none is known. */
 export function useEndedNode(refusal: Refusal, failed: Operation | undefined): string | null {
@@ -15,16 +15,27 @@ async function findEndedNode(verdict: Verdict, failed?: Operation): Promise<stri
     return null;
   }
   const candidates = listRequiredNodes(failed);
-  const conflictNode = candidates.find((id) => id === verdict.conflict?.node);
-  // The conflict names the root of a deleted subtree, which any of the candidates can have been in.
-  if (conflictNode === undefined && candidates.length > 1) {
-    for (const candidate of candidates) {
-      if (await isDeleted(candidate)) {
-        return candidate;
-      }
+  // The conflict can name the root of a deleted subtree, or a merge that only forwarded the work.
+  for (const candidate of candidates.length > 1 ? candidates : []) {
+    const isForwardable = candidate !== failed.node && failed.op !== "merge";
+    if (await hasEnded(candidate, isForwardable)) {
+      return candidate;
     }
   }
-  return conflictNode ?? candidates[0] ?? null;
+  return candidates.find((id) => id === verdict.conflict?.node) ?? candidates[0] ?? null;
+}
+
+/** With `followsMerges`, a merged node has ended only if its survivor has. */
+async function hasEnded(node: string, followsMerges: boolean): Promise<boolean> {
+  const id = await findEndingTransaction(node);
+  if (id === undefined || !followsMerges) {
+    return id !== undefined;
+  }
+  const page = await requestJson<TransactionPage>(formatTarget("/v1/transactions", { id }));
+  const merge = page.transactions[0]?.effects.find(
+    (each) => each.op === "merge" && each.node === node,
+  );
+  return merge?.into === undefined || hasEnded(merge.into, true);
 }
 
 function listRequiredNodes({ node, parent, into, target, value, fields }: Operation): string[] {
@@ -35,13 +46,13 @@ function listRequiredNodes({ node, parent, into, target, value, fields }: Operat
 }
 
 /** A node that the failed transaction was to insert has no history. */
-async function isDeleted(node: string): Promise<boolean> {
+async function findEndingTransaction(node: string): Promise<string | undefined> {
   try {
     const page = await requestJson<HistoryPage>(formatTarget("/v1/history", { node, limit: 1 }));
-    return page.versions[0]?.change === "deleted";
+    return page.versions.find(({ change }) => change === "deleted")?.transaction;
   } catch (error) {
     if (error instanceof ApiError && error.status === 404) {
-      return false;
+      return undefined;
     }
     throw error;
   }

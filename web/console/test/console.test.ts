@@ -211,6 +211,47 @@ test("redirects the destination of a move that ended with its ancestor", async (
   ]);
 });
 
+test.for(["separate", "joint"])(
+  "redirects an ended reference target, and not the merged parent, after %s commits",
+  async (variant) => {
+    const top = `/${variant}-endings` as const;
+    const names = ["duplicate", "acme", "terms", "net60"];
+    await commitInOffice(`{"op":"insert","parent":"/","name":"${top.slice(1)}"},
+      ${names.map((name) => `{"op":"insert","parent":"${top}","name":"${name}"}`).join()},
+      {"op":"insert","parent":"${top}/terms","name":"net30"}`);
+    const subject = `${variant}-rep`;
+    const token = await issueToken(cluster, subject, "--write", top);
+    const rep = await Device.open(new MemoryStorage(), { urls: cluster.urls, token });
+    onTestFinished(() => rep.close());
+    await rep.subscribe([top]);
+    await rep.sync({ timeoutMillis: Infinity });
+    await rep.transact((tx) => {
+      const terms = { ref: tx.resolve(`${top}/terms/net30`), pinned: false };
+      tx.insert(tx.resolve(`${top}/duplicate`), "order", { terms });
+    });
+    const endings = [
+      `{"op":"delete","node":"${top}/terms"}`,
+      `{"op":"merge","node":"${top}/duplicate","into":"${top}/acme","withChildren":true}`,
+    ];
+    for (const operations of variant === "joint" ? [endings.join()] : endings) {
+      await commitInOffice(operations);
+    }
+    await rep.sync({ timeoutMillis: Infinity });
+    await openPage("Inbox");
+    await submitSearch("Exact device name", subject);
+    const card = page.getByRole("article").filter({ hasText: subject });
+
+    await card.getByLabel("Instead of the deleted node").fill(`${top}/net60`);
+    await card.getByRole("button", { name: "Retry" }).click();
+
+    await expectText(page.getByRole("status"), "The retry committed.");
+    expect(await runListing("tree", `${top}/acme`)).toMatchObject([
+      { name: "acme" },
+      { name: "order" },
+    ]);
+  },
+);
+
 test("shows what a retry would overwrite, and keeps one card for all attempts", async () => {
   const setPhone = (phone: string) =>
     commitInOffice(`{"op":"set","node":"/consent","field":"phone","value":"${phone}"}`);
