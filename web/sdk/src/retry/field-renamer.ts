@@ -21,7 +21,8 @@ export class FieldRenamer {
   readonly #reportedFields = new Map<string, RenamedField>();
   /**
    * The fields that the original removes or sets to a number. The migration would undo that in the
-   * new field, because it copies or adds the old value.
+   * new field, because it copies or adds the old value. A max or min counts too, since it needs
+   * that value.
    */
   readonly #resetFields = new Set<string>();
   /** Decided at the first use of each reset field, so that all its uses have one name. */
@@ -42,7 +43,11 @@ export class FieldRenamer {
         .forEach((field) => this.#reportedFields.set(field.node + field.name, field));
     }
     for (const set of original.operations) {
-      if (set.op === "set" && (set.value === null || set.value instanceof Decimal)) {
+      if (
+        set.op === "max" ||
+        set.op === "min" ||
+        (set.op === "set" && (set.value === null || set.value instanceof Decimal))
+      ) {
         this.#resetFields.add(set.node + set.field);
       }
     }

@@ -186,6 +186,21 @@ describe.each([
     },
   );
 
+  test.for([
+    ["max", "accounts"],
+    ["min", "products"],
+  ] as const)(
+    "a %s that is retried before its migration keeps waiting, with %s carried",
+    async ([op, carriedName]) => {
+      const verdict = await retryAfterRenaming(
+        carriedName,
+        [{ op, node: "~/accounts/bolt", field: "visits", value: 2 }],
+        [{ op: "set", node: "~/accounts/bolt", field: "visits", value: 1 }],
+      );
+      expect(verdict).toMatchObject({ error: { code: "RULE_VIOLATED" } });
+    },
+  );
+
   test("a retry does not rename a field to another of its insert", async () => {
     const verdict = await retryAfterRenaming("accounts", [
       { op: "insert", parent: "~/accounts", name: "cole", fields: { visits: 1, calls: 2 } },

@@ -36,7 +36,8 @@ final class FieldRenamer {
 
   /**
    * The fields that the original removes or sets to a number. The migration would undo that in the
-   * new field, because it copies or adds the old value.
+   * new field, because it copies or adds the old value. A max or min counts too, since it needs
+   * that value.
    */
   private final Set<FieldKey> resetFields = new HashSet<>();
 
@@ -52,16 +53,20 @@ final class FieldRenamer {
       reportedFields.putIfAbsent(new FieldKey(NodeId.of(field.getNode()), field.getName()), field);
     }
     if (rules.hasRenamedField()) {
-      original.getOperationsList().stream()
-          .filter(Operation::hasSet)
-          .forEach(operation -> recordReset(operation.getSet()));
+      for (Operation operation : original.getOperationsList()) {
+        Value value = operation.getSet().getValue();
+        if (operation.hasMax() || operation.hasMin()) {
+          recordReset(operation.hasMax() ? operation.getMax() : operation.getMin());
+        } else if (operation.hasSet() && (Values.isAbsent(value) || value.hasDecimal())) {
+          recordReset(operation.getSet());
+        }
+      }
     }
   }
 
   private void recordReset(SetField set) {
     // The replay reports a malformed node, unless that operation is skipped.
-    if (set.getNode().size() == NodeId.BYTE_COUNT
-        && (Values.isAbsent(set.getValue()) || set.getValue().hasDecimal())) {
+    if (set.getNode().size() == NodeId.BYTE_COUNT) {
       resetFields.add(new FieldKey(NodeId.of(set.getNode()), set.getField()));
     }
   }

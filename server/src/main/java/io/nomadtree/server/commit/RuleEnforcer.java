@@ -68,7 +68,9 @@ final class RuleEnforcer implements TreeEffects {
             access.node(),
             cell.name(),
             checker.getCurrentFieldName(cell.node(), cell.name()),
-            access.isOverwrite() && !Values.isAbsent(tree.getValueOrDigest(cell)));
+            access.kind() != OperationKind.ADD
+                && access.kind() != OperationKind.EXPECT
+                && !Values.isAbsent(tree.getValueOrDigest(cell)));
       }
       for (DecodedOperation.FieldAccess set : access.otherwise()) {
         addIfRenamed(
