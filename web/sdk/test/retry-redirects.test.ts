@@ -80,6 +80,37 @@ test.for(["device", "office", "pending", "administrator"])(
   },
 );
 
+test("a dependent of two retries gets the redirect that its verdict does not lead to", async () => {
+  const { office, openRep, acme } = await createTree();
+  let [closed, bolt] = [acme, acme];
+  await commitTransaction(office, (tx) => {
+    closed = tx.insert(acme, "closed", { hold: false });
+    bolt = tx.insert(acme, "bolt", { hold: false });
+  });
+  const rep = await openRep();
+  const queueOrder = () =>
+    rep.transact((tx) => {
+      tx.expectEquals(closed, "hold", false);
+      return tx.insert(closed, "");
+    });
+  const [first, second] = [await queueOrder(), await queueOrder()];
+  const refund = await rep.transact((tx) => {
+    tx.insert(first.result, "line");
+    tx.insert(second.result, "line");
+    tx.add(closed, "refund", 7);
+  });
+  await commitTransaction(office, (tx) => tx.set(closed, "hold", true));
+  expect(await syncDevice(rep)).toEqual(["refused", "refused", "refused"]);
+  await rep.retry(second.id, { redirects: new Map([[closed, bolt]]) });
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+
+  expect(await rep.retry(first.id, { replacements: new Map([[0, null]]) })).toHaveLength(1);
+  await rep.retry(refund.id);
+
+  expect(await syncDevice(rep)).toEqual(["committed", "committed"]);
+  expect(rep.read((reader) => reader.getNode(bolt).getDecimal("refund")?.toString())).toBe("7");
+});
+
 test("lists a pinned reference to a skipped insert", async () => {
   const { office, openRep, acme } = await createTree();
   const rep = await openRep();

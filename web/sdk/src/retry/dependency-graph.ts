@@ -18,7 +18,10 @@ interface Work {
   readonly redirects?: readonly NodeRedirect[] | undefined;
 }
 
-type Attempt = Pick<ResolvedWork["attempts"][number], "transaction" | "dependsOn">;
+type Attempt = Pick<
+  ResolvedWork["attempts"][number],
+  "transaction" | "dependsOn" | "otherDependencies"
+>;
 
 export type ResolutionSummary = Pick<Resolution, "dismissed" | "redirects">;
 
@@ -79,11 +82,7 @@ export class DependencyGraph {
   }
 
   #addWork(attempts: readonly Attempt[], retry: Work | undefined): void {
-    const work = retry ?? {
-      dependencies: attempts.flatMap(({ dependsOn }) =>
-        dependsOn ? decodeTransactionId(dependsOn) : [],
-      ),
-    };
+    const work = retry ?? { dependencies: listDependencies(attempts) };
     attempts.forEach(({ transaction }) =>
       this.#workByAttempt.set(decodeTransactionId(transaction), work),
     );
@@ -101,7 +100,7 @@ export function summarizeResolvedWork(
 ): ResolvedWork[] {
   return [...groupAttempts(failed)].flatMap(([id, attempts]) => {
     const { dismissed, redirects } = resolutions.get(id) ?? {};
-    const isNeeded = dismissed ? attempts.some(({ dependsOn }) => dependsOn) : redirects;
+    const isNeeded = dismissed ? listDependencies(attempts).length > 0 : redirects;
     return isNeeded
       ? create(ResolvedWorkSchema, {
           attempts,
@@ -112,6 +111,12 @@ export function summarizeResolvedWork(
   });
 }
 
+function listDependencies(attempts: readonly Attempt[]): TransactionId[] {
+  return attempts
+    .flatMap(({ dependsOn, otherDependencies }) => [dependsOn ?? [], otherDependencies].flat())
+    .map((id) => decodeTransactionId(id));
+}
+
 function groupAttempts(failed: readonly DecidedEntry[]): Map<TransactionId, Attempt[]> {
   const attemptsByWork = new Map<TransactionId, Attempt[]>();
   for (const { transaction, verdictMessage } of failed) {
@@ -119,6 +124,7 @@ function groupAttempts(failed: readonly DecidedEntry[]): Map<TransactionId, Atte
     const attempt = {
       transaction: verdictMessage.transaction,
       dependsOn: verdictMessage.dependsOn,
+      otherDependencies: verdictMessage.otherDependencies,
     };
     attemptsByWork.set(id, [...(attemptsByWork.get(id) ?? []), attempt]);
   }

@@ -45,9 +45,15 @@ export function addRetry(
     }
     return true;
   });
+  const dependencyRedirects = new Map(
+    refusals.map((each) => [each.transaction.id, each.dependencyRedirects]),
+  );
   for (const dependent of listDependents(refusal.transaction, refusals)) {
     try {
-      batch.addTransaction((draft) => replayer.replayUnchanged(dependent, draft).length === 0);
+      const inherited = dependencyRedirects.get(dependent.id);
+      batch.addTransaction(
+        (draft) => replayer.replayUnchanged(dependent, draft, inherited).length === 0,
+      );
     } catch (error) {
       // An amendment can make a dependent malformed. It then stays a refusal.
       if (!(error instanceof NomadtreeError && UNREPLAYABLE_CODES.has(error.code))) {

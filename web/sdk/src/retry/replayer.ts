@@ -77,9 +77,14 @@ export class Replayer {
   }
 
   /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
-  replayUnchanged(transaction: Transaction, draft: TransactionDraft) {
+  replayUnchanged(
+    transaction: Transaction,
+    draft: TransactionDraft,
+    dependencyRedirects?: Refusal["dependencyRedirects"],
+  ) {
     let isQueued = false;
     try {
+      this.#redirects.checkDependencyRedirects(transaction, dependencyRedirects);
       const conflicts = this.#replayPlan({ transaction }, draft);
       isQueued = conflicts.length === 0;
       return conflicts;

@@ -11,6 +11,8 @@ export class RetryRedirects {
   readonly #inherited = new Map<NodeId, NodeId>();
   /** The inherited ones that the current replay lacks. */
   #missing = new Map<NodeId, NodeId>();
+  /** The `dependencyRedirects` of the first replay, including the overridden ones. */
+  #firstDependencyTargets = new Map<NodeId, NodeId>();
   #isFirstReplay = true;
 
   constructor(requested?: ReadonlyMap<NodeId, NodeId>) {
@@ -23,8 +25,28 @@ export class RetryRedirects {
    */
   inheritRedirects({ transaction, dependencyRedirects }: Refusal): void {
     dependencyRedirects?.forEach(({ from, to }) => this.#inherited.set(from, to));
+    this.#firstDependencyTargets = new Map(this.#inherited);
     transaction.redirects?.forEach(({ from }) => this.#inherited.delete(from));
     this.#requested.forEach((_, from) => this.#inherited.delete(from));
+  }
+
+  /**
+   * Throws `MALFORMED` if another dependency of `dependent` has committed with a redirect that this
+   * retry lacks. Adopting it would misdirect the other dependents.
+   */
+  checkDependencyRedirects(
+    dependent: Transaction,
+    dependencyRedirects: Refusal["dependencyRedirects"] = [],
+  ): void {
+    const ownSources = new Set(dependent.redirects?.map(({ from }) => from));
+    for (const { from, to } of dependencyRedirects) {
+      checkFormat(
+        this.#firstDependencyTargets.get(from) === to ||
+          ownSources.has(from) ||
+          this.#applyRequested(this.#inherited.get(from) ?? from) === this.#applyRequested(to),
+        `another dependency has redirected node ${from} to ${to}; retry it by its own ID`,
+      );
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
@@ -40,13 +41,15 @@ public final class Retry {
   private final TransactionId requestedId;
   private final TransactionRecord refusal;
   private final List<Transaction> originals;
+  private final Map<TransactionId, List<Redirect>> dependencyRedirects;
   private final Map<NodeId, NodeId> redirects = new HashMap<>();
   private final List<Amendment> changes = new ArrayList<>();
 
-  private Retry(TransactionId requestedId, TransactionRecord refusal, List<Transaction> originals) {
+  private Retry(TransactionId requestedId, Collection<TransactionRecord> refusals) {
     this.requestedId = requestedId;
-    this.refusal = refusal;
-    this.originals = originals;
+    refusal = Resolutions.getRefusal(requestedId, refusals);
+    originals = Resolutions.listOriginals(requestedId, refusals);
+    dependencyRedirects = Resolutions.mapDependencyRedirects(refusals);
   }
 
   /**
@@ -55,8 +58,7 @@ public final class Retry {
    * @param refusals from {@link Device#getRefusals}, or from {@link ServerClient#findTransactions}
    */
   public static Retry of(TransactionId id, Collection<TransactionRecord> refusals) {
-    return new Retry(
-        id, Resolutions.getRefusal(id, refusals), Resolutions.listOriginals(id, refusals));
+    return new Retry(id, refusals);
   }
 
   /** Returns the transaction and then its dependents, in queue order. */
@@ -158,7 +160,10 @@ public final class Retry {
         batch.addTransaction(
             draft -> {
               draft.copyMetadata(dependent);
-              return replayer.replayUnchanged(dependent, draft).isEmpty();
+              List<Redirect> inherited =
+                  dependencyRedirects.getOrDefault(
+                      Resolutions.getFirstAttempt(dependent), List.of());
+              return replayer.replayDependent(dependent, inherited, draft).isEmpty();
             });
       } catch (NomadtreeException e) {
         // An amendment can make a dependent malformed. It then stays a refusal.

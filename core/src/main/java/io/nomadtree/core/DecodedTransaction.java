@@ -9,7 +9,9 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
@@ -27,6 +29,32 @@ public record DecodedTransaction(
     List<DecodedOperation> operations,
     SortedMap<Integer, FormatDefect> defects) {
   public static final int ENVELOPE_INDEX = -1;
+
+  /** Returns the nodes that the well-formed operations name or pin. */
+  public Set<NodeId> listUsedNodes() {
+    Set<NodeId> nodes = new LinkedHashSet<>();
+    for (int index = 0; index < operations.size(); index++) {
+      if (!defects.containsKey(index)) {
+        nodes.addAll(operations.get(index).listNamedNodes());
+        for (Value value : listPinnedValues(operations.get(index))) {
+          nodes.add(NodeId.of(value.getReference().getNode()));
+        }
+      }
+    }
+    return nodes;
+  }
+
+  private static List<Value> listPinnedValues(DecodedOperation operation) {
+    List<Value> values = new ArrayList<>(0);
+    if (operation instanceof DecodedOperation.FieldAccess access) {
+      values.add(access.operand());
+    } else if (operation instanceof DecodedOperation.Insertion insertion
+        && insertion.fields().hasPinnedReference()) {
+      insertion.fields().decode().forEach(field -> values.add(field.getValue()));
+    }
+    values.removeIf(value -> !value.getReference().getPinned());
+    return values;
+  }
 
   /** Returns a copy that has no values but live references, and shares no bytes with this one. */
   public DecodedTransaction withoutValues() {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Finds the redirects with which the dependencies of failed work have committed. The search passes
@@ -35,12 +34,14 @@ public final class DependencyRedirects {
     }
 
     public static Work ofFailed(List<EarlierAttempt> attempts) {
-      return new Work(
-          attempts.stream()
-              .filter(EarlierAttempt::hasDependsOn)
-              .map(EarlierAttempt::getDependsOn)
-              .collect(Collectors.toList()),
-          List.of());
+      List<TransactionId> dependencies = new ArrayList<>();
+      for (EarlierAttempt attempt : attempts) {
+        if (attempt.hasDependsOn()) {
+          dependencies.add(attempt.getDependsOn());
+        }
+        dependencies.addAll(attempt.getOtherDependenciesList());
+      }
+      return new Work(dependencies, List.of());
     }
   }
 

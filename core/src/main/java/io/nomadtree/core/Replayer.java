@@ -98,10 +98,17 @@ public final class Replayer {
     return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
   }
 
-  /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
+  /** Makes an automatic retry. It consents to nothing. */
   public List<RetryConflict> replayUnchanged(Transaction original, Draft draft) {
+    return replayDependent(original, List.of(), draft);
+  }
+
+  /** Makes the retry of a dependent of the first replay. It consents to nothing. */
+  public List<RetryConflict> replayDependent(
+      Transaction original, List<Redirect> dependencyRedirects, Draft draft) {
     boolean isQueued = false;
     try {
+      redirects.checkDependencyRedirects(original, dependencyRedirects);
       Attempt attempt =
           new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft);
       List<RetryConflict> conflicts = attempt.run();

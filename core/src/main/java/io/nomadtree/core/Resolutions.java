@@ -4,6 +4,7 @@ import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -148,6 +149,19 @@ public final class Resolutions {
     return originals;
   }
 
+  /** Returns the {@code dependency_redirects} in {@code records}, by first attempt. */
+  public static Map<TransactionId, List<Redirect>> mapDependencyRedirects(
+      Collection<TransactionRecord> records) {
+    Map<TransactionId, List<Redirect>> redirectsByWork = new HashMap<>();
+    for (TransactionRecord record : listAttempts(records)) {
+      if (record.getDependencyRedirectsCount() > 0) {
+        redirectsByWork.put(
+            getFirstAttempt(record.getTransaction()), record.getDependencyRedirectsList());
+      }
+    }
+    return redirectsByWork;
+  }
+
   /** Returns the {@code earlier_attempts} of the attempt that follows {@code record}. */
   public static List<EarlierAttempt> summarizeAttempts(TransactionRecord record) {
     List<EarlierAttempt> attempts = new ArrayList<>(record.getEarlierAttemptsList());
@@ -159,7 +173,8 @@ public final class Resolutions {
     EarlierAttempt.Builder attempt =
         EarlierAttempt.newBuilder()
             .setTransaction(verdict.getTransaction())
-            .setTimestamp(verdict.getTimestamp());
+            .setTimestamp(verdict.getTimestamp())
+            .addAllOtherDependencies(verdict.getOtherDependenciesList());
     return (verdict.hasDependsOn() ? attempt.setDependsOn(verdict.getDependsOn()) : attempt)
         .build();
   }

@@ -24,6 +24,9 @@ final class RetryRedirects {
   /** The inherited ones that the current replay lacks. */
   private final Map<NodeId, NodeId> missing = new HashMap<>();
 
+  /** The {@code dependency_redirects} of the first replay, including the overridden ones. */
+  private final Set<Redirect> firstDependencyRedirects = new HashSet<>();
+
   private boolean isFirstReplay = true;
 
   RetryRedirects(Map<NodeId, NodeId> requested) {
@@ -35,6 +38,7 @@ final class RetryRedirects {
    * and of this request take precedence.
    */
   void inheritRedirects(TransactionRecord refusal) {
+    firstDependencyRedirects.addAll(refusal.getDependencyRedirectsList());
     for (Redirect redirect : refusal.getDependencyRedirectsList()) {
       inherited.put(NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
     }
@@ -42,6 +46,30 @@ final class RetryRedirects {
       inherited.remove(NodeId.of(redirect.getFrom()));
     }
     inherited.keySet().removeAll(requested.keySet());
+  }
+
+  /**
+   * Throws {@code MALFORMED} if another dependency of {@code dependent} has committed with a
+   * redirect that this retry lacks. Adopting it would misdirect the other dependents.
+   */
+  void checkDependencyRedirects(Transaction dependent, List<Redirect> dependencyRedirects) {
+    Set<NodeId> ownSources = new HashSet<>();
+    dependent.getRedirectsList().forEach(redirect -> ownSources.add(NodeId.of(redirect.getFrom())));
+    for (Redirect redirect : dependencyRedirects) {
+      NodeId from = NodeId.of(redirect.getFrom());
+      NodeId to = NodeId.of(redirect.getTo());
+      if (!firstDependencyRedirects.contains(redirect)
+          && !ownSources.contains(from)
+          && !applyRequested(inherited.getOrDefault(from, from)).equals(applyRequested(to))) {
+        throw new NomadtreeException(
+            ErrorCode.MALFORMED,
+            "another dependency has redirected node "
+                + from
+                + " to "
+                + to
+                + "; retry it by its own ID");
+      }
+    }
   }
 
   /**

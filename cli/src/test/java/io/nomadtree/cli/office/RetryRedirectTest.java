@@ -19,6 +19,7 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,74 @@ class RetryRedirectTest extends OfficeTestBase {
     office.sync(SYNC_TIMEOUT);
 
     assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void retryInheritsRedirectOfADependencyThatItsVerdictOmits(boolean isOfficeRetry) {
+    TransactionId order = queueOrder();
+    TransactionId refund =
+        queueTransaction(
+            tx -> {
+              tx.set(cole, "note", "rep");
+              tx.set(cole, "last", NodeReference.pinned(tx.resolve(topPath + "/west/acme/order")));
+              tx.add(acme, "refund", 7);
+            });
+    admin.commit(formatSet("~/west/cole", "note", 1));
+    refuseOrderAndRefund();
+
+    retryWork(isOfficeRetry, order, Map.of(acme, cole));
+    retryWork(isOfficeRetry, refund, Map.of());
+
+    assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  /** The refund's verdict names the order, so only the order's retry replays it. */
+  @ParameterizedTest
+  @CsvSource({"true,dale", "false,dale", "true,cole", "false,cole"})
+  void dependentOfTwoRetriesGetsTheRedirectsOfBoth(boolean isOfficeRetry, String parcelAccount) {
+    admin.commit(formatInsert("~/west", "dale", "{'stock':10}"));
+    NodeId target = NodeId.parse(admin.getId("~/west/" + parcelAccount));
+    TransactionId order = queueOrder();
+    TransactionId parcel =
+        queueTransaction(
+            tx -> {
+              tx.insert(acme, "parcel", Map.of());
+              tx.add(acme, "stock", -1, Bounds.atLeast(0));
+            });
+    TransactionId refund =
+        queueTransaction(
+            tx -> {
+              tx.insert(tx.resolve(topPath + "/west/acme/order"), "line", Map.of());
+              tx.insert(tx.resolve(topPath + "/west/acme/parcel"), "line", Map.of());
+              tx.add(acme, "refund", 7);
+            });
+    refuseOrderAndRefund();
+    retryWork(isOfficeRetry, parcel, Map.of(acme, target));
+    admin.commit(formatSet("~/west/acme", "stock", 10));
+    rep.sync(SYNC_TIMEOUT);
+
+    // With the same redirect the refund is replayed, and otherwise it is left out.
+    retryWork(isOfficeRetry, order, target.equals(cole) ? Map.of(acme, cole) : Map.of());
+    if (!target.equals(cole)) {
+      assertThat(readField("acme", "refund")).isZero();
+      retryWork(isOfficeRetry, refund, Map.of());
+    }
+
+    assertThat(readField(parcelAccount, "refund")).isEqualTo(7);
+  }
+
+  private void retryWork(boolean isOfficeRetry, TransactionId id, Map<NodeId, NodeId> redirects) {
+    if (isOfficeRetry) {
+      StringJoiner keys = new StringJoiner(",", ",'redirects':{", "}");
+      redirects.forEach((from, to) -> keys.add("'%s':'%s'".formatted(from, to)));
+      sendRetry(id, keys.toString());
+    } else {
+      Retry retry = createRetry(id);
+      redirects.forEach(retry::redirect);
+      rep.retry(retry);
+    }
+    rep.sync(SYNC_TIMEOUT);
   }
 
   /** The inherited redirects include that of the ensured node, which has to follow its parent. */

@@ -185,6 +185,7 @@ final class Evaluator {
     if (chain.getEffectiveBase() < transaction.getBase()) {
       verdict.setEffectiveBase(chain.getEffectiveBase());
     }
+    verdict.addAllOtherDependencies(chain.listOtherDependencies(verdict.getDependsOn()));
     // This verdict changes what a concurrent resolve of the transaction has read.
     needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
     chunkFailures.put(

@@ -50,10 +50,9 @@ public final class TransactionFinder {
     if (attempt.hasResolution() && !attempt.getResolution().getDismissed()) {
       return Work.ofCommitted(attempt.getResolution().getRedirectsList());
     }
-    List<TransactionId> linkedIds = new ArrayList<>();
-    if (attempt.getVerdict().hasDependsOn()) {
-      linkedIds.add(attempt.getVerdict().getDependsOn());
-    }
+    List<TransactionId> linkedIds =
+        new ArrayList<>(
+            Work.ofFailed(List.of(Resolutions.summarizeAttempt(attempt.getVerdict()))).linkedIds());
     if (attempt.getTransaction().hasFirstAttempt()) {
       linkedIds.add(attempt.getTransaction().getFirstAttempt());
     }

@@ -70,6 +70,9 @@ final class InboxRetry {
   /** The latest attempts of the dependents that are not queued yet. */
   private final Deque<TransactionId> dependentIds = new ArrayDeque<>();
 
+  /** By the first attempt of each dependent. */
+  private Map<TransactionId, List<Redirect>> dependencyRedirects = Map.of();
+
   private @Nullable Replayer dependentReplayer;
 
   private InboxRetry(
@@ -173,9 +176,12 @@ final class InboxRetry {
           TransactionStore.parseTransaction(
               Objects.requireNonNull(cluster.findTransaction(dependentIds.remove())));
       byteCount += dependent.getSerializedSize();
-      listed.addAll(
-          formatter.formatConflicts(
-              dependent, queue.addDependent(dependent, Objects.requireNonNull(dependentReplayer))));
+      List<RetryConflict> conflicts =
+          queue.addDependent(
+              dependent,
+              dependencyRedirects.getOrDefault(Resolutions.getFirstAttempt(dependent), List.of()),
+              Objects.requireNonNull(dependentReplayer));
+      listed.addAll(formatter.formatConflicts(dependent, conflicts));
     }
   }
 
@@ -260,7 +266,8 @@ final class InboxRetry {
     FindTransactionsRequest.Builder find =
         FindTransactionsRequest.newBuilder()
             .setAuthor(firstAttempt.getAuthor())
-            .setUnresolvedOnly(true);
+            .setUnresolvedOnly(true)
+            .setWithDependencyRedirects(true);
     FindTransactionsResponse page;
     do {
       page = TransactionListing.findTransactions(cluster, find);
@@ -274,6 +281,7 @@ final class InboxRetry {
         }
       }
     } while (page.getHasMore());
+    dependencyRedirects = Resolutions.mapDependencyRedirects(records);
     List<Transaction> originals =
         Resolutions.listOriginals(firstAttempt.getTransaction().getId(), records);
     // A later attempt than the named one can have redirected the dependents elsewhere.

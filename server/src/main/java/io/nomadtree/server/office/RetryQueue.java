@@ -11,6 +11,7 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.json.TransactionJson;
@@ -64,12 +65,13 @@ final class RetryQueue {
   }
 
   /** As {@link #addRetry}, without consent. A malformed operation is a conflict too. */
-  List<RetryConflict> addDependent(Transaction original, Replayer replayer) {
+  List<RetryConflict> addDependent(
+      Transaction original, List<Redirect> dependencyRedirects, Replayer replayer) {
     return addRetry(
         original,
         draft -> {
           try {
-            return replayer.replayUnchanged(original, draft);
+            return replayer.replayDependent(original, dependencyRedirects, draft);
           } catch (NomadtreeException e) {
             if (!Resolutions.isUnreplayable(e)) {
               throw e;

@@ -342,6 +342,30 @@ public final class Chain {
         .anyMatch(link -> link.failure != null && Resolutions.isBaseLost(link.failure));
   }
 
+  /**
+   * Returns the failed pending predecessors, other than {@code dependsOn}, that were to insert a
+   * node which the current transaction names.
+   */
+  public Set<TransactionId> listOtherDependencies(TransactionId dependsOn) {
+    if (!hasFailedPendingPredecessor()) {
+      return Set.of();
+    }
+    Set<TransactionId> ids = new LinkedHashSet<>();
+    for (NodeId node : getCurrent().transaction.listUsedNodes()) {
+      OwnOperation insert =
+          findLastFailed(
+              Fact.ofExistence(node),
+              own ->
+                  own.getOperation() instanceof DecodedOperation.Insertion insertion
+                      && insertion.node().equals(node));
+      if (insert != null) {
+        ids.add(insert.link().envelope.getId());
+      }
+    }
+    ids.remove(dependsOn);
+    return ids;
+  }
+
   boolean hasFailedPendingPredecessor() {
     loadPending();
     return !failedLinks.isEmpty() && isPending(failedLinks.getLast());

@@ -63,12 +63,17 @@ final class Verdicts {
 
   /**
    * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
-   * leaves out the position in commit order, the error's message, the conflict's details and the
-   * found value.
+   * leaves out the position in commit order, the error's message, the conflict's details, the found
+   * value and the other dependencies.
    */
   static Verdict normalize(Verdict verdict) {
     Verdict.Builder result =
-        verdict.toBuilder().clearTransaction().clearTimestamp().clearEpoch().clearReceipt();
+        verdict.toBuilder()
+            .clearTransaction()
+            .clearTimestamp()
+            .clearEpoch()
+            .clearReceipt()
+            .clearOtherDependencies();
     if (verdict.getRedirectsCount() > 1) {
       result
           .clearRedirects()

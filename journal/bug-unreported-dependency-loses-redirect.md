@@ -1,0 +1,14 @@
+# A retry lacked the redirects of a dependency that its verdict did not report
+
+- **Found by:** a model's testing of [the fix for omitted dependents](bug-omitted-dependent-loses-redirect.md) (`unnamed_dependency_loses_redirect.py`).
+- **Symptom:** an order was redirected to another account, and its refund credited the old one. The refund had failed for a reason of its own
+  before it reached the order, or it named two refused orders.
+- **Cause:** retries followed only `depends_on`, which describes the first failure.
+- **Fix:** a failed verdict lists its `other_dependencies`: the failed pending predecessors that were to insert a node which it names or pins. Retries
+  inherit their redirects too. The retry of one dependency leaves out a dependent that needs a different redirect of another.
+- **Rejected:** finding the creator by the nonce in a node's ID, which cannot tell work that was made after the redirect. Applying the other redirect within
+  the same retry was rejected too, since the IDs that it ensures would misdirect the other dependents.
+- **Cost:** a field in `Verdict` and `EarlierAttempt`, which the checker ignores, and one pass over a transaction that fails behind a failed one. Speed was not measured.
+  A dependency through a field or an ensured node still counts only if the verdict reports it, because such work can also commit alone.
+- **Tests:** `RetryRedirectTest.retryInheritsRedirectOfADependencyThatItsVerdictOmits` and `dependentOfTwoRetriesGetsTheRedirectsOfBoth`, and
+  "a dependent of two retries" in `retry-redirects.test.ts`.
