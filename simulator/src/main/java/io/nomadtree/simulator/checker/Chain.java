@@ -1,9 +1,11 @@
 package io.nomadtree.simulator.checker;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +67,7 @@ final class Chain {
   }
 
   private final ModelTree tree;
+  private final HistoryIndex history;
   private final TransactionEntry entry;
   private final Transaction transaction;
   private final long sharedTimestamp;
@@ -83,7 +86,9 @@ final class Chain {
   /** The count of this transaction's operations that have been applied. */
   private int appliedCount;
 
-  Chain(ModelTree tree, Epochs epochs, TransactionEntry entry, Transaction transaction) {
+  Chain(ModelTree tree, HistoryIndex history, TransactionEntry entry, Transaction transaction) {
+    Epochs epochs = history.getEpochs();
+    this.history = history;
     this.tree = tree;
     this.entry = entry;
     this.transaction = transaction;
@@ -107,6 +112,20 @@ final class Chain {
   /** Returns null unless the transaction presents the receipt of a lost commit. */
   @Nullable ResendRules getResendRules() {
     return resendRules;
+  }
+
+  /** Returns whether it is a retry that fails if {@code pinnedNode} has never existed. */
+  boolean isRetryThatRequires(ByteString pinnedNode) {
+    if (!transaction.hasFirstAttempt() || resendRules != null) {
+      return false;
+    }
+    boolean wasPendingAtRestore =
+        (isFromOtherEpoch() && transaction.getBase() != 0)
+            || entry.listPresentedReceipts().stream()
+                .anyMatch(receipt -> receipt.getPendingBase() != 0);
+    TransactionId creator =
+        transaction.getId().toBuilder().setNonce(Identifiers.getGroup(pinnedNode)).build();
+    return !wasPendingAtRestore || history.findFailedBefore(creator, entry) != null;
   }
 
   boolean isFromOtherEpoch() {

@@ -509,9 +509,8 @@ final class Evaluation {
     Reference reference = value.getReference();
     if (reference.getPinned()) {
       Set<Fact> existence = Set.of(Fact.ofExistence(reference.getNode()));
-      boolean isNewRetry = chain.getTransaction().hasFirstAttempt() && resend == null;
       if (tree.findNode(reference.getNode()) == null
-          && (isNewRetry
+          && (chain.isRetryThatRequires(reference.getNode())
               || chain.findFailedWriter(existence, own -> own.hasInsert() || own.hasEnsure())
                   != null)) {
         addFailure(FailedGuard.of(GuardFailure.NODE_MISSING, existence));

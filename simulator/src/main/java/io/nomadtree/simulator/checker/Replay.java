@@ -60,7 +60,7 @@ final class Replay {
       }
       new ReceiptChecker(history.getEpochs(), findings).checkReceipt(entry, transaction);
       linkPredecessor(entry, transaction);
-      Chain chain = new Chain(tree, history.getEpochs(), entry, transaction);
+      Chain chain = new Chain(tree, history, entry, transaction);
       entry.setBases(chain.getBase(), chain.getEffectiveBase());
       checkBase(chain);
       new ReceiptProvenanceChecker(history, findings).checkReceipt(chain);
