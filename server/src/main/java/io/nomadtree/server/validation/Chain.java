@@ -366,6 +366,16 @@ public final class Chain {
     return ids;
   }
 
+  /** Returns whether the ID of {@code node} has the nonce of a failed transaction of this store. */
+  boolean hasFailedCreator(NodeId node) {
+    Link link = linksByNonce.get(node.group());
+    if (link != null) {
+      return link.failure != null;
+    }
+    StoredTransaction stored = store.loadTransaction(node.group());
+    return stored != null && stored.getVerdict().getStatus() != VerdictStatus.COMMITTED;
+  }
+
   boolean hasFailedPendingPredecessor() {
     loadPending();
     return !failedLinks.isEmpty() && isPending(failedLinks.getLast());

@@ -205,11 +205,17 @@ final class NodeResolver {
   }
 
   /**
-   * Returns whether each pinned target must have existed. The failed work that was to create it is
-   * no pending predecessor of a retry. A resend repeats the pins of its first commit.
+   * Returns whether pinned targets need a check that they have existed. The failed work that was to
+   * create it is no pending predecessor of a retry. A resend repeats the pins of its first commit.
    */
   boolean requiresPinTargets() {
     return chain.getCurrent().envelope.hasFirstAttempt() && !resend.hasReceipt();
+  }
+
+  /** A restore can have lost the target for good, which a first attempt would have ignored. */
+  private boolean requiresPinTarget(NodeId target) {
+    return requiresPinTargets()
+        && (!resend.wasPendingAtRestore() || chain.hasFailedCreator(target));
   }
 
   /** Returns {@code value} with a live reference forwarded, after checking its target. */
@@ -226,7 +232,7 @@ final class NodeResolver {
                   own.getKind() == OperationKind.INSERT || own.getKind() == OperationKind.ENSURE);
       if ((failedCreator != null
               || chain.findPlaceholderVerdict(List.of()) != null
-              || requiresPinTargets())
+              || requiresPinTarget(target))
           && hasNeverExisted(target)) {
         throw FailedGuard.ofMissingNode(target);
       }

@@ -172,6 +172,10 @@ public final class Resend {
     return receipt == null ? pendingBase : receipt.getTimestamp();
   }
 
+  boolean wasPendingAtRestore() {
+    return pendingBase != 0;
+  }
+
   boolean hasReceipt() {
     return receipt != null;
   }
