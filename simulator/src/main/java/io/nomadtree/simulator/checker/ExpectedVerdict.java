@@ -144,16 +144,60 @@ final class ExpectedVerdict {
     if (isFound != Certainty.CERTAINLY) {
       addError(ErrorCode.NOT_FOUND, isFound == Certainty.NO);
     }
-    Write first = tree.findResolve(id);
-    if (failure != null || first == null) {
+    List<Write> resolves = tree.listResolves(id);
+    if (failure != null || failed == null) {
       return;
     }
-    if (first.transaction().equals(entry)) {
+    Write previous = resolves.isEmpty() ? null : resolves.getLast();
+    if (previous != null && previous.transaction().equals(entry)) {
       addError(ErrorCode.MALFORMED, /* isCertain= */ true);
-    } else {
+    } else if (previous != null && !canPass(previous, failed)) {
       failedGuard = FailedGuard.of(GuardFailure.ALREADY_RESOLVED, List.of());
-      failure = createGuardVerdict(new CauseSearch.Conflict(List.of(first)));
+      failure = createGuardVerdict(new CauseSearch.Conflict(List.of(previous)));
+    } else if (chain.getOperation().getResolve().getDismissed()
+        && chain.isFromOtherEpoch()
+        && !hasSignedReceipt(failed.getVerdict())
+        && followsFailedResend(entry, failed)) {
+      addError(ErrorCode.BASE_LOST, /* isCertain= */ true);
     }
+  }
+
+  /** Returns whether {@code resolve} is a dismissal that this or an earlier resend replaces. */
+  private boolean canPass(Write resolve, TransactionEntry target) {
+    if (!isProvisionalDismissal(resolve, target)) {
+      return false;
+    }
+    ResendRules resend = chain.getResendRules();
+    return (resend != null
+            && resend.isSigned()
+            && !chain.getOperation().getResolve().getDismissed())
+        || listFailedResends(target, entry.getTimestamp()).stream()
+            .anyMatch(verdict -> verdict.getTimestamp() > resolve.getTimestamp());
+  }
+
+  private boolean isProvisionalDismissal(Write resolve, TransactionEntry target) {
+    return Replay.isDismissal(resolve)
+        && !hasSignedReceipt(target.getVerdict())
+        && !followsFailedResend(resolve.transaction(), target);
+  }
+
+  private boolean followsFailedResend(TransactionEntry dismissal, TransactionEntry target) {
+    return listFailedResends(target, dismissal.getTimestamp()).stream()
+        .anyMatch(verdict -> verdict.getEpoch() == dismissal.getVerdict().getEpoch());
+  }
+
+  /** Returns the verdicts of the signed resends that failed after their resolve of the target. */
+  private List<Verdict> listFailedResends(TransactionEntry target, long beforeTimestamp) {
+    return history.listAttempts(target.getId()).stream()
+        .filter(attempt -> attempt.hasVerdict() && !attempt.isCommitted())
+        .map(TransactionEntry::getVerdict)
+        .filter(verdict -> hasSignedReceipt(verdict) && verdict.getOperationIndex() > 0)
+        .filter(verdict -> verdict.getTimestamp() < beforeTimestamp)
+        .toList();
+  }
+
+  private static boolean hasSignedReceipt(Verdict verdict) {
+    return !verdict.getReceipt().getSignature().isEmpty();
   }
 
   private boolean canPinHaveEnded() {

@@ -131,10 +131,9 @@ final class ModelTree {
     return unpredictedWrites.getOrDefault(fact, List.of());
   }
 
-  /** Returns the first committed resolve of {@code transaction}, or null. */
-  @Nullable Write findResolve(TransactionId transaction) {
-    List<Write> writes = resolves.getOrDefault(transaction, List.of());
-    return writes.isEmpty() ? null : writes.getFirst();
+  /** Returns the committed resolves of {@code transaction}, oldest first. */
+  List<Write> listResolves(TransactionId transaction) {
+    return resolves.getOrDefault(transaction, List.of());
   }
 
   /** Makes the following changes temporary, for the operations of a transaction that failed. */

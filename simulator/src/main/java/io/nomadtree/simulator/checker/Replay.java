@@ -170,14 +170,18 @@ final class Replay {
     Resolution resolution = received.resolution();
     findings.addCount(Counter.RESOLUTIONS, 1);
     CommittedOperation resolvedBy = resolution.getResolvedBy();
-    Write write = tree.findResolve(resolution.getTransaction());
+    List<Write> writes = tree.listResolves(resolution.getTransaction());
     TransactionEntry entry = history.findTransaction(resolution.getTransaction());
-    if (write == null && entry != null) {
+    if (writes.isEmpty() && entry != null) {
       // All attempts count as resolved with the first.
-      write = tree.findResolve(entry.getFirstAttempt().getId());
+      writes = tree.listResolves(entry.getFirstAttempt().getId());
     }
+    Write write =
+        writes.stream()
+            .filter(each -> Verdicts.namesWrite(resolvedBy, each))
+            .findFirst()
+            .orElse(null);
     if (write == null
-        || !Verdicts.namesWrite(resolvedBy, write)
         || (!resolvedBy.getAuthor().isEmpty()
             && !write.transaction().getSubjects().contains(resolvedBy.getAuthor()))
         || resolution.getDismissed() != isDismissal(write)) {
@@ -212,7 +216,7 @@ final class Replay {
     }
   }
 
-  private static boolean isDismissal(Write resolve) {
+  static boolean isDismissal(Write resolve) {
     return resolve
         .transaction()
         .decodeContent()
