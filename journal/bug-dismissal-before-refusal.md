@@ -13,6 +13,4 @@ Any other failure ends it, so that it cannot preempt a retry that has committed 
 
 **Test.** `ResendOrderScriptTest.dismissalWaitsForItsRefusal`, which was expected to fail, and `server-faults.test.ts`.
 
-**Open.** A model's reading found the reverse case. A pending dismissal that returns before another device's acknowledged retry commits, so the resend is
-`ALREADY_RESOLVED` and its work is gone. A fix lets a signed resend replace that resolution, and was not attempted.
-`RestoreGapScriptTest.acknowledgedRetrySurvivesAPendingDismissal` is expected to fail.
+The reverse case is in [its own file](bug-dismissal-drops-resent-retry.md).

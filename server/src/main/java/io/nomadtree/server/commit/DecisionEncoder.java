@@ -116,6 +116,13 @@ final class DecisionEncoder {
                     getWrites(resolution.getTransaction().getHomeKey()),
                     resolution,
                     verdictTimestamp));
+    ResolutionTracker.FailedResend failed = outcome.failedResend();
+    if (failed != null) {
+      TransactionIndexer.addFailedResend(
+          getWrites(failed.marker().getTransaction().getHomeKey()),
+          failed.marker(),
+          failed.firstAttempt());
+    }
   }
 
   private static ByteString encodeFirstResolution(Evaluator.Outcome outcome) {

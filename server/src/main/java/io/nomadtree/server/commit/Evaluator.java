@@ -3,6 +3,7 @@ package io.nomadtree.server.commit;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Receipts;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.RuleViolationException;
@@ -34,7 +35,6 @@ import io.nomadtree.server.validation.ResendOrder;
 import io.nomadtree.server.validation.TreeEffects;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +59,7 @@ final class Evaluator {
       Verdict verdict,
       List<EffectWriter.Part> effects,
       Map<Resolution, Long> verdictTimestampsByResolution,
+      ResolutionTracker.@Nullable FailedResend failedResend,
       String author,
       boolean usedRecordedGrants,
       boolean isConflictHidden) {}
@@ -74,8 +75,7 @@ final class Evaluator {
   private final Guards guards;
   private final Resend resend;
   private final Map<TransactionId, TransactionFact> chunkFailures = new HashMap<>();
-  private final Map<TransactionId, Resolution> chunkResolutions = new HashMap<>();
-  private Map<Resolution, Long> currentResolutions = Map.of();
+  private final ResolutionTracker resolutions = new ResolutionTracker();
 
   Evaluator(UploadContext upload, List<QueuedTransaction> chunk, Facts facts) {
     this.upload = upload;
@@ -154,7 +154,7 @@ final class Evaluator {
             queued.transaction(), timestamp, upload.request().getSubject(), writer.author());
     guards.beginTransaction();
     tree.begin(writer);
-    currentResolutions = new LinkedHashMap<>();
+    resolutions.beginTransaction();
     Failure failure =
         queued.rejection() != null ? queued.rejection() : evaluateOperations(queued, writer);
     List<EffectWriter.Part> effects = failure == null ? tree.commit() : List.of();
@@ -177,7 +177,8 @@ final class Evaluator {
           queued,
           verdict.build(),
           effects,
-          currentResolutions,
+          resolutions.commit(),
+          null,
           writer.author(),
           authorizer.hasUsedRecordedGrants(),
           false);
@@ -195,9 +196,6 @@ final class Evaluator {
             .setAuthor(upload.request().getSubject())
             .build());
     tree.rollBack();
-    currentResolutions
-        .keySet()
-        .forEach(resolution -> chunkResolutions.remove(resolution.getTransaction()));
     chain.fail(verdict.build());
     boolean isConflictHidden = isHidden(verdict.getConflict());
     if (isConflictHidden || authorizer.hasUsedRecordedGrants()) {
@@ -208,6 +206,7 @@ final class Evaluator {
         verdict.build(),
         List.of(),
         Map.of(),
+        resolutions.recordFailure(transaction, verdict),
         upload.request().getSubject(),
         false,
         isConflictHidden);
@@ -371,8 +370,7 @@ final class Evaluator {
             || original.getAuthor().equals(upload.request().getSubject());
     if (isVisible
         && original.getVerdict().getStatus() == VerdictStatus.COMMITTED
-        && upload.epochs().getSharedThrough(chain.getCurrent().envelope.getEpoch())
-            != Epochs.UNLIMITED) {
+        && isFromOtherEpoch()) {
       // It had failed only in the epoch of the resolve.
       throw Failure.createRefusal(
           GuardFailure.ALREADY_RESOLVED,
@@ -390,14 +388,16 @@ final class Evaluator {
               + TransactionIds.format(id)
               + " is not a refused or invalid one that this token may resolve");
     }
-    Resolution first =
-        original.hasResolution() ? original.getResolution() : chunkResolutions.get(id);
-    if (first != null && first.getResolvedBy().getCommitTimestamp() == writer.timestamp()) {
+    resolutions.checkUnresolved(id, original, resend.isSigned() && !resolve.getDismissed());
+    boolean hasFailedResend =
+        resolutions.hasFailedResend(id, original, upload.epochs().getCurrent());
+    boolean hadCommitted = Receipts.isSigned(original.getVerdict().getReceipt());
+    if (resolve.getDismissed() && hasFailedResend && !hadCommitted && isFromOtherEpoch()) {
       throw Failure.createInvalid(
-          ErrorCode.MALFORMED, "transaction " + TransactionIds.format(id) + " is resolved twice");
-    }
-    if (first != null) {
-      throw Failure.createRefusal(GuardFailure.ALREADY_RESOLVED, first.getResolvedBy());
+          ErrorCode.BASE_LOST,
+          "a retry of transaction "
+              + TransactionIds.format(id)
+              + " had committed before a restore, and the dismissal predates that restore");
     }
     Transaction retry = chain.getCurrent().envelope;
     Resolution resolution =
@@ -408,11 +408,16 @@ final class Evaluator {
                 writer.toCommittedOperation(ByteString.EMPTY).toBuilder()
                     .setAuthor(upload.request().getSubject()))
             .setDismissed(resolve.getDismissed())
+            .setIsProvisional(resolve.getDismissed() && !hasFailedResend && !hadCommitted)
             .addAllRedirects(
                 id.equals(retry.getFirstAttempt()) ? retry.getRedirectsList() : List.of())
             .build();
-    chunkResolutions.put(id, resolution);
-    currentResolutions.put(resolution, original.getVerdict().getTimestamp());
+    resolutions.addResolution(resolution, original);
+  }
+
+  private boolean isFromOtherEpoch() {
+    return upload.epochs().getSharedThrough(chain.getCurrent().envelope.getEpoch())
+        != Epochs.UNLIMITED;
   }
 
   private boolean isHidden(CommittedOperation conflict) {

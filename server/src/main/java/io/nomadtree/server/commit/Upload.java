@@ -171,6 +171,21 @@ record Upload(
     return storedVerdicts.size() + chunk.size() == context.request().getTransactionsCount();
   }
 
+  /** Returns the first attempts of the device's failed transactions that have a signed receipt. */
+  private Set<TransactionId> listResentFirstAttempts() {
+    Set<TransactionId> ids = new HashSet<>();
+    if (context.epochs().getState().getOriginsCount() == 0) {
+      return ids;
+    }
+    for (long nonce : context.request().getUnresolvedNoncesList()) {
+      StoredTransaction stored = context.loadTransaction(nonce);
+      if (stored != null && Receipts.isSigned(stored.getVerdict().getReceipt())) {
+        ids.add(TransactionStore.parseTransaction(stored).getFirstAttempt());
+      }
+    }
+    return ids;
+  }
+
   /** Builds the response once the decision for {@code outcomes} is durable. */
   UploadResponse.Builder createResponse(
       List<Evaluator.Outcome> outcomes, @Nullable DeviceRecord updatedDevice) {
@@ -179,8 +194,15 @@ record Upload(
         outcome ->
             batch.addVerdicts(getAuthorVerdict(outcome.verdict(), outcome.isConflictHidden())));
     int redirectCount = 0;
+    Set<TransactionId> resentIds = null;
     for (long nonce : context.request().getUnresolvedNoncesList()) {
       Resolution resolution = context.loadResolution(nonce);
+      if (resolution != null && resolution.getIsProvisional()) {
+        resentIds = resentIds == null ? listResentFirstAttempts() : resentIds;
+        if (resentIds.contains(resolution.getTransaction())) {
+          continue; // The device would stop retrying the resend that can replace this dismissal.
+        }
+      }
       if (resolution != null) {
         batch.addResolutions(resolution);
         redirectCount += resolution.getRedirectsCount();

@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.SinceQuery;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Ancestry;
@@ -346,9 +347,11 @@ final class FactReader {
 
   private static TransactionFact readTransaction(TransactionStore transactions, TransactionId id) {
     TransactionFact.Builder fact = TransactionFact.newBuilder();
-    StoredTransaction stored = transactions.loadTransaction(id);
-    Resolution resolution = transactions.loadResolution(id);
-    if (stored != null) {
+    TransactionLocation location = transactions.loadLocation(id);
+    Resolution resolution = transactions.loadResolutionRecord(id);
+    if (location != null) {
+      StoredTransaction stored = transactions.loadTransactions(location).getFirst();
+      fact.setLocation(location.toByteString());
       fact.setVerdict(stored.getVerdict()).setAuthor(stored.getAuthor());
       fact.setHasMergeWithChildren(
           stored.getVerdict().getStatus() != VerdictStatus.COMMITTED

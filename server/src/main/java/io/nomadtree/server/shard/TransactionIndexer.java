@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Resolution;
@@ -10,7 +11,10 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.server.storage.Messages;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -68,6 +72,23 @@ public final class TransactionIndexer {
     ShardState.addPut(writes, ShardKeys.getResolutionKey(resolution.getTransaction()), resolution);
     ShardState.addDelete(
         writes, ShardKeys.TransactionIndex.UNRESOLVED.getKey("", verdictTimestamp));
+  }
+
+  /** Replaces the resolution of {@code firstAttempt} with {@code marker}, and lists it again. */
+  public static void addFailedResend(
+      ShardWrites.Builder writes, Resolution marker, TransactionFact firstAttempt) {
+    ShardState.addPut(writes, ShardKeys.getResolutionKey(marker.getTransaction()), marker);
+    byte[] key =
+        ShardKeys.TransactionIndex.UNRESOLVED.getKey("", firstAttempt.getVerdict().getTimestamp());
+    // Deletes apply after puts, so that of a dismissal in the same chunk has to go.
+    List<ByteString> deletedKeys = new ArrayList<>(writes.getDeletedKeysList());
+    deletedKeys.removeIf(ByteString.copyFrom(key)::equals);
+    writes.clearDeletedKeys().addAllDeletedKeys(deletedKeys);
+    // A first attempt in the resend's own chunk gets its index entry from addDecided.
+    if (!firstAttempt.getLocation().isEmpty()) {
+      ShardState.addPut(
+          writes, key, Messages.parse(TransactionLocation.parser(), firstAttempt.getLocation()));
+    }
   }
 
   /** Stores {@code location} under the transaction's ID, and in each index that lists it. */

@@ -134,6 +134,12 @@ public final class TransactionStore {
   }
 
   public @Nullable Resolution loadResolution(TransactionId id) {
+    Resolution record = loadResolutionRecord(id);
+    return record != null && record.hasResolvedBy() ? record : null;
+  }
+
+  /** Returns the resolution, the marker of a failed resend, or null. */
+  @Nullable Resolution loadResolutionRecord(TransactionId id) {
     return Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ReadRequest;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
@@ -92,22 +91,6 @@ class RestoreGapScriptTest extends ScriptedTestBase {
     restoreAndSync(backup);
 
     assertThat(rep.getDevice().getRefusals()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void acknowledgedRetrySurvivesAPendingDismissal() {
-    TransactionId refused = queueRefused(tx -> tx.insert(acme, "4711", Map.of()));
-    sync(rep);
-    BackupOperator.Backup backup = createBackup();
-    office.getDevice().retry(createRetry(refused));
-    sync(office);
-    rep.getDevice().dismiss(refused);
-
-    restoreBackup(backup);
-    List.of(rep, office, rep).forEach(this::sync);
-
-    assertThat(findId("/west/acme/4711")).isNotNull();
   }
 
   private void restoreAndSync(BackupOperator.Backup backup) {

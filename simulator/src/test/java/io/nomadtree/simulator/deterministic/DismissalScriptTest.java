@@ -1,0 +1,182 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.Bounds;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.auth.Principal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Dismissals that compete with a retry whose commit a restore has lost. */
+class DismissalScriptTest extends ScriptedTestBase {
+  @Test
+  void acknowledgedRetrySurvivesAPendingDismissal() {
+    TransactionId refused = queueRefused(tx -> tx.insert(acme, "4711", Map.of()));
+    sync(rep);
+    BackupOperator.Backup backup = createBackup();
+    office.getDevice().retry(createRetry(refused));
+    sync(office);
+    rep.getDevice().dismiss(refused);
+
+    restoreBackup(backup);
+    List.of(rep, office, rep).forEach(this::sync);
+
+    assertThat(findId("/west/acme/4711")).isNotNull();
+  }
+
+  @Test
+  void acknowledgedRetrySurvivesADismissalMadeAfterTheRestore() {
+    TransactionId refused = createRefusal();
+    BackupOperator.Backup backup = createBackup();
+    office.getDevice().retry(createRetry(refused));
+    sync(office);
+
+    restoreBackup(backup);
+    sync(rep);
+    rep.getDevice().dismiss(refused);
+    List.of(rep, office, rep).forEach(this::sync);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void acknowledgedRetryThatPrecedesItsRefusalSurvives(int homeShardId) {
+    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
+    clerk.getDevice().subscribe("/");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId refused = createRefusal();
+    sync(clerk);
+    clerk.getDevice().retry(createRetry(refused));
+    sync(clerk);
+    rep.getDevice().dismiss(refused);
+
+    restoreBackup(backup);
+    List.of(clerk, rep, clerk, clerk, rep).forEach(this::sync);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedResendIsInTheInboxAndCommitsLater(boolean isDismissalFirst) {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    restoreWithWaitingRetry(warehouse, rep, /* hasPendingDismissal= */ true);
+
+    (isDismissalFirst ? List.of(office, rep) : List.of(rep, office)).forEach(this::sync);
+    assertThat(listInbox()).hasSize(1);
+    List.of(office, rep, warehouse, rep, rep).forEach(this::sync);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertThat(listInbox()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void failedResendOfAnotherStoreReopensTheWorkUntilTheNextDismissal(int homeShardId) {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
+    clerk.getDevice().subscribe("/");
+    TransactionId refused =
+        restoreWithWaitingRetry(warehouse, clerk, /* hasPendingDismissal= */ true);
+    List.of(office, clerk).forEach(this::sync);
+    assertThat(listInbox()).hasSize(1);
+
+    office.getDevice().dismiss(refused, listInbox());
+    List.of(office, warehouse, clerk, clerk, rep).forEach(this::sync);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(10);
+    assertThat(clerk.getDevice().getRefusals()).isEmpty();
+    assertThat(listInbox()).isEmpty();
+  }
+
+  @Test
+  void dismissalOfAFailedResendIsFinal() {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    TransactionId refused =
+        restoreWithWaitingRetry(warehouse, rep, /* hasPendingDismissal= */ false);
+    List.of(rep, office).forEach(this::sync);
+
+    office.getDevice().dismiss(refused, listInbox());
+    List.of(office, warehouse, rep, rep).forEach(this::sync);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(10);
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void dismissalOfAFailedFirstAttemptThatHadCommittedIsFinal() {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    BackupOperator.Backup backup = createBackup();
+    commit(warehouse, tx -> tx.insert(acme, "4711", Map.of("count", 0)));
+    sync(rep);
+    TransactionId order = commit(rep, tx -> tx.add(tx.resolve("/west/acme/4711"), "count", 1));
+    restoreBackup(backup);
+    List.of(rep, office).forEach(this::sync);
+
+    office.getDevice().dismiss(order, listInbox());
+    List.of(office, warehouse, rep, rep).forEach(this::sync);
+
+    assertThat(getNumber("/west/acme/4711", "count")).isZero();
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void pendingRetryReplacesNoDismissal() {
+    TransactionId refused = createRefusal();
+    BackupOperator.Backup backup = createBackup();
+    TransactionId dismissal = office.getDevice().dismiss(refused, listInbox()).id();
+    TransactionId retry = queueRetry(createRetry(refused));
+
+    restoreBackup(backup);
+    sync(office);
+
+    assertRefused(retry, GuardFailure.ALREADY_RESOLVED, dismissal);
+  }
+
+  /** Restores a backup that lacks a retry by {@code retrier}, and the delivery that it needs. */
+  private TransactionId restoreWithWaitingRetry(
+      SimulatedDevice warehouse, SimulatedDevice retrier, boolean hasPendingDismissal) {
+    commit(office, tx -> tx.add(bolt, "stock", -10));
+    TransactionId refused =
+        queue(
+            tx -> {
+              tx.add(acme, "stock", 5);
+              tx.add(bolt, "stock", -10, Bounds.atLeast(0));
+            });
+    sync(rep);
+    BackupOperator.Backup backup = createBackup();
+    if (hasPendingDismissal) {
+      office.getDevice().dismiss(refused, listInbox());
+    }
+    commit(warehouse, tx -> tx.add(bolt, "stock", 10));
+    sync(retrier);
+    retrier.getDevice().retry(createRetry(refused));
+    List.of(retrier, rep).forEach(this::sync);
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+    restoreBackup(backup);
+    return refused;
+  }
+
+  private TransactionId createRefusal() {
+    TransactionId refused = queueRefused(tx -> tx.add(acme, "stock", 5));
+    sync(rep);
+    return refused;
+  }
+
+  private List<TransactionRecord> listInbox() {
+    FindTransactionsRequest request =
+        FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).setMaxRecordCount(100).build();
+    return cluster
+        .call((node, operator) -> node.findTransactions(operator, request))
+        .getRecordsList();
+  }
+}
