@@ -87,14 +87,14 @@ record PositionGuards(
     NodeId node = isForwarded ? NodeId.ofEnsured(parent, name) : ensure.node();
     NodeHistory history = getEnsuredHistory(parent, name, node);
     Header end = history.isEmpty() ? null : tree.findEnd(node, NodeHistory.LATEST);
-    if (end != null) {
-      order.resend.recordEndedNode(node, end);
-    }
     if (history.isEmpty() || end != null) {
       TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ true);
       if (isForwarded && slot.isPresent()) {
         node = Objects.requireNonNull(slot.child());
       } else {
+        if (end != null) {
+          order.resend.recordEndedNode(node, end);
+        }
         checkDepth(parent);
         requireFreeName(parent, name, node);
         effects.open(node, history, Header.createLive(writer, parent, name));

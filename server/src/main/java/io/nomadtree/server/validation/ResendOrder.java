@@ -116,7 +116,17 @@ public final class ResendOrder {
                 members, member -> former.addAll(tree.getChildren(member, since).changed()));
           }
           former.removeAll(members);
-          return former.stream().limit(Resend.MAX_FORMER_NODE_COUNT).toList();
+          Set<NodeId> confirmed = new TreeSet<>();
+          MissingFact.forEach(
+              former.stream().limit(Resend.MAX_FORMER_NODE_COUNT).toList(),
+              node -> {
+                // A failed transaction of the chunk leaves its children listed.
+                if (tree.getHistory(node).headers().stream()
+                    .anyMatch(header -> members.contains(header.parent()))) {
+                  confirmed.add(node);
+                }
+              });
+          return List.copyOf(confirmed);
         });
   }
 
@@ -131,7 +141,6 @@ public final class ResendOrder {
                 MissingFact.forEach(
                     reader.get(),
                     node -> {
-                      // A failed transaction of the chunk leaves its children listed.
                       if (!tree.getHistory(node).isEmpty()) {
                         resend.recordFormerNode(node, tree.getHeader(node).creator());
                       }
