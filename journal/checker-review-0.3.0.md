@@ -56,9 +56,9 @@ Four failures are the product's or the scenario's, and were open at the end of t
 | Seed | Finding |
 |---|---|
 | `restore` 74000247 | The Java view treats a carried node as a stub, so it queues a false `expect`. `Overlay.markChildrenUnknown` narrows a node before it has loaded the deeper ones, which are then cached as stubs |
-| `conflict` 74001384 | A receipt lists a former node that has never left its position. The likely cause is a move that failed in the same chunk |
-| `conflict` 74002204 | The receipt of a forwarded `ensure` lists an ended node, although it took another child |
-| `resend` 74000145 | A resend still waits after the last sync, although its reference's target is back. The likely cause is the interval between retries |
+| `conflict` 74001384 | A receipt lists a former node that has never left its position. [Since fixed](bug-receipt-lists-unrelated-nodes.md) |
+| `conflict` 74002204 | The receipt of a forwarded `ensure` lists an ended node, although it took another child. Since fixed with the former |
+| `resend` 74000145 | A resend still waits after the last sync, although its reference's target is back. [Since fixed](bug-resend-waits-for-ended-node.md) |
 
 ## Changed tests
 

@@ -161,3 +161,44 @@ test("repeats the dismissal, and the retry that had committed, once their refusa
   expect(readField(office, acme, "total")).toBe("5");
   expect(readField(office, bolt, "phone")).toBe("office");
 });
+
+test("resends work that names an ended node as soon as its missing node arrives", async () => {
+  let cluster = await startOwnCluster("--nodes", "1");
+  const { office, openRep, acme, bolt } = await createTree({
+    urls: () => cluster.urls,
+    token: cluster.token,
+  });
+  const [warehouse, rep] = [await openRep(), await openRep()];
+  const backup = await createTemporaryDirectory();
+  onTestFinished(() => rm(backup, { recursive: true }));
+  await runCommand("backup", backup, "--cluster", cluster.directory);
+  const { result: account } = await warehouse.transact((tx) => tx.insert(acme, "cole", {}));
+  await syncDevice(warehouse);
+  await syncDevice(rep);
+  await commitTransaction(rep, (tx) => {
+    tx.rename(bolt, "buyer");
+    tx.insert(account, "4711", {});
+  });
+  await syncDevice(office);
+  await commitTransaction(office, (tx) => tx.rename(bolt, "former"));
+  await commitTransaction(office, (tx) => tx.delete(bolt));
+
+  cluster = await startOwnCluster(
+    "--nodes",
+    "1",
+    "--for-restore",
+    "--keys-from",
+    cluster.directory,
+  );
+  await runCommand("restore", backup, "--cluster", cluster.directory);
+  await syncDevice(office);
+  // The interval after the eighth attempt is the time since the first.
+  for (let syncCount = 0; syncCount < 8; syncCount++) {
+    await new Promise((resolve) => setTimeout(resolve, 250));
+    expect(await syncDevice(rep)).toEqual(["invalid"]);
+  }
+  await syncDevice(warehouse);
+
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+  expect(rep.getRefusals()).toEqual([]);
+});

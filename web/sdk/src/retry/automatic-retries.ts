@@ -75,6 +75,9 @@ export function addAutomaticRetry(
   }: LostWork,
   recentIds: ReadonlySet<TransactionId>,
 ): void {
+  const isSigned = failedIndex !== undefined;
+  // The other operations of a signed resend can pass on nodes that later work has ended.
+  const isDecisive = (index: number): boolean => !isSigned || index === failedIndex;
   try {
     batch.addTransaction((draft) => {
       const elapsed = parseKey(draft.view.watermark) - latestTimestamp;
@@ -86,16 +89,16 @@ export function addAutomaticRetry(
         !(
           hasFailedGuard &&
           attemptCount < MAX_ATTEMPT_COUNT &&
-          carriesAllNodes(draft.view.overlay, latestAttempt)
+          carriesAllNodes(draft.view.overlay, latestAttempt, isDecisive)
         )
       ) {
         return false;
       }
       const conflicts = new Replayer().replayUnchanged(latestAttempt, draft);
-      return failedIndex === undefined
-        ? conflicts.length === 0
-        : hasDelayElapsed ||
-            conflicts.every(({ operationIndex }) => operationIndex !== failedIndex);
+      return (
+        (isSigned && hasDelayElapsed) ||
+        !conflicts.some(({ operationIndex }) => isDecisive(operationIndex))
+      );
     });
   } catch (error) {
     // A replay that is past a limit stays a refusal, for a person to amend.
@@ -105,13 +108,17 @@ export function addAutomaticRetry(
   }
 }
 
-function carriesAllNodes(overlay: Overlay, { id, operations }: Transaction): boolean {
+function carriesAllNodes(
+  overlay: Overlay,
+  { id, operations }: Transaction,
+  isDecisive: (index: number) => boolean,
+): boolean {
   const createdIds = new Set<NodeId | undefined>();
   return operations.every((operation, index) => {
     const isCarried = listNodes(operation).every(
       (node) => createdIds.has(node) || overlay.findLiveNode(node),
     );
     createdIds.add(findCreatedNode(id, index, operation));
-    return isCarried;
+    return isCarried || !isDecisive(index);
   });
 }

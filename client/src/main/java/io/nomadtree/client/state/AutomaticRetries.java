@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Retries the work that failed with {@code BASE_LOST}, since another device's resend can supply
@@ -86,30 +87,30 @@ final class AutomaticRetries {
         !recentIds.contains(latest.transaction().getId())
             && (attempts.size() < UNDELAYED_ATTEMPT_COUNT
                 || watermark - latestTimestamp >= latestTimestamp - getTimestamp(attempts.get(0)));
+    Verdict verdict = Outbox.getVerdict(latest);
+    boolean isSigned = Receipts.isSigned(verdict.getReceipt());
+    // The other operations of a signed resend can pass on nodes that later work has ended.
+    IntPredicate isDecisive = index -> !isSigned || index == verdict.getOperationIndex();
     boolean canViewDecide =
         attempts.size() < MAX_ATTEMPT_COUNT
-            && Outbox.getVerdict(latest).getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED
-            && carriesAllNodes(latest.transaction(), draft.getView());
+            && verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED
+            && carriesAllNodes(latest.transaction(), isDecisive, draft.getView());
     if (!hasDelayElapsed && !canViewDecide) {
       return false;
     }
     draft.copyMetadata(latest.transaction());
     List<RetryConflict> conflicts =
         new Replayer(Map.of(), random).replayUnchanged(latest.transaction(), draft);
-    Verdict verdict = Outbox.getVerdict(latest);
-    if (!Receipts.isSigned(verdict.getReceipt())) {
-      return conflicts.isEmpty();
-    }
-    return hasDelayElapsed
-        || conflicts.stream()
-            .noneMatch(conflict -> conflict.operationIndex() == verdict.getOperationIndex());
+    return (isSigned && hasDelayElapsed)
+        || conflicts.stream().mapToInt(RetryConflict::operationIndex).noneMatch(isDecisive);
   }
 
-  private static boolean carriesAllNodes(Transaction transaction, Observations.View view) {
+  private static boolean carriesAllNodes(
+      Transaction transaction, IntPredicate isDecisive, Observations.View view) {
     Set<NodeId> createdNodes = new HashSet<>();
     for (int index = 0; index < transaction.getOperationsCount(); index++) {
       for (NodeId node : Operations.listNodes(transaction.getOperations(index))) {
-        if (!createdNodes.contains(node) && !view.isLive(node)) {
+        if (isDecisive.test(index) && !createdNodes.contains(node) && !view.isLive(node)) {
           return false;
         }
       }

@@ -1,0 +1,18 @@
+# A resend waited for its interval although its missing node had arrived
+
+**Found by** a model's review of the checker, in the `resend` seed 74000145.
+
+**How it showed.** After a restore, a transaction renamed one node and referenced another, whose insert had not been resent. It failed eight
+times. Then the insert arrived and the device downloaded it, but sent no retry. Nothing was lost, but the work could wait for as long again as it already had.
+
+**Cause.** The first guess, that the SDK's trial misses reference targets, was wrong. Later resends had renamed and deleted the first node. The SDKs
+skipped the interval only if the view had every node that the transaction names, which could never happen again.
+
+**Fix.** For a signed receipt, both SDKs already ignored the conflicts of all operations but the one that had failed, because the server
+leaves superseded operations without effect. They now also require only the nodes of that operation.
+
+**Cost.** More work qualifies for the up to 64 attempts without an interval. If the failed operation itself names a node
+that the view lacks, only the server can judge it, so the documented intervals still apply.
+
+**Test.** `ReceiptScriptTest.resendThatAlsoNamesAnEndedNodeCommitsOnceItsMissingNodeArrives`, and the same case on a real
+server in `server-faults.test.ts`. Both failed without the fix.

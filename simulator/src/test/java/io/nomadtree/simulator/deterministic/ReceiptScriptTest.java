@@ -1,0 +1,75 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.auth.Principal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A resend waits only for the work that it needs. */
+class ReceiptScriptTest extends ScriptedTestBase {
+  @Test
+  void deleteDoesNotWaitForANodeThatOnlyAFailedMovePutInItsSubtree() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.insert(east, "cole", Map.of()));
+    NodeId cole = findId("/east/cole");
+    queueRefused(
+        tx -> {
+          tx.move(cole, contact);
+          tx.expectChildren(contact);
+          tx.move(cole, east);
+        });
+    TransactionId deletion = queue(tx -> tx.delete(contact));
+    assertCommitted(deletion);
+
+    restoreBackup(backup);
+    sync(rep);
+
+    assertThat(findId("/west/acme/contact")).isNull();
+  }
+
+  @Test
+  void forwardedEnsureListsNoEndedNodeIfItTakesAnotherChild() {
+    NodeId endedOrders = shareEnsured(bolt, "orders");
+    createBackup();
+    commit(office, tx -> tx.delete(endedOrders));
+    commit(office, tx -> tx.insert(bolt, "orders", Map.of()));
+    commit(office, tx -> tx.merge(acme, bolt));
+
+    TransactionId order = queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of()));
+
+    assertCommitted(order);
+    assertThat(getVerdict(order).getReceipt().getEndedNodesList()).containsExactly(acme.toBytes());
+  }
+
+  @Test
+  void resendThatAlsoNamesAnEndedNodeCommitsOnceItsMissingNodeArrives() {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    BackupOperator.Backup backup = createBackup();
+    commit(warehouse, tx -> tx.insert(east, "cole", Map.of()));
+    sync(rep);
+    commit(
+        rep,
+        tx -> {
+          tx.rename(contact, "buyer");
+          tx.insert(tx.resolve("/east/cole"), "4711", Map.of());
+        });
+    sync(office);
+    commit(office, tx -> tx.rename(contact, "former"));
+    commit(office, tx -> tx.delete(contact));
+    restoreBackup(backup);
+    sync(office);
+    for (int syncCount = 0; syncCount < 8; syncCount++) {
+      simulation.runFor(5000);
+      sync(rep);
+    }
+    assertThat(rep.getDevice().getRefusals()).hasSize(1);
+
+    List.of(warehouse, rep).forEach(this::sync);
+
+    assertThat(findId("/east/cole/4711")).isNotNull();
+  }
+}
