@@ -80,6 +80,20 @@ Four failures are the product's or the scenario's, and were open at the end of t
 | The corrected `failed_backup_advances_horizon` | By reading, as strict: it keeps the original kill, and adds a backup that must fail, with orders of its own to lose. The first correction could pass without any failed backup |
 | The other tests | Signatures, version numbers, texts, moved bodies and removed marks of known issues |
 
+## A second model's review of three later commits
+
+That model had written none of them. Its forgeries are in `ForgedRetryTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| a8b395c9 | An unsigned resend, a new retry or a second dismissal past a dismissal; a signed resend past another retry or a final dismissal; a dismissal of a committed resend; a signed resend that a provisional dismissal stops | All reported |
+| 62034fbd | A pending retry that pins a refused insert of its store; a retry made after the restore that pins a lost node | Both reported |
+| e114a95d | None; it was only read | It adds the failure that the contract names, and permits no further commit |
+
+By reading, the checker accepts a `Resolution` that names any committed `resolve` of the work. So it would miss a device that is told of a provisional
+dismissal although it holds a failed signed resend, or of one that was already replaced. It does not see the inbox either.
+`DismissalScriptTest` asserts that such a resend commits later, and that the work is in the inbox meanwhile.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.
