@@ -20,7 +20,7 @@ modulo 2^19, to its term. So the later one has the higher terms, and a returning
 ## What remains
 
 The two overrides share no member's state, so only something outside the shard can order them. The clock fails to if it has gone
-back, if the counter wraps between them, or if the first has had more elections than minutes. Terms have 31 bits, which leaves no room for more.
+back, if the counter wraps between them, if the first has had more elections than minutes, or if the survivor has missed several overrides. Terms have 31 bits, which leaves no room for more.
 The other shards' count of epochs would order them without a clock, unless those are overridden too. That was not built.
 
 ## Cost

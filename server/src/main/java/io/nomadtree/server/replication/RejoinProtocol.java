@@ -160,7 +160,13 @@ final class RejoinProtocol {
     // the time orders the two. The upper half of the range stays free for elections.
     long unixMinutes = context.environment().getWallClockMillis() / 60_000;
     int offset = Math.floorMod(unixMinutes, ReplicatedLog.TERMS_PER_OVERRIDE / 2);
-    forfeitVotesUpTo(getOverrideTerm(round.getHighestTerm()) + offset);
+    int highestTerm = round.getHighestTerm();
+    // One command overrides the members in turn. If each began a new range, a later override that
+    // has missed them would get a lower one.
+    LogPosition best = LogPositions.max(log.getLast(), round.getBestPeerPosition());
+    int ownTerm = getOverrideTerm(best.getTerm()) + offset;
+    boolean isSameOverride = Math.abs(highestTerm - ownTerm) <= 1;
+    forfeitVotesUpTo(isSameOverride ? highestTerm : getOverrideTerm(highestTerm) + offset);
     log.clearVoteFloor();
     finishRound();
   }

@@ -529,14 +529,30 @@ class RejoinTest {
     assertSecondOverrideWins(-3_600_000);
   }
 
-  /** Node 3 misses the first override, and the second loses all that the first had committed. */
+  /** The command calls one node after the other, so the second has heard of the first's term. */
+  @Test
+  void keepsTheEntriesOfASecondOverrideIfTheFirstWasStaggered() {
+    assertSecondOverrideWins(
+        0,
+        () -> {
+          forceRejoin(1);
+          simulation.runFor(1000);
+          forceRejoin(2);
+        });
+  }
+
   private void assertSecondOverrideWins(long clockOffsetMillis) {
+    assertSecondOverrideWins(clockOffsetMillis, () -> List.of(1, 2).forEach(this::forceRejoin));
+  }
+
+  /** Node 3 misses the first override, and the second loses all that the first had committed. */
+  private void assertSecondOverrideWins(long clockOffsetMillis, Runnable firstOverride) {
     startCluster(3, ReplicationOptions.DEFAULT);
     simulation.getNode(3).kill();
     simulation.getNodes().forEach(SimulatedNode::cutPower);
     List.of(1, 2).forEach(nodeId -> simulation.getNode(nodeId).start());
     assertNoLeader(1, "nodes [3]");
-    List.of(1, 2).forEach(this::forceRejoin);
+    firstOverride.run();
     cluster.commitEntries(20);
     simulation.runFor(600_000);
     simulation.getNodes().forEach(node -> node.setClockOffset(clockOffsetMillis));
