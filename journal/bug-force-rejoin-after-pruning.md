@@ -19,3 +19,4 @@ from the horizon would hide the losses below it.
 **Cost.** Eight bytes for each changed partition now stay with each verdict. After such an override, old work goes to the inbox even if nothing of it remains.
 
 **Test.** Both cases of `PrunedRejoinScriptTest` failed before the fix. The rule for retries has no test.
+`continuesTheFeedOfAConsumer` is expected to fail.

@@ -25,7 +25,6 @@ past their locks. The scan runs twice, first for removals, because two nodes can
 | The parent is lost | The edge has no place. A resend creates the parent later than the edge, which ends it |
 | A tombstone is lost, and the edge's removal has survived | Writing it again would also delete children whose move out of the subtree is lost |
 | The records are pruned | Nothing lists the change |
-| One shard has lost the header and another the new edge | By reading: the second can scan before the first has written the header |
 
 ## Cost
 

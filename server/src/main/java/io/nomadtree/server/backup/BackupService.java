@@ -146,6 +146,19 @@ public final class BackupService {
     return restorer.awaitsRestore();
   }
 
+  /** Refuses to continue an unfinished restore until it begins again, with all of its pages. */
+  public void requireNewRestore() {
+    restorer.requireNewBegin();
+  }
+
+  /** Returns whether {@code request} is a step of a restore, which changes no restored shard. */
+  public static boolean isRestoreStep(BackupRequest request) {
+    return switch (request.getActionCase()) {
+      case READ_STATE, BEGIN_RESTORE, RESTORE_PAGE, FINISH_RESTORE -> true;
+      default -> false;
+    };
+  }
+
   public CompletableFuture<BackupResponse> handle(BackupRequest request) {
     long ownLastKey = leadership.getRange().lastKey();
     KeyRange range =

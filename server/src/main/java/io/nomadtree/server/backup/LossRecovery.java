@@ -80,6 +80,9 @@ public final class LossRecovery {
   private final LostCommits lostCommits;
   private volatile LossRecord record;
 
+  /** This leader has written the lost headers that the edges on other shards must follow. */
+  private boolean hasRewrittenHeaders;
+
   public LossRecovery(
       Leadership leadership, ShardRouter router, Coordinator coordinator, Participant participant) {
     this.leadership = leadership;
@@ -170,12 +173,17 @@ public final class LossRecovery {
         _ ->
             LossResponse.newBuilder()
                 .addAllOrigins(state.getEpochs().getState().getOriginsList())
+                .setCanLackHeaders(isPending() && !hasRewrittenHeaders)
                 .setLogicalClock(
                     Math.max(leadership.getLogicalClock(), state.getCounters().getClock()))
                 .build());
   }
 
   private long computeCompleteThrough() {
+    // The restore has to run again before the recovery can begin, and loads the whole backup.
+    if (state.getEpochs().getState().getIsRestoring()) {
+      return state.getEpochs().getRestoredTimestamp();
+    }
     ShardCounters counters = state.getCounters();
     long logged = Math.max(counters.getClock(), counters.getCeiling()) - EVALUATION_MARGIN;
     return Math.max(counters.getHorizon(), Math.min(logged, state.getLowestPreparedToken() - 1));
@@ -276,24 +284,41 @@ public final class LossRecovery {
           if (responses.stream()
               .allMatch(
                   response -> response.getLoss().getOriginsList().contains(origins.getLast()))) {
-            startScan(LostEdges.Phase.DETACH);
+            startScan(LostEdges.Phase.DETACH, this::awaitHeaders);
           } else {
             scheduleRetry(this::beginEpoch);
           }
         });
   }
 
-  private void startScan(LostEdges.Phase phase) {
+  /** Another shard that recovers can write a header after this one has scanned it. */
+  private void awaitHeaders() {
+    hasRewrittenHeaders = true;
+    callUntilAnswered(
+        () -> router.callAll(wrapRequest(LossRequest.newBuilder())),
+        responses -> {
+          if (responses.stream().anyMatch(response -> response.getLoss().getCanLackHeaders())) {
+            scheduleRetry(this::awaitHeaders);
+          } else {
+            startScan(
+                LostEdges.Phase.DETACH,
+                () -> startScan(LostEdges.Phase.ATTACH, this::finishRecovery));
+          }
+        });
+  }
+
+  private void startScan(LostEdges.Phase phase, Runnable onEnd) {
     scanChanges(
         WriterQuery.newBuilder()
             .setFirstKey(leadership.getRange().firstKey())
             .setLastKey(leadership.getRange().lastKey())
             .setAfter(record.getCompleteThrough())
             .build(),
-        phase);
+        phase,
+        onEnd);
   }
 
-  private void scanChanges(WriterQuery query, LostEdges.Phase phase) {
+  private void scanChanges(WriterQuery query, LostEdges.Phase phase, Runnable onEnd) {
     callUntilAnswered(
         () ->
             router.callOwner(
@@ -307,15 +332,7 @@ public final class LossRecovery {
           }
           leadership.whenDone(
               applyPage(page, phase),
-              () -> {
-                if (page.hasNextQuery()) {
-                  scanChanges(page.getNextQuery(), phase);
-                } else if (phase == LostEdges.Phase.DETACH) {
-                  startScan(LostEdges.Phase.ATTACH);
-                } else {
-                  finishRecovery();
-                }
-              });
+              page.hasNextQuery() ? () -> scanChanges(page.getNextQuery(), phase, onEnd) : onEnd);
         });
   }
 

@@ -56,6 +56,9 @@ final class Restorer {
   /** The last change of the epoch state that this leader appended. The next action follows it. */
   private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
 
+  /** A restore that has begun before an override does not resend the pages that are lost. */
+  private boolean needsNewBegin;
+
   Restorer(Leadership leadership, boolean isRestoreTarget) {
     this.leadership = leadership;
     this.isRestoreTarget = isRestoreTarget;
@@ -70,6 +73,10 @@ final class Restorer {
   boolean awaitsRestore() {
     Epochs epochs = state.getEpochs();
     return epochs.getState().getIsRestoring() || (isRestoreTarget && !epochs.isRestored());
+  }
+
+  void requireNewBegin() {
+    needsNewBegin = true;
   }
 
   CompletableFuture<Void> beginRestore(EpochState proposed) {
@@ -88,6 +95,7 @@ final class Restorer {
             "the cluster already holds another backup, of timestamp "
                 + Timestamps.format(existing.getTimestamp()));
       }
+      needsNewBegin = false;
       return lastChange;
     }
     if (!awaitsRestore() || hasData()) {
@@ -170,6 +178,11 @@ final class Restorer {
   private void checkBegun() {
     if (!state.getEpochs().isRestored()) {
       throw createError("no restore has begun on shard " + leadership.getShardId());
+    }
+    if (needsNewBegin && awaitsRestore()) {
+      throw createError(
+          "a forced rejoin of shard %d can have lost pages; run the restore again"
+              .formatted(leadership.getShardId()));
     }
   }
 

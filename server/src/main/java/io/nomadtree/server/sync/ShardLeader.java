@@ -91,6 +91,9 @@ final class ShardLeader {
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
     lossRecovery.start(backups.awaitsRestore() && !leadership.getState().getEpochs().isRestored());
+    if (lossRecovery.isPending()) {
+      backups.requireNewRestore();
+    }
     if (!backups.awaitsRestore()) {
       new LogPreloader(leadership).start();
     }
@@ -160,7 +163,7 @@ final class ShardLeader {
   /** Any thread can call it. */
   void describe(ReplicaStatus.Builder status) {
     meter.describe(status);
-    if (lossRecovery.isPending()) {
+    if (lossRecovery.isPending() && !backups.awaitsRestore()) {
       status.setWaitingFor("a leader of every shard, which must learn of the override");
     }
     status.setOldestPin(devices.getOldestPin()).setAwaitsRestore(backups.awaitsRestore());
@@ -200,7 +203,10 @@ final class ShardLeader {
       return CompletableFuture.failedFuture(
           Futures.createUnavailable("the cluster serves once its restore has finished"));
     }
+    // The recovery needs answers from all shards, which give none until the restore has finished.
     if (lossRecovery.isPending()
+        && !backups.awaitsRestore()
+        && !BackupService.isRestoreStep(request.getBackup())
         && !request.hasLoss()
         && !request.hasFinish()
         && !request.hasResolve()) {

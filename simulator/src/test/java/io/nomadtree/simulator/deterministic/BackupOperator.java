@@ -117,6 +117,10 @@ final class BackupOperator {
 
   /** Returns the origin of the new epoch. */
   EpochOrigin restoreBackup(Backup backup) {
+    return restoreBackup(backup, () -> {}, () -> {});
+  }
+
+  EpochOrigin restoreBackup(Backup backup, Runnable beforePages, Runnable afterPages) {
     EpochOrigin.Builder origin =
         EpochOrigin.newBuilder()
             .setEpoch(random.nextInt(2, Integer.MAX_VALUE))
@@ -125,7 +129,9 @@ final class BackupOperator {
     runStep(
         BackupRequest.newBuilder()
             .setBeginRestore(backup.epochs.getState().toBuilder().addOrigins(origin)));
+    beforePages.run();
     backup.pages.forEach(page -> runStep(BackupRequest.newBuilder().setRestorePage(page)));
+    afterPages.run();
     BackupRequest.Builder finish = BackupRequest.newBuilder().setFinishRestore(backup.horizon);
     EpochOrigin finished =
         runStep(finish, 0, 0).getFirst().getEpochState().getOriginsList().getLast();

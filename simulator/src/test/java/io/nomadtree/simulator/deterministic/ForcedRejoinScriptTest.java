@@ -174,6 +174,31 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     assertThat(findId("/account/order")).isNotNull();
   }
 
+  /** The shards 2 and 3 lose the header and one edge, and shard 1 keeps the other edge. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, 3", "1, 3, 2", "2, 3, 1", "3, 2, 1"})
+  void completesMovesOfWhichTwoShardsHaveLostAPart(
+      int westShardId, int accountShardId, int eastShardId) {
+    NodeId source = insertNamed(westShardId, "source");
+    NodeId destination = insertNamed(eastShardId, "destination");
+    NodeId account = insertNamed(office, accountShardId, source, "account");
+    SimulatedDevice seller = addSeller(1);
+    simulation.runFor(1000);
+    cluster.setRaftFilter((targetNodeId, message) -> targetNodeId != 1 || message.getGroupId() < 2);
+    commit(seller, tx -> tx.move(account, destination));
+
+    loseMajority();
+    for (int shardId = 0; shardId <= 3; shardId++) {
+      cluster.forceRejoin(2, shardId);
+      simulation.runFor(10_000);
+    }
+    fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
+
+    assertThat(listNames(source)).containsExactly("source");
+    assertThat(listNames(destination)).containsExactly("account", "destination");
+    commit(rep, tx -> tx.insert(source, "account", Map.of(), Placement.INHERIT));
+  }
+
   @Test
   void freesTheNameOfADeletedNodeWhoseEdgeHasSurvived() {
     NodeId territory = insertNamed(LOST_SHARD_ID, "territory");

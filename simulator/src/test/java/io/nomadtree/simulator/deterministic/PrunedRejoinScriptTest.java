@@ -1,17 +1,27 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.ConsumerUpdate;
+import io.nomadtree.server.proto.FeedQuery;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.shard.Epochs;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The surviving log is older than the history that the other shards retain. */
 final class PrunedRejoinScriptTest extends ForcedRejoinTestBase {
@@ -52,6 +62,50 @@ final class PrunedRejoinScriptTest extends ForcedRejoinTestBase {
         .contains(id);
     assertThat(seller.getDevice().findVerdict(pendingId).getStatus())
         .isEqualTo(VerdictStatus.COMMITTED);
+  }
+
+  /** The consumer has acknowledged every event, and must reread from the survivor's last entry. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void continuesTheFeedOfAConsumer() {
+    NodeId stock = insertNamed(1, "stock");
+    stopReplication();
+    pruneBeyond(cluster.call((node, _) -> node.getReadServices().clock().probeAll()), stock);
+    long position = cluster.call((node, _) -> node.getReadServices().clock().probeAll());
+    StoredConsumer.Builder consumer =
+        StoredConsumer.newBuilder()
+            .setName("erp")
+            .setEpoch(Epochs.INITIAL.getCurrent())
+            .setPosition(position);
+    inspectRootShard(
+        InspectionRequest.newBuilder()
+            .setConsumers(
+                ConsumerUpdate.newBuilder()
+                    .setAction(ConsumerUpdate.Action.CREATE)
+                    .setConsumer(consumer)));
+
+    loseMajorityAndOverride();
+
+    Epochs epochs =
+        new Epochs(
+            callRootShard(ShardRequest.newBuilder().setReadEpochState(true)).getEpochState());
+    FeedQuery.Builder query =
+        FeedQuery.newBuilder()
+            .setAfter(Math.min(position, epochs.getSharedThrough(consumer.getEpoch())))
+            .setThrough(position)
+            .setMaxCount(1);
+    assertThatCode(() -> inspectRootShard(InspectionRequest.newBuilder().setFeed(query)))
+        .doesNotThrowAnyException();
+  }
+
+  private void inspectRootShard(InspectionRequest.Builder request) {
+    callRootShard(ShardRequest.newBuilder().setInspection(request));
+  }
+
+  private ShardResponse callRootShard(ShardRequest.Builder request) {
+    return cluster.call(
+        (node, _) ->
+            node.getReadServices().router().callOwner(NodeId.ROOT.placementKey(), request));
   }
 
   /** Each device adds 30 to the field {@code count} of {@code counter}. */
