@@ -1,6 +1,6 @@
 /** What a device keeps through restarts, crashes and failed writes. */
 import { mkdir, readFile, writeFile } from "node:fs/promises";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { expect, test } from "vitest";
 import { createDirectory, listFilesWithText } from "./store-files.js";
 import { MemoryStorage, ROOT_ID, type Batch } from "../src/index.js";
@@ -284,24 +284,27 @@ test.fails("notices a changed byte in a transaction of format 2", async () => {
   expect(device.getPendingTransactions()).toMatchObject([{ metadata: { label: "damaged" } }]);
 });
 
-test("opens and extends the files that release 0.2.0 wrote", async () => {
-  const directory = await createDirectory();
-  const files = await readFile(new URL("store-release-0.2.0.json", import.meta.url), "utf8");
-  await mkdir(join(directory, "replica"));
-  for (const [name, content] of decodeRecords(JSON.parse(files) as EncodedRecords)) {
-    await writeFile(join(directory, name), content);
-  }
+test.each(["0.2.0", "0.3.0"])(
+  "opens and extends the files that release %s wrote",
+  async (release) => {
+    const directory = await createDirectory();
+    const files = await readFile(new URL(`store-release-${release}.json`, import.meta.url), "utf8");
+    for (const [name, content] of decodeRecords(JSON.parse(files) as EncodedRecords)) {
+      await mkdir(dirname(join(directory, name)), { recursive: true });
+      await writeFile(join(directory, name), content);
+    }
 
-  for (const savedCount of [0, 1]) {
-    const device = await openDevice({ token: "" }, await DirectoryStorage.open(directory));
-    // The replica has 1, an uncovered commit adds 10, and a pending transaction 100.
-    expect(readField(device, "/acme", "total")).toBe(String(111 + savedCount));
-    expect(device.getPendingTransactions()).toHaveLength(1 + savedCount);
-    expect(device.getRefusals()).toMatchObject([{ verdict: { guardFailure: "VALUE_CHANGED" } }]);
-    await device.transact((tx) => tx.add(tx.resolve("/acme"), "total", 1));
-    await device.close();
-  }
-});
+    for (const savedCount of [0, 1]) {
+      const device = await openDevice({ token: "" }, await DirectoryStorage.open(directory));
+      // The replica has 1, an uncovered commit adds 10, and a pending transaction 100.
+      expect(readField(device, "/acme", "total")).toBe(String(111 + savedCount));
+      expect(device.getPendingTransactions()).toHaveLength(1 + savedCount);
+      expect(device.getRefusals()).toMatchObject([{ verdict: { guardFailure: "VALUE_CHANGED" } }]);
+      await device.transact((tx) => tx.add(tx.resolve("/acme"), "total", 1));
+      await device.close();
+    }
+  },
+);
 
 test("opens a store of format 1, and can erase its replica", async () => {
   const directory = await createDirectory();
