@@ -62,16 +62,11 @@ final class Authorization {
     this.chain = chain;
     entry = chain.getEntry();
     sentGrants = entry.getSenders().stream().map(TransactionEntry.Sender::grants).toList();
-    Receipt pending =
-        entry.listPresentedReceipts().stream()
-            .filter(receipt -> history.getIssuedReceipts().provesPinnedBase(receipt, entry))
-            .findFirst()
-            .orElse(null);
+    base = chain.getAuthorizationBase();
+    Receipt pending = chain.findPinProof();
     if (pending != null) {
-      base = pending.getPinnedBase();
       lostBase = pending.getPendingBase();
     } else {
-      base = chain.getBase();
       lostBase = chain.hasLostView() ? chain.getTransaction().getBase() : 0;
     }
   }
@@ -301,14 +296,15 @@ final class Authorization {
       return new ArrayList<>();
     }
     Position position = node.isEnsured() ? node.getPosition() : node.findPositionAt(base);
-    position =
-        node.streamVersions()
-            .filter(version -> isResendUpTo(version.write(), resendLimit))
-            .findFirst()
-            .map(PositionVersion::position)
-            .orElse(position);
     if (position == null) {
       position = findAimedPosition(node);
+    }
+    if (resendLimit != 0) {
+      for (PositionVersion version : node.streamVersions().toList().reversed()) {
+        if (isResendUpTo(version.write(), resendLimit)) {
+          position = position == null ? version.position() : version.applyTo(position);
+        }
+      }
     }
     List<String> path =
         position == null || !visitedNodes.add(node)

@@ -1,11 +1,14 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -119,13 +122,39 @@ final class Chain {
     if (!transaction.hasFirstAttempt() || resendRules != null) {
       return false;
     }
-    boolean wasPendingAtRestore =
-        (isFromOtherEpoch() && transaction.getBase() != 0)
-            || entry.listPresentedReceipts().stream()
-                .anyMatch(receipt -> receipt.getPendingBase() != 0);
     TransactionId creator =
         transaction.getId().toBuilder().setNonce(Identifiers.getGroup(pinnedNode)).build();
-    return !wasPendingAtRestore || history.findFailedBefore(creator, entry) != null;
+    return getPendingBase() == 0 || history.findFailedBefore(creator, entry) != null;
+  }
+
+  /** Returns the base that the work had when it was pending at a restore, or 0. */
+  private long getPendingBase() {
+    return entry.listPresentedReceipts().stream()
+        .mapToLong(Receipt::getPendingBase)
+        .reduce(isFromOtherEpoch() ? transaction.getBase() : 0, Math::max);
+  }
+
+  /** Returns whether the work was pending at a restore, on a view that showed {@code write}. */
+  boolean isSuccessorOf(Write write) {
+    Receipt firstCommit = write.transaction().getReceipt();
+    long backup = history.getEpochs().getRestoredTimestamp(entry.getVerdict().getEpoch());
+    return resendRules == null
+        && ((firstCommit != null && firstCommit.getTimestamp() <= getPendingBase())
+            || write.getTimestamp() <= Math.min(getPendingBase(), backup));
+  }
+
+  /** Returns the presented receipt that proves the pin of the first attempt, or null. */
+  @Nullable Receipt findPinProof() {
+    return entry.listPresentedReceipts().stream()
+        .filter(receipt -> history.getIssuedReceipts().provesPinnedBase(receipt, entry))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the base at which the transaction is authorized. */
+  long getAuthorizationBase() {
+    Receipt proof = findPinProof();
+    return proof == null ? getBase() : proof.getPinnedBase();
   }
 
   boolean isFromOtherEpoch() {
@@ -267,16 +296,32 @@ final class Chain {
 
   /** Returns the newest operation of a failed pending predecessor that names one of the facts. */
   @Nullable OwnOperation findFailedWriter(Set<Fact> facts, Predicate<Operation> isWriter) {
+    return findFailedOperation(own -> isWriter.test(own.getOperation()) && own.namesAny(facts));
+  }
+
+  /** Returns the newest pending write of {@code fact} that its device retries automatically. */
+  @Nullable OwnOperation findWaitingWriter(Fact fact) {
+    return findFailedOperation(
+        own -> {
+          Verdict verdict = own.entry().getVerdict();
+          return (verdict.hasReceipt() || verdict.getError().getCode() == ErrorCode.BASE_LOST)
+              && verdict.getGuardFailure() != GuardFailure.ALREADY_RESOLVED
+              && own.namesAny(Set.of(fact));
+        });
+  }
+
+  boolean hasInsert() {
+    return transaction.getOperationsList().stream().anyMatch(Operation::hasInsert);
+  }
+
+  private @Nullable OwnOperation findFailedOperation(Predicate<OwnOperation> condition) {
     if (failedOperations == null) {
       failedOperations = new ArrayList<>();
       for (TransactionEntry predecessor : failedPredecessors.reversed()) {
         failedOperations.addAll(listOperations(predecessor));
       }
     }
-    return failedOperations.stream()
-        .filter(own -> isWriter.test(own.getOperation()) && own.namesAny(facts))
-        .findFirst()
-        .orElse(null);
+    return failedOperations.stream().filter(condition).findFirst().orElse(null);
   }
 
   /** Returns the applied operations of this transaction, newest first. */

@@ -37,6 +37,11 @@ final class Epochs {
     return !origins.isEmpty();
   }
 
+  /** Returns the timestamp of the backup that {@code epoch} began with, or 0. */
+  long getRestoredTimestamp(int epoch) {
+    return origins.getOrDefault(epoch, EpochOrigin.getDefaultInstance()).getTimestamp();
+  }
+
   boolean hasForcedRejoin() {
     return origins.values().stream().anyMatch(EpochOrigin::getIsForcedRejoin);
   }

@@ -173,7 +173,8 @@ final class Evaluation {
     if (operation.hasEnsure()) {
       findGranted(
           operation.getEnsure().getParent(), operation.getEnsure().getName(), Permission.WRITE);
-      return rules.hasLaterEnding(id) && !rules.wasForwarded(id);
+      return (rules.hasLaterEnding(id) || (rules.hasSuccessorEnding(id) && !chain.hasInsert()))
+          && !rules.wasForwarded(id);
     }
     ModelNode node = findGranted(id, null, getPermission());
     return switch (operation.getKindCase()) {
@@ -492,13 +493,29 @@ final class Evaluation {
 
   private void checkOverwrite(
       GuardFailure kind, Fact fact, boolean isObserved, boolean isNewValue) {
-    if (reliesOnReceipt || isObserved || (isNewValue && !chain.isReplayed())) {
+    if (reliesOnReceipt || isObserved) {
       return;
     }
-    readsHistory = true;
-    if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
-      addFailure(FailedGuard.of(kind, List.of(fact)));
+    if (!isNewValue || chain.isReplayed()) {
+      readsHistory = true;
+      if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
+        addFailure(FailedGuard.of(kind, List.of(fact)));
+      }
     }
+    Chain.OwnOperation waiting = chain.isReplayed() ? null : chain.findWaitingWriter(fact);
+    if (waiting != null && hasObservation() && (isNewValue || !chain.hasInsert())) {
+      addFailure(new FailedGuard(kind, List.of(), waiting, null));
+    }
+  }
+
+  private boolean hasObservation() {
+    return switch (operation.getKindCase()) {
+      case MOVE -> !operation.getMove().getObservedParent().isEmpty();
+      case RENAME -> operation.getRename().hasObservedName();
+      default ->
+          FieldOperation.getSetField(operation).hasObserved()
+              || FieldOperation.getSetField(operation).hasObservedHash();
+    };
   }
 
   /** Checks the target of a reference, and returns the value to store. */
@@ -553,13 +570,16 @@ final class Evaluation {
       throw abort(createEndedFailure(forwarding.blocker()));
     }
     requireOriginalTarget(node, List.copyOf(forwarding.passedNodes()), target, permission);
+    if (awaitsReopening(node, ending.write())) {
+      addFailure(FailedGuard.ofError(ErrorCode.BASE_LOST));
+    }
     if (failure == null) {
       Requirement alternative =
           forwarding.passedNodes().stream()
               .filter(
                   passed ->
                       Objects.requireNonNull(passed.getPosition().ending()).write().getTimestamp()
-                          > chain.getBase())
+                          > chain.getAuthorizationBase())
               .findFirst()
               .map(passed -> new Requirement(passed, childName, permission))
               .orElse(null);
@@ -568,6 +588,14 @@ final class Evaluation {
     merges.add(ending.write());
     addRedirect(node.getId(), target.getId());
     return target;
+  }
+
+  /** Returns whether the lost view had {@code node} although it showed its {@code merge}. */
+  private boolean awaitsReopening(ModelNode node, Write merge) {
+    return chain.isReplayed()
+        && node.isEnsured()
+        && Identifiers.isEnsured(merge.nodeId())
+        && chain.isSuccessorOf(merge);
   }
 
   private void requireOriginalTarget(

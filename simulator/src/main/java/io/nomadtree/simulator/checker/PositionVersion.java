@@ -20,6 +20,16 @@ record PositionVersion(
     return previous != null && previous.position.isLive();
   }
 
+  /** Returns {@code other} with the parent or name that this version's operation wrote. */
+  Position applyTo(Position other) {
+    return switch (kind) {
+      case CREATE -> position;
+      case MOVE -> position.withName(other.name());
+      case RENAME -> other.withName(position.name());
+      case END, FORWARD -> other;
+    };
+  }
+
   boolean opensInterval() {
     return position.isLive() && !wasLive();
   }

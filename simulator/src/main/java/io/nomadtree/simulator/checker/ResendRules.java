@@ -155,6 +155,10 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
     return tree.findNode(nodeId) != null && streamEndings(nodeId).anyMatch(this::isLater);
   }
 
+  boolean hasSuccessorEnding(ByteString nodeId) {
+    return tree.findNode(nodeId) != null && streamEndings(nodeId).anyMatch(this::isSuccessor);
+  }
+
   /** Returns whether the first later write that ended the node kept its fields nowhere. */
   boolean areFieldsDiscardedLater(ByteString nodeId) {
     return !wasForwarded(nodeId)
