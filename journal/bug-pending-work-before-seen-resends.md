@@ -3,14 +3,14 @@
 Found by a model's testing of the restore fixes, on separate processes with both SDKs. A fuzzer gave three devices random structural work in
 hundreds of subtrees, restored a backup, and compared each subtree that had no inbox entry with the last device's view. Scripts found the waits.
 
-**Open.** No fix was tried: each changes the contract and the checker too. The tests are in `PendingWorkGapScriptTest`, and pass without the restore.
+A fix is kept only if it refuses no order in a history that had ended right. The tests of what is open are in `PendingWorkGapScriptTest`.
 
-| How it showed | Cause | Possible fix |
-|---|---|---|
-| An order landed in the target of an old merge, as in 0.2.0 | Its ensured parent was not yet reopened, and `NodeResolver.forward` follows a merge that the lost view had shown | Wait if the merge's receipt is at or below the lost base |
-| A resent `ensure` reopened a node that pending work had deleted, as in 0.2.0 | Its guard looks at later resends, and not at successors | Fail it behind a successor's ending, which leaves its orders in the inbox |
-| A resent delete ended an empty node that pending work had ensured, as in 0.2.0 | An `ensure` of a live node writes no version, so there is no successor | Record such an `ensure` |
-| An order stayed in the inbox behind its device's later `add`, as in 0.2.0 | The `add` has no guard and commits first. The replayed `set` then lacks its observed value | Make the `add` wait |
-| An order lost its grant after a rename and a move | The rename was resent last, so its header has the later parent | Take the parent and the name from separate headers |
-| An order did not follow a merge into another territory | `findFirstUnseenMerge` uses the retry's base | Use the pinned base |
-| Acknowledged work waited for a former node whose device never returned | It is the cost of [waiting for former nodes](bug-insert-behind-later-resend.md) | None. That fix stays, because its bug needed no lost device, and a plain retry from the inbox commits this work |
+| How it showed | State |
+|---|---|
+| An automatic retry overwrote the user's later edit | [Fixed, except behind an order](bug-retry-overwrites-own-edit.md) |
+| An order landed in the target of an old merge | [Fixed](bug-order-follows-seen-merge.md) |
+| A resent `ensure` undid a pending delete, and a resent delete a pending `ensure` | [Partly fixed](bug-resend-undoes-pending-ensure.md) |
+| An order lost its grant after a rename and a move, or a merge | [Fixed](bug-waiting-order-loses-grant.md) |
+| An order stayed in the inbox behind its device's later `add`, as in 0.2.0 | Open. The `add` has no guard and commits first, so the replayed `set` lacks its observed value. Making the `add` wait would hold up each later order on that counter |
+| A resent order stayed in the inbox behind a pending delete of its former parent | Open. Only a receipt lists former nodes, and pending work has none |
+| Acknowledged work waited for a former node whose device never returned | Open. It is the cost of [waiting for former nodes](bug-insert-behind-later-resend.md). That fix stays, because its bug needed no lost device, and a plain retry from the inbox commits this work |

@@ -114,8 +114,8 @@ final class Authorizer implements AccessCheck {
         : queued.base();
   }
 
-  /** Returns the base that authorizes the current transaction, or 0 if no pin covers it. */
-  long getPinnedBase() {
+  @Override
+  public long getPinnedBase() {
     return pinned.grants() == null ? 0 : base;
   }
 
@@ -176,16 +176,30 @@ final class Authorizer implements AccessCheck {
 
   /** Applies the signed resends that had committed at or below the lost base. */
   private @Nullable Position getPositionAtLostBase(NodeId node) {
-    for (Header header : tree.getHistory(node).headers().reversed()) {
+    Position position = getPositionAtBase(node);
+    for (Header header : tree.getHistory(node).headers()) {
       StoredOriginalCommit original = header.writer().original();
       if (header.writer().timestamp() > base
           && original != null
           && original.getIsSigned()
           && original.getTimestamp() <= lostBase) {
-        return new Position(header.parent(), header.name());
+        position = applyHeader(position, header);
       }
     }
-    return getPositionAtBase(node);
+    return position;
+  }
+
+  /** A header repeats what its writer did not write, which can be from above the lost base. */
+  private static Position applyHeader(@Nullable Position previous, Header header) {
+    if (previous == null || header.isCreation()) {
+      return new Position(header.parent(), header.name());
+    }
+    if (header.isTombstone()) {
+      return previous;
+    }
+    return header.writer().kind() == OperationKind.RENAME
+        ? new Position(previous.parent(), header.name())
+        : new Position(header.parent(), previous.name());
   }
 
   @Override

@@ -15,6 +15,9 @@ public interface AccessCheck {
   /** Returns whether the tree at the base grants it. A grant on the current tree does not count. */
   boolean allowsAtBase(NodeId node, String childName, Grants.Right right);
 
+  /** Returns the base that authorizes the current transaction, or 0 if no pin covers it. */
+  long getPinnedBase();
+
   /**
    * Returns whether a pin proves the base, and {@code right} is granted as in {@link #check}. The
    * merge of {@code mergedNode} is above that base.

@@ -111,28 +111,41 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
    * Throws unless the current operation may overwrite {@code fact}.
    *
    * @param current reads its {@code Verdict.found_value}, only if the guard fails
+   * @param hasObservation whether the operation recorded what the view showed
    * @param isObserved whether the fact equals what the operation observed
    * @param isNewValue whether it equals what the operation writes
    */
   void requireOverwritable(
       Fact fact,
       Supplier<@Nullable Value> current,
+      boolean hasObservation,
       boolean isObserved,
       boolean isNewValue,
       GuardFailure guard) {
-    if (!isObserved
-        && !(isNewValue && !chain.isReplayed())
-        && !isUnchanged(fact, chain.getEffectiveBase())) {
-      String aspect =
-          fact.field().isEmpty()
-              ? "the " + fact.kind().name().toLowerCase(Locale.ROOT)
-              : "field \"" + fact.field() + "\"";
-      throw FailedGuard.ofEdit(
-          guard,
-          aspect + " of node " + fact.node() + " is not what the operation observed",
-          fact,
-          current.get());
+    if (isObserved) {
+      return;
     }
+    if (!(isNewValue && !chain.isReplayed()) && !isUnchanged(fact, chain.getEffectiveBase())) {
+      throw FailedGuard.ofEdit(
+          guard, formatFact(fact) + " is not what the operation observed", fact, current.get());
+    }
+    // The waiting work may never commit, so an order waits only if that work would undo its edit.
+    OwnOperation waiting =
+        hasObservation && !chain.isReplayed() && (isNewValue || !chain.hasInsert())
+            ? chain.findWaitingWrite(fact)
+            : null;
+    if (waiting != null) {
+      throw new FailedGuard(
+          guard, "an automatic retry can still write " + formatFact(fact), waiting);
+    }
+  }
+
+  private static String formatFact(Fact fact) {
+    String aspect =
+        fact.field().isEmpty()
+            ? "the " + fact.kind().name().toLowerCase(Locale.ROOT)
+            : "field \"" + fact.field() + "\"";
+    return aspect + " of node " + fact.node();
   }
 
   /** Throws unless only the chain has written what {@code facts} hold. */

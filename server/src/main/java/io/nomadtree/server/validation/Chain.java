@@ -6,6 +6,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionReader;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,7 @@ public final class Chain {
     private final String uploader;
     private final String author;
     private @Nullable Boolean hasEnding;
+    private @Nullable Boolean hasInsert;
 
     private Link(
         DecodedTransaction transaction,
@@ -340,6 +343,27 @@ public final class Chain {
         .takeWhile(this::isPending)
         .filter(link -> id.getNonce() == 0 || link.envelope.getId().equals(id))
         .anyMatch(link -> link.failure != null && Resolutions.isBaseLost(link.failure));
+  }
+
+  /** Returns the last write of {@code fact} in the view that an automatic retry can repeat. */
+  @Nullable OwnOperation findWaitingWrite(Fact fact) {
+    return findLastFailed(
+        fact,
+        own -> {
+          Verdict failure = Objects.requireNonNull(own.link().failure);
+          return Resolutions.isBaseLost(failure)
+              && failure.getGuardFailure() != GuardFailure.ALREADY_RESOLVED;
+        });
+  }
+
+  /** Returns whether the current transaction has an {@code insert}, as an order does. */
+  boolean hasInsert() {
+    Link link = getCurrent();
+    if (link.hasInsert == null) {
+      link.hasInsert =
+          link.operations.stream().anyMatch(each -> each.kind() == OperationKind.INSERT);
+    }
+    return link.hasInsert;
   }
 
   /**

@@ -60,6 +60,7 @@ record FieldGuards(
                 TextDigests.getReplacedBytes(current) > Failure.MAX_FOUND_VALUE_BYTES
                     ? null
                     : tree.getValue(cell),
+            field.expected() != null || !field.observedHash().isEmpty(),
             hasObserved(field, current),
             TextDigests.areEqual(current, operand),
             GuardFailure.VALUE_CHANGED);

@@ -118,6 +118,7 @@ final class NodeResolver {
     }
     List<NodeId> path = passedNodes.subList(firstPassedIndex, passedNodes.size());
     resendForwarding.checkTarget(node, path, target, effect);
+    requireReopening(node);
     NodeId unseen = findFirstUnseenMerge(path);
     if (unseen == null || !access.allowsUnseenMerge(unseen, childName, right)) {
       checkGrant(target, right, childName);
@@ -143,19 +144,40 @@ final class NodeResolver {
   /** Returns the first of {@code mergedNodes} whose merge is above the base, or null. */
   private @Nullable NodeId findFirstUnseenMerge(List<NodeId> mergedNodes) {
     for (NodeId node : mergedNodes) {
-      Header end = findTombstone(node);
-      // The ID that a forwarded ensure asked for counts as merged with its parent.
-      while (end != null && end.isForwarding()) {
-        long timestamp = end.writer().timestamp();
-        int index = end.writer().operationIndex();
-        Header forwarding = tree.getHistory(end.parent()).findForwardingAt(timestamp, index);
-        end = forwarding != null ? forwarding : tree.findEnd(end.parent(), timestamp, index);
-      }
-      if (end != null && end.writer().timestamp() > chain.getBase()) {
+      Header end = findMerge(node);
+      if (end != null && end.writer().timestamp() > access.getPinnedBase()) {
         return node;
       }
     }
     return null;
+  }
+
+  /** The ID that a forwarded ensure asked for counts as merged with its parent. */
+  private @Nullable Header findMerge(NodeId node) {
+    Header end = findTombstone(node);
+    while (end != null && end.isForwarding()) {
+      long timestamp = end.writer().timestamp();
+      int index = end.writer().operationIndex();
+      Header forwarding = tree.getHistory(end.parent()).findForwardingAt(timestamp, index);
+      end = forwarding != null ? forwarding : tree.findEnd(end.parent(), timestamp, index);
+    }
+    return end;
+  }
+
+  /**
+   * Throws if a lost view can have shown the merged {@code node} only because an ensure had
+   * reopened it. That ensure has not been resent yet.
+   */
+  private void requireReopening(NodeId node) {
+    Header end = node.isEnsured() && chain.isReplayed() ? findMerge(node) : null;
+    if (end != null
+        && end.getEndedRoot().isEnsured()
+        && !end.isCombined()
+        && resend.isSuccessorOf(end.writer())) {
+      throw Failure.createBaseLost(
+          GuardFailure.GUARD_FAILURE_UNSPECIFIED,
+          "the ensure that reopened node " + node + " has not been resent");
+    }
   }
 
   /** Returns the live node at the same relative path as {@code start}, or null. */

@@ -77,7 +77,7 @@ record PositionGuards(
       // This throws unless the parent has existed and has the grant.
       var _ = resolver.isLive(requestedParent, Grants.Right.WRITE, name);
       tree.getEnsuredHistory(requestedParent, ensure.node());
-      if (order.isEndedLater(ensure.node()) && !order.resend.wasForwarded(ensure.node())) {
+      if (order.isEnsureSuperseded(ensure.node())) {
         order.resend.recordSuperseded();
         return;
       }
@@ -150,6 +150,7 @@ record PositionGuards(
     author.requireOverwritable(
         Fact.ofParent(node),
         () -> Values.ofLiveReference(header.parent()),
+        !move.getObservedParent().isEmpty(),
         position == ResendOrder.Position.ORIGINAL
             || header.parent().toBytes().equals(move.getObservedParent()),
         isInPlace,
@@ -180,6 +181,7 @@ record PositionGuards(
     author.requireOverwritable(
         Fact.ofName(node),
         () -> Values.ofText(header.name()),
+        rename.hasObservedName(),
         position == ResendOrder.Position.ORIGINAL
             || (rename.hasObservedName() && rename.getObservedName().equals(header.name())),
         hasName,

@@ -176,6 +176,17 @@ public final class Resend {
     return pendingBase != 0;
   }
 
+  /**
+   * Returns whether the work has never committed, and the view that it had before a restore showed
+   * the effect of {@code writer}.
+   */
+  boolean isSuccessorOf(Writer writer) {
+    long firstCommit = writer.original() == null ? 0 : writer.original().getTimestamp();
+    return receipt == null
+        && ((firstCommit != 0 && firstCommit <= pendingBase)
+            || writer.timestamp() <= Math.min(pendingBase, epochs.getRestoredTimestamp()));
+  }
+
   boolean hasReceipt() {
     return receipt != null;
   }

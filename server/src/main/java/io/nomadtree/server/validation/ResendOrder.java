@@ -189,6 +189,19 @@ public final class ResendOrder {
     return resend.hasReceipt() && hasLater(listEndings(node), _ -> true);
   }
 
+  /**
+   * Returns whether a resent ensure of {@code node} has no effect. A successor's delete or merge
+   * has not waited for the nodes that had left its subtree, so their inserts still need the parent.
+   */
+  boolean isEnsureSuperseded(NodeId node) {
+    if (resend.wasForwarded(node)) {
+      return false;
+    }
+    List<Writer> endings = listEndings(node);
+    return hasLater(endings, _ -> true)
+        || (endings.stream().anyMatch(resend::wasSeenBy) && !chain.hasInsert());
+  }
+
   /** Returns whether a read of {@code cell} keeps the result that it had at the first commit. */
   public boolean keepsRead(Cell cell) {
     if (!resend.isSigned()) {

@@ -41,6 +41,11 @@ class GuardsTest {
   private static final AccessCheck ALLOW_ALL =
       new AccessCheck() {
         @Override
+        public long getPinnedBase() {
+          return 0;
+        }
+
+        @Override
         public boolean allowsUnseenMerge(NodeId mergedNode, String childName, Grants.Right right) {
           return true;
         }

@@ -3,7 +3,6 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,7 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void automaticRetryDoesNotOverwriteAnOwnLaterEdit() {
+  void automaticRetryDoesNotOverwriteAValueThatWasChangedBackAfterAnOrder() {
     BackupOperator.Backup backup = createBackup();
     share(tx -> account = tx.insert(acme, "branch", Map.of()));
     restoreBackup(backup);
@@ -23,44 +22,45 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
     queueDuringSync(
         tx -> {
           tx.insert(account, "4711", Map.of());
-          tx.set(acme, "stock", 7);
+          tx.set(acme, "note", "a");
         });
-    queue(tx -> tx.set(acme, "stock", 10));
+    queue(
+        tx -> {
+          tx.insert(acme, "4712", Map.of());
+          tx.set(acme, "note", "b");
+        });
+    queue(tx -> tx.set(acme, "note", null));
 
     List.of(rep, office, rep, rep).forEach(this::sync);
 
-    assertThat(findId("/west/acme/branch/4711")).isNotNull();
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(10);
+    assertThat(getNode("/west/acme").getText("note")).isNull();
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void orderStaysInAnEnsuredNodeThatWasReopenedAfterAMerge() {
-    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
-    NodeId orders = shareEnsured(acme, "orders");
+  void pendingDeleteSurvivesTheEnsureOfAResentOrder() {
+    NodeId drafts = shareEnsured(acme, "drafts");
     BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.merge(orders, bolt));
-    sync(clerk);
-    commit(clerk, tx -> tx.ensure(acme, "orders"));
-    sync(rep);
-    queue(tx -> tx.insert(orders, "4711", Map.of()));
+    share(tx -> tx.insert(tx.ensure(acme, "drafts"), "4711", Map.of()));
+    share(tx -> tx.move(tx.resolve("/west/acme/drafts/4711"), bolt));
+    queue(tx -> tx.delete(drafts));
 
-    restoreAndSync(backup, office, rep, clerk);
+    restoreAndSyncInOrder(backup, rep, office);
 
-    assertThat(findId("/west/acme/orders/4711")).isNotNull();
+    assertThat(findId("/west/acme/drafts")).isNull();
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void pendingDeleteSurvivesAResentEnsure() {
-    NodeId orders = shareEnsured(acme, "orders");
+  void resentOrderCommitsBehindAPendingDeleteOfItsFormerParent() {
     BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.ensure(acme, "orders"));
-    queue(tx -> tx.delete(orders));
+    share(tx -> tx.insert(contact, "4711", Map.of()));
+    share(tx -> tx.move(tx.resolve("/west/acme/contact/4711"), bolt));
+    queue(tx -> tx.delete(contact));
 
-    restoreAndSync(backup, rep, office);
+    restoreAndSyncInOrder(backup, rep, office);
 
-    assertThat(findId("/west/acme/orders")).isNull();
+    assertThat(findId("/east/bolt/4711")).isNotNull();
   }
 
   @Test
@@ -71,7 +71,7 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
     share(tx -> tx.delete(orders));
     queue(tx -> tx.ensure(acme, "orders"));
 
-    restoreAndSync(backup, rep, office);
+    restoreAndSyncInOrder(backup, rep, office);
 
     assertThat(findId("/west/acme/orders")).isNotNull();
   }
@@ -88,41 +88,9 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
         });
     queue(tx -> tx.add(acme, "stock", 1));
 
-    restoreAndSync(backup, rep, office);
+    restoreAndSyncInOrder(backup, rep, office);
 
     assertThat(findId("/west/acme/branch/4711")).isNotNull();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void orderKeepsItsGrantIfARenameIsResentAfterTheReassignment() {
-    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
-    restrictRepToWest();
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "draft", Map.of()));
-    sync(clerk);
-    commit(clerk, tx -> tx.rename(account, "branch"));
-    sync(rep);
-    queue(tx -> tx.insert(account, "4711", Map.of()));
-    commit(office, tx -> tx.move(account, east));
-
-    restoreAndSync(backup, office, clerk, rep);
-
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void waitingOrderFollowsAMergeIntoAnotherTerritory() {
-    restrictRepToWest();
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    queue(tx -> tx.insert(account, "4711", Map.of()));
-    commit(office, tx -> tx.mergeWithChildren(account, bolt));
-
-    restoreAndSync(backup, rep, office);
-
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
   }
 
   @Test
@@ -133,15 +101,8 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
     share(tx -> tx.delete(account));
     commit(rep, tx -> tx.insert(acme, "4711", Map.of()));
 
-    restoreAndSync(backup, rep);
+    restoreAndSyncInOrder(backup, rep);
 
     assertThat(findId("/west/acme/4711")).isNotNull();
-  }
-
-  private void restoreAndSync(BackupOperator.Backup backup, SimulatedDevice... devices) {
-    restoreBackup(backup);
-    for (int round = 0; round < 3; round++) {
-      List.of(devices).forEach(this::sync);
-    }
   }
 }

@@ -122,6 +122,14 @@ abstract class ScriptedTestBase {
     fleet.restoreBackup(backup, simulation, cluster);
   }
 
+  /** Restores {@code backup}, and syncs {@code devices} in this order, three times over. */
+  final void restoreAndSyncInOrder(BackupOperator.Backup backup, SimulatedDevice... devices) {
+    restoreBackup(backup);
+    for (int round = 0; round < 3; round++) {
+      List.of(devices).forEach(this::sync);
+    }
+  }
+
   /** Queues a transaction of the rep. */
   TransactionId queue(Consumer<TransactionBuilder> body) {
     return rep.getDevice().transact(body).id();
