@@ -154,6 +154,8 @@ public final class LiveSync implements AutoCloseable {
           synchronized (lock) {
             hasReportedFailure = false;
           }
+        } else if (Thread.interrupted()) {
+          throw new InterruptedException("the sync was interrupted");
         } else {
           requireWatermark(timestamp);
         }
@@ -216,26 +218,21 @@ public final class LiveSync implements AutoCloseable {
     void run() throws InterruptedException;
   }
 
-  /** Restarts {@code loop} after each failure, such as a rejected token or a full disk. */
+  /**
+   * Restarts {@code loop} after each failure, such as a rejected token or a full disk. An interrupt
+   * is a failure too, because the app's supplier or listener can be its source.
+   */
   private void runUntilClosed(Loop loop) {
-    try {
-      while (true) {
-        try {
-          loop.run();
-          return;
-        } catch (InterruptedException e) {
-          throw e;
-        } catch (Exception e) {
-          // A supplier in Kotlin throws checked exceptions without declaring them.
-          reportFailure(e instanceof RuntimeException failure ? failure : new RuntimeException(e));
-          if (!waitAfterFailure()) {
-            return;
-          }
-        }
+    do {
+      try {
+        loop.run();
+        return;
+      } catch (Exception e) {
+        var unused = Thread.interrupted();
+        // A supplier in Kotlin throws checked exceptions without declaring them.
+        reportFailure(e instanceof RuntimeException failure ? failure : new RuntimeException(e));
       }
-    } catch (InterruptedException e) {
-      close();
-    }
+    } while (waitAfterFailure());
   }
 
   private void reportFailure(RuntimeException failure) {
@@ -254,10 +251,14 @@ public final class LiveSync implements AutoCloseable {
 
   /** Returns whether to continue. */
   @SuppressWarnings("WaitNotInLoop") // Waking early only retries early.
-  private boolean waitAfterFailure() throws InterruptedException {
+  private boolean waitAfterFailure() {
     synchronized (lock) {
-      if (!isClosed) {
-        lock.wait(FAILURE_DELAY_MILLIS);
+      try {
+        if (!isClosed) {
+          lock.wait(FAILURE_DELAY_MILLIS);
+        }
+      } catch (InterruptedException e) {
+        // close() sets isClosed before it interrupts.
       }
       requiredWatermark = UNCONDITIONAL;
       return !isClosed;
