@@ -97,11 +97,18 @@ final class Uploader {
   private long uploadBatches(PlanStore store, Wave wave, AtomicInteger urlIndex)
       throws IOException, InterruptedException {
     long timestamp = 0;
+    int heldPermitCount = 0;
     try {
       for (PlanStore.StoredBatch batch = store.takeBatch(wave.index());
-          batch != null && !hasFailed;
+          batch != null;
           batch = store.takeBatch(wave.index())) {
-        timestamp = Math.max(timestamp, commitWithGuardPermits(batch, wave, urlIndex));
+        heldPermitCount = acquireGuardPermits(batch);
+        if (hasFailed) {
+          break;
+        }
+        timestamp = Math.max(timestamp, commitBatch(batch, wave, urlIndex));
+        guardPermits.release(heldPermitCount);
+        heldPermitCount = 0;
         long count = committedCount.incrementAndGet();
         report.reportProgress(
             () -> "committed " + count + " of " + wave.planBatchCount() + " transactions");
@@ -110,21 +117,19 @@ final class Uploader {
     } catch (IOException | RuntimeException e) {
       hasFailed = true;
       throw e;
+    } finally {
+      // A worker that gets these permits already sees hasFailed.
+      guardPermits.release(heldPermitCount);
     }
   }
 
-  /** As {@link #commitBatch}, but first waits until few enough guards are in flight. */
-  private long commitWithGuardPermits(
-      PlanStore.StoredBatch batch, Wave wave, AtomicInteger urlIndex) throws InterruptedException {
+  /** Waits until few enough guards are in flight, and returns the number of acquired permits. */
+  private int acquireGuardPermits(PlanStore.StoredBatch batch) throws InterruptedException {
     long guardCount =
         batch.transaction().getOperationsList().stream().filter(Operation::hasExpect).count();
     int permitCount = (int) Math.min(guardCount, Updater.MAX_GUARD_COUNT);
     guardPermits.acquire(permitCount);
-    try {
-      return commitBatch(batch, wave, urlIndex);
-    } finally {
-      guardPermits.release(permitCount);
-    }
+    return permitCount;
   }
 
   /** Returns a timestamp at which {@code batch} has committed. It is the same in every run. */

@@ -81,11 +81,7 @@ class ImportKnownIssuesTest extends BulkTestBase {
   /** The update has two transactions, whose guards together exceed the limit. */
   @Test
   void uploadsTransactionsWithManyGuardsOneAtATime() throws Exception {
-    int listedCount = Updater.MAX_GUARD_COUNT / 2 + 1;
-    String listedRows = createLines(listedCount, "item#,");
-    writeInput("'name': '{id}'", listedRows + createLines(listedCount / 4 + 1, "old#,"));
-    assertExitCode(runImport(), 0);
-    writeInput("'name': '{id}'", listedRows);
+    prepareUpdateWithManyGuards();
     CompletableFuture<Boolean> hasOverlap = new CompletableFuture<>();
 
     int exitCode =
@@ -103,6 +99,41 @@ class ImportKnownIssuesTest extends BulkTestBase {
 
     assertThat(hasOverlap).isCompletedWithValue(false);
     assertThat(exitCode).isZero();
+  }
+
+  @Test
+  void uploadsNoWaitingTransactionAfterAFailure() throws Exception {
+    prepareUpdateWithManyGuards();
+    CompletableFuture<Void> laterUpload = new CompletableFuture<>();
+
+    assertThatThrownBy(
+            () ->
+                InterceptedImport.runImport(
+                    createClientOptions(),
+                    Stream.concat(getImportArguments(), Stream.of("--update", "--delete-missing")),
+                    /* parallelism= */ 2,
+                    uploadNumber -> {
+                      if (uploadNumber == 1) {
+                        // Meanwhile the other worker takes its transaction.
+                        new CompletableFuture<>()
+                            .completeOnTimeout(true, 2, TimeUnit.SECONDS)
+                            .join();
+                        throw new IllegalStateException("the first upload fails");
+                      }
+                      laterUpload.complete(null);
+                    }))
+        .hasMessageContaining("the first upload fails");
+
+    assertThat(laterUpload).isNotDone();
+  }
+
+  /** Prepares an update whose transactions each have over half of the guards allowed in flight. */
+  private void prepareUpdateWithManyGuards() throws IOException {
+    int listedCount = Updater.MAX_GUARD_COUNT / 2 + 1;
+    String listedRows = createLines(listedCount, "item#,");
+    writeInput("'name': '{id}'", listedRows + createLines(listedCount / 4 + 1, "old#,"));
+    assertExitCode(runImport(), 0);
+    writeInput("'name': '{id}'", listedRows);
   }
 
   @ParameterizedTest
