@@ -17,6 +17,7 @@ import java.io.Writer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DateTimeException;
@@ -84,7 +85,7 @@ public final class ExportCommand implements Callable<Integer> {
           nodeCount = writePages(server, request, firstPage, writer);
         }
         file.force(true);
-        DurableFiles.syncDirectory(Objects.requireNonNull(outputFile.toAbsolutePath().getParent()));
+        syncOutputDirectory();
       } catch (IOException | RuntimeException e) {
         Files.delete(outputFile);
         throw e;
@@ -94,6 +95,14 @@ public final class ExportCommand implements Callable<Integer> {
           .printf("Exported %s at timestamp %s (nodes: %d)%n", path, snapshot, nodeCount);
     }
     return ExitCode.OK;
+  }
+
+  private void syncOutputDirectory() throws IOException {
+    try {
+      DurableFiles.syncDirectory(Objects.requireNonNull(outputFile.toAbsolutePath().getParent()));
+    } catch (AccessDeniedException e) {
+      // A directory without read permission cannot be opened for a sync.
+    }
   }
 
   private void setSnapshot(ReadRequest.Builder request, String text) {

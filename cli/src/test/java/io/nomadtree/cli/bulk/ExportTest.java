@@ -1,7 +1,9 @@
 package io.nomadtree.cli.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.nomadtree.cli.Main;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.Limits;
@@ -14,6 +16,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -56,6 +59,37 @@ class ExportTest extends BulkTestBase {
     assertThat(RecordingFile.readAllEvents(eventFile))
         .extracting(event -> event.getString("path"))
         .containsSubsequence(file.toString(), directory.toString());
+  }
+
+  @Test
+  void writesIntoADirectoryThatItMayNotRead() throws Exception {
+    commitEdit(tx -> tx.ensure(NodeId.ROOT, target.substring(1)));
+    Path output = Files.createDirectory(directory.resolve("output"));
+    Files.setPosixFilePermissions(output, PosixFilePermissions.fromString("-wx------"));
+
+    runWithoutPrivileges("export", target, output.resolve("tree.jsonl").toString());
+
+    assertThat(output.resolve("tree.jsonl")).isNotEmptyFile();
+  }
+
+  /** Runs a command in a process that file modes bind, also as root, and expects exit code 0. */
+  private void runWithoutPrivileges(String... arguments) throws Exception {
+    List<String> command = new ArrayList<>();
+    if (System.getProperty("user.name").equals("root")) {
+      command.addAll(List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
+    command.add(Main.class.getName());
+    command.addAll(List.of(arguments));
+    command.add("--cluster=" + clusterDirectory);
+    Path log = directory.resolve("command.log");
+    Process process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    int exitCode = process.waitFor();
+    String output = Files.readString(log);
+    assumeFalse(output.startsWith("setpriv:"), "setpriv may not drop capabilities");
+    assertThat(exitCode).as(output).isZero();
   }
 
   @Test
