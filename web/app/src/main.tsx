@@ -5,7 +5,7 @@ import { formatError } from "../../site-support/errors.js";
 import { installDoubleTapGuard } from "./double-tap.js";
 import { restoreItems } from "./durable-items.js";
 import { SessionContext } from "./hooks.js";
-import { openSession, signIn } from "./session.js";
+import { completeSignOut, openSession, signIn } from "./session.js";
 import "./style.css";
 
 /** Removes a token from the address, and returns whether it has signed a rep in. */
@@ -49,6 +49,8 @@ addEventListener("hashchange", () => {
 });
 // If IndexedDB is unavailable, the page reports it when the store fails to open.
 await restoreItems().catch(() => undefined);
+// If it fails, the next start tries again.
+await completeSignOut().catch(() => undefined);
 await consumeSignInLink();
 render(await createPage(), document.body);
 if ("serviceWorker" in navigator) {

@@ -12,11 +12,24 @@ export interface Session {
 const REP_KEY = "rep";
 const TOKEN_PREFIX = "token/";
 const getTokenKey = (repName: string) => TOKEN_PREFIX + repName;
+/** Replaces a token from the start of a sign-out until the rep's replica is erased. */
+const SIGNED_OUT = "";
 
 const TOKEN_CHECK_TIMEOUT_MILLIS = 5000;
 
 function findRepName(): string | null {
   return sessionStorage.getItem(REP_KEY) ?? localStorage.getItem(REP_KEY);
+}
+
+function findToken(repName: string): string | null {
+  const token = localStorage.getItem(getTokenKey(repName));
+  return token === SIGNED_OUT ? null : token;
+}
+
+function listRepNames(): string[] {
+  return Object.keys(localStorage)
+    .filter((key) => key.startsWith(TOKEN_PREFIX))
+    .map((key) => key.slice(TOKEN_PREFIX.length));
 }
 
 /** Asks the node. Without an answer, a signature shorter than that of `storedToken` is truncated. */
@@ -38,9 +51,7 @@ async function isValidReplacement(token: string, storedToken: string): Promise<b
 export async function signIn(tokenOrLink: string): Promise<boolean> {
   const token = tokenOrLink.trim().replace(/^.*#token=/, "");
   const repName = parseSubject(token);
-  const storedToken =
-    localStorage.getItem(getTokenKey(repName)) ??
-    localStorage.getItem(getTokenKey(findRepName() ?? ""));
+  const storedToken = findToken(repName) ?? findToken(findRepName() ?? "");
   const isReplacement = storedToken !== null && storedToken !== token;
   if (repName === "" || (isReplacement && !(await isValidReplacement(token, storedToken)))) {
     return false;
@@ -59,29 +70,36 @@ export async function signIn(tokenOrLink: string): Promise<boolean> {
  * drafts and notices stay, for their rep's next sign-in.
  */
 export async function signOut(session: Session): Promise<void> {
-  const repNames = Object.keys(localStorage)
-    .filter((key) => key.startsWith(TOKEN_PREFIX))
-    .map((key) => key.slice(TOKEN_PREFIX.length));
-  repNames.forEach((repName) => writeItem(getTokenKey(repName), null));
-  await session.device.close();
-  for (const repName of new Set([session.repName, ...repNames])) {
-    const device = await openDevice(repName);
-    await device.resetCache();
-    await device.close();
+  for (const repName of new Set([...listRepNames(), session.repName])) {
+    writeItem(getTokenKey(repName), SIGNED_OUT);
   }
+  await session.device.close();
+  await completeSignOut();
   location.reload();
+}
+
+/** Erases the replica of each rep whose sign-out has begun, also before a kill or in another tab. */
+export async function completeSignOut(): Promise<void> {
+  for (const repName of listRepNames().filter((each) => findToken(each) === null)) {
+    const device = await openDevice(repName);
+    await device.resetCache().finally(() => device.close());
+    // The rep can have signed in again in another tab.
+    if (findToken(repName) === null) {
+      writeItem(getTokenKey(repName), null);
+    }
+  }
 }
 
 /** Opens the store of this tab's rep, unless nobody is signed in. */
 export async function openSession(): Promise<Session | undefined> {
   const repName = findRepName();
-  if (repName === null || localStorage.getItem(getTokenKey(repName)) === null) {
+  if (repName === null || findToken(repName) === null) {
     return undefined;
   }
   sessionStorage.setItem(REP_KEY, repName);
   // A sign-out in another tab ends this session too.
   addEventListener("storage", () => {
-    if (localStorage.getItem(getTokenKey(repName)) === null) {
+    if (findToken(repName) === null) {
       location.reload();
     }
   });
@@ -100,6 +118,6 @@ async function openDevice(repName: string): Promise<Device> {
   storage.write = (...parameters) => waitForItems().then(() => write(...parameters));
   return Device.open(storage, {
     urls: [location.origin],
-    token: () => localStorage.getItem(getTokenKey(repName)) ?? "",
+    token: () => findToken(repName) ?? "",
   });
 }

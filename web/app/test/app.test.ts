@@ -976,6 +976,30 @@ test("Sign out removes every rep's token and accounts, in every tab", async () =
   await rep.main.getByText("No accounts yet").waitFor();
 });
 
+test("the next start completes an interrupted sign-out", async () => {
+  const rep = await openRepAtAccount("ana", "Café Solstice");
+  await rep.setOnline(false);
+  // The sign-out stops when it opens the store to erase the replica.
+  await rep.page.evaluate(() => {
+    navigator.locks.request = () => new Promise<never>(() => undefined);
+  });
+  rep.page.once("dialog", (dialog) => void dialog.accept());
+  await rep.pressButton("Sign out");
+  await expect
+    .poll(() => rep.page.evaluate(() => JSON.stringify(localStorage)))
+    .not.toContain("eyJ");
+
+  await rep.page.reload();
+
+  await rep.page.getByLabel("Sign-in link or token").fill(getSignInUrl("ana"));
+  await rep.pressButton("Sign in");
+  await rep.main
+    .getByText(/No accounts yet|Café Solstice/)
+    .first()
+    .waitFor();
+  expect(await rep.main.innerText()).not.toContain("Café Solstice");
+});
+
 test("in WebKit, a rep works offline through a reload, syncs, and repairs a conflict", async () => {
   await createAccount("WebKit");
   const [url = "", token] = getSignInUrl("ben").split("/app/");
