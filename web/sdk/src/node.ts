@@ -3,6 +3,7 @@ import { mkdir } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { describeError, NomadtreeError } from "./model/errors.js";
+import { deleteReplacedFiles } from "./store/bad-sectors.js";
 import { DirectoryCache } from "./store/directory-cache.js";
 import {
   areEqualBatches,
@@ -37,7 +38,8 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   #needsReopening = false;
   /** Concurrent calls share it, because no write may precede the recovery of the log. */
   #reopening: Promise<void> | undefined;
-  /** The removal of a failed write from the log, which must precede a reopening. */
+  /** A failed write that can still be in the log. Its removal must precede a reopening. */
+  #failedBatch: Batch | undefined;
   #discarding: Promise<void> | undefined;
   #lastBatch: Batch = new Map();
 
@@ -59,13 +61,13 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     this.#copies = new DirectoryCache(join(directory, "copies"));
   }
 
-  /** Opens the storage in `directory`, and creates both if necessary. */
+  /** Opens the storage in `directory`, and creates both if necessary, for the owner alone. */
   static async open(directory: string): Promise<DirectoryStorage> {
     const path = resolve(directory);
     let lock: ProcessLock | undefined;
     let storage: DirectoryStorage | undefined;
     try {
-      await mkdir(path, { recursive: true });
+      await mkdir(path, { recursive: true, mode: 0o700 });
       lock = ProcessLock.tryAcquire(path);
       if (!lock) {
         throw new Error(ALREADY_OPEN);
@@ -112,13 +114,15 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     return (await this.#copies.readRange(name, `${name}\0`))[0];
   }
 
-  eraseDeleted(): Promise<void> {
-    return this.#callDatabase(() => this.#database.compactRange("", "~"));
+  async eraseDeleted(): Promise<void> {
+    await this.#callDatabase(() => this.#database.compactRange("", "~"));
+    await deleteReplacedFiles(this.directory);
   }
 
   async close(): Promise<void> {
     await this.#reopening?.catch(() => undefined);
     this.#needsReopening = false;
+    await this.#discardFailedBatch().catch(() => undefined);
     await this.#database.close();
     this.lock.release();
   }
@@ -131,10 +135,21 @@ export class DirectoryStorage extends LocalLocks implements Storage {
       // The log's last record can be an equal write that has succeeded.
       if (this.#database.status === "open" && !areEqualBatches(batch, this.#lastBatch)) {
         this.#needsReopening = true;
-        this.#discarding = discardFailedWrite(this.#database, batch).catch(() => undefined);
-        await this.#discarding;
+        this.#failedBatch ??= batch;
+        await this.#discardFailedBatch().catch(() => undefined);
       }
       throw error;
+    }
+  }
+
+  async #discardFailedBatch(): Promise<void> {
+    if (this.#failedBatch) {
+      try {
+        await (this.#discarding ??= discardFailedWrite(this.#database, this.#failedBatch));
+        this.#failedBatch = undefined;
+      } finally {
+        this.#discarding = undefined;
+      }
     }
   }
 
@@ -156,7 +171,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
 
   async #reopenDatabase(): Promise<void> {
     try {
-      await this.#discarding;
+      await this.#discardFailedBatch();
       await this.#openDatabase();
       this.#needsReopening = false;
     } finally {

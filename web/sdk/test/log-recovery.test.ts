@@ -1,6 +1,6 @@
 /** LevelDB deletes a log that it cannot open. The storage must still have each of its writes. */
-import { readdirSync, readFileSync, rmSync, symlinkSync } from "node:fs";
-import { link, readFile } from "node:fs/promises";
+import { readdirSync, readFileSync, rmSync, statSync, symlinkSync } from "node:fs";
+import { link, open, readFile, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { afterEach, expect, test, vi } from "vitest";
@@ -12,11 +12,17 @@ vi.mock("node:fs/promises", { spy: true });
 afterEach(() => {
   vi.restoreAllMocks();
   vi.mocked(readFile).mockReset();
+  vi.mocked(truncate).mockReset();
+  vi.mocked(open).mockReset();
 });
 
 function listLogs(directory: string): string[] {
   const names = readdirSync(directory).filter((name) => name.endsWith(".log"));
   return names.map((name) => join(directory, name));
+}
+
+function getTablePath(directory: string): string {
+  return join(directory, readdirSync(directory).find((name) => name.endsWith(".ldb")) ?? "");
 }
 
 /** LevelDB's next open fails to open the logs. With `isInterrupted`, nothing runs after it. */
@@ -85,15 +91,20 @@ test("keeps a log that fails to open after a failed call, beside concurrent call
   await storage.close();
 });
 
-test.each([false, true])("discards a write whose sync fails (restart: %s)", async (restarts) => {
-  const directory = await createDirectory();
-  let storage = await createStorage(directory);
+/** The next write reaches the log, and then fails. */
+function failNextSync(): void {
   const spy = vi.spyOn(ClassicLevel.prototype, "batch");
   spy.mockImplementation(async function (this: ClassicLevel, ...parameters: unknown[]) {
     spy.mockRestore();
     await this.batch(...(parameters as [[], object]));
     throw new Error("failed sync");
   } as never);
+}
+
+test.each([false, true])("discards a write whose sync fails (restart: %s)", async (restarts) => {
+  const directory = await createDirectory();
+  let storage = await createStorage(directory);
+  failNextSync();
 
   await expect(writeValue(storage, "d", "rejected")).rejects.toThrow(/failed sync/);
 
@@ -103,6 +114,42 @@ test.each([false, true])("discards a write whose sync fails (restart: %s)", asyn
   }
   expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
   await storage.close();
+});
+
+test.each([false, true])(
+  "discards a failed write after an outage (restart: %s)",
+  async (restarts) => {
+    const directory = await createDirectory();
+    let storage = await createStorage(directory);
+    failNextSync();
+    const failure = new Error("failed truncation");
+    vi.mocked(truncate).mockRejectedValueOnce(failure).mockRejectedValueOnce(failure);
+
+    await expect(writeValue(storage, "d", "rejected")).rejects.toThrow(/failed sync/);
+    await expect(readTexts(storage)).rejects.toThrow(/failed truncation/);
+
+    if (restarts) {
+      await storage.close();
+      storage = await DirectoryStorage.open(directory);
+    }
+    expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+    await storage.close();
+  },
+);
+
+// The disk then holds the same bytes as after a write that has succeeded.
+test.fails("discards a failed write if the outage outlasts the storage", async () => {
+  const directory = await createDirectory();
+  const earlier = await createStorage(directory);
+  failNextSync();
+  vi.mocked(truncate).mockRejectedValue(new Error("failed truncation"));
+  await writeValue(earlier, "d", "rejected").catch(() => undefined);
+  await earlier.close();
+  vi.mocked(truncate).mockReset();
+
+  const storage = await DirectoryStorage.open(directory);
+
+  expect(await storage.read("d").finally(() => storage.close())).toBeUndefined();
 });
 
 test("keeps a write that is equal to a later, failed one", async () => {
@@ -115,11 +162,13 @@ test("keeps a write that is equal to a later, failed one", async () => {
   await storage.close();
 });
 
+const IO_ERROR = Object.assign(new Error("i/o error"), { code: "EIO" });
+
 /** Reads of the files whose path has `namePart` fail, while `isFailing` returns true. */
 function failReads(namePart: string, isFailing: () => boolean): void {
   vi.mocked(readFile).mockImplementation(((path: string) =>
     path.includes(namePart) && isFailing()
-      ? Promise.reject(Object.assign(new Error("i/o error"), { code: "EIO" }))
+      ? Promise.reject(IO_ERROR)
       : new Promise((resolve) => resolve(readFileSync(path)))) as typeof readFile);
 }
 
@@ -139,14 +188,90 @@ test("keeps a log that fails to open after a failed read of the manifest", async
   await storage.close();
 });
 
-// Overwriting what cannot be read would destroy it, if the failure is temporary.
-test.fails("opens with the writes of the log if a table cannot be read", async () => {
+test("opens with the writes of the log if a table cannot be read", async () => {
   const directory = await createDirectory();
   await (await createStorage(directory)).close();
-  failReads(".ldb", () => true);
+  await failPages(getTablePath(directory), () => true);
 
   const storage = await DirectoryStorage.open(directory);
 
+  expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
+  await storage.close();
+});
+
+/** Under any name of the file at `path`, `readFile` gets a short read, and each page that `isBad` fails. */
+async function failPages(path: string, isBad: (pageIndex: number) => boolean): Promise<void> {
+  const actual = await vi.importActual<{ open: typeof open }>("node:fs/promises");
+  const { ino, size } = statSync(path);
+  const readableSize = size > 4096 ? 4096 : 0;
+  vi.mocked(readFile).mockImplementation(((name: string) =>
+    Promise.resolve(
+      readFileSync(name).subarray(0, statSync(name).ino === ino ? readableSize : undefined),
+    )) as typeof readFile);
+  vi.mocked(open).mockImplementation(async (name, flags) => {
+    const file = await actual.open(name, flags);
+    const read = file.read.bind(file);
+    if (statSync(name).ino === ino) {
+      file.read = ((buffer: Buffer, offset: number, length: number, position: number) =>
+        isBad(position / 4096)
+          ? Promise.reject(IO_ERROR)
+          : read(buffer, offset, length, position)) as typeof read;
+    }
+    return file;
+  });
+}
+
+test.each([false, true])("loses only the write in a bad sector (last: %s)", async (isLast) => {
+  const directory = await createDirectory();
+  const earlier = await createStorage(directory);
+  if (!isLast) {
+    await writeValue(earlier, "d", "later");
+  }
+  await earlier.close();
+  const [log = ""] = listLogs(directory);
+  const original = readFileSync(log);
+  await link(log, `${log}.recovering`);
+  await failPages(log, (pageIndex) => pageIndex === 1);
+
+  const storage = await DirectoryStorage.open(directory);
+
+  expect(await readTexts(storage)).toEqual(isLast ? ["new"] : ["new", "later"]);
+  expect(storage.hasLostLastWrite).toBe(isLast);
+  expect(readFileSync(`${log}.unreadable`).equals(original)).toBe(true);
+  await storage.eraseDeleted();
+  expect(readdirSync(directory).join()).not.toContain("unreadable");
+  await storage.close();
+});
+
+test("keeps the records of a table that follow a bad sector", async () => {
+  const directory = await createDirectory();
+  const texts = Array.from({ length: 20 }, (_, index) => String(index + 10).repeat(1000));
+  const earlier = await DirectoryStorage.open(directory);
+  await earlier.write(new Map(texts.map((text) => [`k${text.slice(0, 2)}`, Buffer.from(text)])));
+  await earlier.eraseDeleted();
+  await earlier.close();
+  await failPages(getTablePath(directory), (pageIndex) => pageIndex === 1);
+
+  const storage = await DirectoryStorage.open(directory);
+
+  const intactIndexes = (await readTexts(storage)).map((text) => texts.indexOf(text));
+  expect([...texts.keys()].filter((index) => !intactIndexes.includes(index))).toEqual([2, 3, 4]);
+  await storage.close();
+});
+
+test.each([
+  ["all pages fail", () => true, /10 of the 10 pages/],
+  ["a page fails once", vi.fn(() => false).mockReturnValueOnce(true), /intermittently/],
+])("keeps a log if %s", async (_, isBad, expectedMessage) => {
+  const directory = await createDirectory();
+  await (await createStorage(directory)).close();
+  await failPages(listLogs(directory)[0] ?? "", isBad);
+
+  await expect(DirectoryStorage.open(directory)).rejects.toThrow(expectedMessage);
+
+  vi.mocked(readFile).mockReset();
+  vi.mocked(open).mockReset();
+  const storage = await DirectoryStorage.open(directory);
   expect(await readTexts(storage)).toEqual(["new", LONG_TEXT]);
   await storage.close();
 });

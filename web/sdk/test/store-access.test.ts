@@ -1,4 +1,6 @@
 /** Whose work a store holds, and what it keeps after a revocation or a reset. */
+import { stat } from "node:fs/promises";
+import { join } from "node:path";
 import { expect, inject, test } from "vitest";
 import { issueToken, runCommand } from "../../test-support/cluster.js";
 import { DirectoryStorage } from "../src/node.js";
@@ -162,4 +164,12 @@ test("resetCache erases the replica, and keeps the outbox", async () => {
   expect(await listSecretFiles()).toEqual([]);
   await tablet.close();
   expect(await syncDevice(await reopenTablet())).toEqual(["committed"]);
+});
+
+test("only its owner can enter the directory of a new store", async () => {
+  const directory = join(await createDirectory(), "stores", "tablet");
+
+  await (await DirectoryStorage.open(directory)).close();
+
+  expect((await stat(directory)).mode & 0o777).toBe(0o700);
 });

@@ -5,6 +5,7 @@
  */
 import { open, readdir } from "node:fs/promises";
 import { join } from "node:path";
+import { readWholeFile } from "./bad-sectors.js";
 import { computeLevelChecksum } from "./level-checksum.js";
 
 const BLOCK_BYTES = 32 << 10;
@@ -19,7 +20,7 @@ export async function repairLogs(directory: string): Promise<boolean> {
   for (const name of (await readdir(directory)).filter((each) => /^\d+\.log$/.test(each)).sort()) {
     const file = await open(join(directory, name), "r+");
     try {
-      const log = await file.readFile();
+      const log = await readWholeFile(join(directory, name));
       let isWriteIntact = false;
       for (const { start, end, type } of listSpans(log)) {
         if (type === undefined && end < log.length && end % BLOCK_BYTES !== 0) {

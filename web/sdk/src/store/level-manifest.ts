@@ -1,7 +1,8 @@
 /** The list of LevelDB's live files. The format is that of its db/version_edit.cc. */
-import { readFile, rename } from "node:fs/promises";
+import { rename } from "node:fs/promises";
 import { join } from "node:path";
 import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
+import { readWholeFile } from "./bad-sectors.js";
 import { DirectoryCache } from "./directory-cache.js";
 import { encodeLog, readIntactRecords } from "./level-log.js";
 
@@ -89,7 +90,7 @@ export async function writeManifest(
 }
 
 function readIfPresent(path: string): Promise<Buffer | undefined> {
-  return readFile(path).catch((error: unknown) => {
+  return readWholeFile(path).catch((error: unknown) => {
     const { code } = error as NodeJS.ErrnoException;
     if (code !== "ENOENT" && code !== "EIO") {
       throw error;

@@ -3,10 +3,11 @@
  * success. classic-level has no option against that. So each log keeps a second name until its
  * writes are in the database.
  */
-import { copyFile, link, readdir, readFile, rm, truncate } from "node:fs/promises";
+import { copyFile, link, readdir, rm, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import type { ClassicLevel } from "classic-level";
+import { readWholeFile } from "./bad-sectors.js";
 import { locateRecords, readRecoverableRecords } from "./level-log.js";
 import { readManifest, type Manifest } from "./level-manifest.js";
 import type { Batch } from "./storage.js";
@@ -51,7 +52,7 @@ export async function readValue(database: Database, key: string): Promise<Uint8A
 export async function discardFailedWrite(database: Database, batch: Batch): Promise<void> {
   await database.close();
   const lastLog = (await listFiles(database.location, ".log")).at(-1);
-  const last = lastLog && locateRecords(await readFile(lastLog)).at(-1);
+  const last = lastLog && locateRecords(await readWholeFile(lastLog)).at(-1);
   if (last && areEqualBatches(decodeBatch(last.record), batch)) {
     await truncate(lastLog, last.offset);
   }
@@ -132,7 +133,7 @@ async function listFiles(directory: string, suffix: string): Promise<string[]> {
 }
 
 async function readBatches(paths: string[]): Promise<Buffer[]> {
-  const logs = await Promise.all(paths.map((path) => readFile(path)));
+  const logs = await Promise.all(paths.map((path) => readWholeFile(path)));
   return logs.flatMap(readRecoverableRecords).filter(({ length }) => length >= BATCH_HEADER_BYTES);
 }
 

@@ -6,6 +6,7 @@
 import { readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
+import { replaceIfUnreadable } from "./bad-sectors.js";
 import { repairLogs } from "./level-log.js";
 import { readManifest, writeManifest } from "./level-manifest.js";
 import { readLastSequence, repairTable } from "./level-tables.js";
@@ -24,6 +25,13 @@ export async function repairDatabase(directory: string): Promise<boolean> {
   }
   const listed = isValid ? manifest : undefined;
   const liveTables = [...tables].filter(([number]) => !listed || listed.tableSizes.has(number));
+  // An interrupted open leaves a second name for each log.
+  const logPaths = names
+    .filter((name) => /^\d+\.log(\.recovering)?$/.test(name))
+    .map((name) => join(directory, name));
+  for (const path of [...logPaths, ...new Map(liveTables).values()]) {
+    await replaceIfUnreadable(path, () => checkUnlocked(directory));
+  }
 
   let hasLoss = (await repairLogs(directory)) || hasMissingTable || (!isValid && logs.size === 0);
   const tableSizes = new Map<number, number>();

@@ -2,8 +2,9 @@
  * classic-level has no option to verify the checksums of tables, and LevelDB aborts the process at a
  * malformed key.
  */
-import { open, readdir, readFile, rm } from "node:fs/promises";
+import { open, readdir, rm } from "node:fs/promises";
 import { join } from "node:path";
+import { readWholeFile } from "./bad-sectors.js";
 import { decodeIntact } from "./checksums.js";
 import {
   encodeIndex,
@@ -29,7 +30,7 @@ export interface RepairedTable {
  * index. A block with a damaged value stays, because each value has its own checksum.
  */
 export async function repairTable(path: string): Promise<RepairedTable> {
-  const table = await readFile(path);
+  const table = await readWholeFile(path);
   const indexed = readIndex(table);
   if (!indexed) {
     const { handles, isComplete } = scanDataBlocks(table);
@@ -56,7 +57,7 @@ export async function repairTable(path: string): Promise<RepairedTable> {
 
 /** Returns the highest of LevelDB's sequence numbers in a repaired table. */
 export async function readLastSequence(path: string): Promise<bigint> {
-  const table = await readFile(path);
+  const table = await readWholeFile(path);
   return (readIndex(table) ?? [])
     .flatMap((handle) => readEntries(table, handle))
     .map(({ key }) => key.readBigUInt64LE(key.length - KEY_SUFFIX_BYTES) >> 8n)
@@ -69,7 +70,7 @@ export async function readLastSequence(path: string): Promise<bigint> {
  */
 export async function deleteUnfinishedTables(directory: string): Promise<void> {
   for (const name of (await readdir(directory)).filter((each) => /^\d+\.ldb$/.test(each))) {
-    if (!hasFooter(await readFile(join(directory, name)))) {
+    if (!hasFooter(await readWholeFile(join(directory, name)))) {
       await rm(join(directory, name));
     }
   }
