@@ -39,7 +39,7 @@ record OperatorEndpoints(NodeCore service, RaftReplication replication) {
     LOGGER.warn(
         "{} requests a forced rejoin of shard {}", principal.subject(), request.getShardId());
     return replication
-        .forceRejoin(request.getShardId())
+        .forceRejoin(request.getShardId(), service.getTime().estimateUnixMillis())
         .thenApply(
             wasWaiting -> ForceRejoinResponse.newBuilder().setWasWaiting(wasWaiting).build());
   }

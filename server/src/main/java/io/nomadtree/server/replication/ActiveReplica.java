@@ -318,11 +318,11 @@ final class ActiveReplica {
   }
 
   /** Returns whether the replica was waiting without a leader. It must then be restarted. */
-  boolean overrideRejoin() {
+  boolean overrideRejoin(long unixMillis) {
     if (rejoin.isCaughtUp() || getLeaderNodeId() != 0) {
       return false;
     }
-    rejoin.override();
+    rejoin.override(unixMillis);
     return true;
   }
 

@@ -143,11 +143,14 @@ public final class RaftReplication implements Replication {
    * Makes this node's replica of a group stop waiting for members that will not return.
    * Acknowledged entries that only those members hold are lost.
    *
+   * @param unixMillis the cluster's time, which orders this override after earlier ones
    * @return whether there was a replica that waited without a leader
    */
-  public CompletableFuture<Boolean> forceRejoin(int groupId) {
+  public CompletableFuture<Boolean> forceRejoin(int groupId, long unixMillis) {
     Replica replica = replicasByGroupId.get(groupId);
-    return replica == null ? CompletableFuture.completedFuture(false) : replica.forceRejoin();
+    return replica == null
+        ? CompletableFuture.completedFuture(false)
+        : replica.forceRejoin(unixMillis);
   }
 
   /**

@@ -155,10 +155,10 @@ final class RejoinProtocol {
   }
 
   /** Continues with the answers so far. Entries that only the missing members hold are lost. */
-  void override() {
+  void override(long unixMillis) {
     // The members that answer can have missed an earlier override to the same range of terms. Only
     // the time orders the two. The upper half of the range stays free for elections.
-    long unixMinutes = context.environment().getWallClockMillis() / 60_000;
+    long unixMinutes = unixMillis / 60_000;
     int offset = Math.floorMod(unixMinutes, ReplicatedLog.TERMS_PER_OVERRIDE / 2);
     int highestTerm = round.getHighestTerm();
     // One command overrides the members in turn. If each began a new range, a later override that

@@ -172,11 +172,11 @@ final class Replica implements ReplicatedLog {
         });
   }
 
-  CompletableFuture<Boolean> forceRejoin() {
+  CompletableFuture<Boolean> forceRejoin(long unixMillis) {
     return CompletableFuture.supplyAsync(
         () -> {
           StateStore current = state;
-          if (current == null || active == null || !active.overrideRejoin()) {
+          if (current == null || active == null || !active.overrideRejoin(unixMillis)) {
             return false;
           }
           LOGGER.warn("Group {}: an operator has overridden the rejoin rule", context.groupId());

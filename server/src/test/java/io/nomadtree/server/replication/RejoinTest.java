@@ -605,7 +605,9 @@ class RejoinTest {
   }
 
   private boolean forceRejoin(int nodeId) {
-    return simulation.await(cluster.getReplication(nodeId).forceRejoin(1), TIMEOUT_MILLIS);
+    long unixMillis = simulation.getNode(nodeId).getProcess().getWallClockMillis();
+    return simulation.await(
+        cluster.getReplication(nodeId).forceRejoin(1, unixMillis), TIMEOUT_MILLIS);
   }
 
   private void assertNoLeader(int waitingNodeId, String expectedReason) {

@@ -179,7 +179,9 @@ final class SimulatedCluster {
   }
 
   void forceRejoin(int nodeId, int groupId) {
-    simulation.await(programsByNodeId.get(nodeId).replication.forceRejoin(groupId), 1000);
+    Program program = programsByNodeId.get(nodeId);
+    long unixMillis = program.core.getTime().estimateUnixMillis();
+    simulation.await(program.replication.forceRejoin(groupId, unixMillis), 1000);
   }
 
   /** Starts a machine with the next ID, which the map need not have yet. */
