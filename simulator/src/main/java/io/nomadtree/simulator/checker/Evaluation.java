@@ -527,12 +527,12 @@ final class Evaluation {
     if (reference.getPinned()) {
       Set<Fact> existence = Set.of(Fact.ofExistence(reference.getNode()));
       if (tree.findNode(reference.getNode()) == null
-          && (chain.isRetryThatRequires(reference.getNode())
+          && ((!reference.getIsCopy() && chain.isRetryThatRequires(reference.getNode()))
               || chain.findFailedWriter(existence, own -> own.hasInsert() || own.hasEnsure())
                   != null)) {
         addFailure(FailedGuard.of(GuardFailure.NODE_MISSING, existence));
       }
-      return value;
+      return value.toBuilder().setReference(reference.toBuilder().clearIsCopy()).build();
     }
     ModelNode named = findGranted(reference.getNode(), null, Permission.READ);
     Position.Ending ending = named.getPosition().ending();
