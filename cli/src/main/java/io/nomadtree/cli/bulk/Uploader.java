@@ -11,11 +11,11 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.io.IOException;
@@ -30,6 +30,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -199,6 +201,7 @@ final class Uploader {
         operation.getInsertBuilder().setId(node.toBytes());
       }
     }
+    updatePins(retry, /* isExported= */ true, pin -> pin.setIsCopy(true));
     return retry
         .addOperations(
             0, Operation.newBuilder().setResolve(Resolve.newBuilder().setTransaction(id)))
@@ -282,24 +285,28 @@ final class Uploader {
   private static Transaction applyBase(Transaction planned, long base) {
     Transaction.Builder transaction = planned.toBuilder().setBase(base);
     transaction.getMetadataBuilder().setLabel("import");
+    updatePins(transaction, /* isExported= */ false, pin -> pin.setPinnedTimestamp(base));
+    return transaction.build();
+  }
+
+  /** In a plan, only the pinned references that an export has supplied have a timestamp. */
+  private static void updatePins(
+      Transaction.Builder transaction, boolean isExported, Consumer<Reference.Builder> update) {
+    Predicate<Reference> isSelected =
+        reference -> reference.getPinned() && (reference.getPinnedTimestamp() != 0) == isExported;
     for (Operation.Builder operation : transaction.getOperationsBuilderList()) {
-      if (operation.hasSet() && needsBase(operation.getSet().getValue())) {
-        operation.getSetBuilder().getValueBuilder().getReferenceBuilder().setPinnedTimestamp(base);
+      if (isSelected.test(operation.getSet().getValue().getReference())) {
+        update.accept(operation.getSetBuilder().getValueBuilder().getReferenceBuilder());
       }
       List<Field> fields = operation.getInsert().getFieldsList();
       for (int i = 0; i < fields.size(); i++) {
-        if (needsBase(fields.get(i).getValue())) {
+        if (isSelected.test(fields.get(i).getValue().getReference())) {
           Field.Builder field = fields.get(i).toBuilder();
-          field.getValueBuilder().getReferenceBuilder().setPinnedTimestamp(base);
+          update.accept(field.getValueBuilder().getReferenceBuilder());
           operation.getInsertBuilder().setFields(i, field);
         }
       }
     }
-    return transaction.build();
-  }
-
-  private static boolean needsBase(Value value) {
-    return value.getReference().getPinned() && value.getReference().getPinnedTimestamp() == 0;
   }
 
   private record Wave(

@@ -57,7 +57,7 @@ final class OperationNodes {
   /** Returns the targets of the new pinned references. */
   static List<NodeId> listPinnedNodes(Operation operation) {
     return streamWrittenValues(operation)
-        .filter(value -> value.getReference().getPinned())
+        .filter(value -> value.getReference().getPinned() && !value.getReference().getIsCopy())
         .map(value -> NodeId.of(value.getReference().getNode()))
         .toList();
   }

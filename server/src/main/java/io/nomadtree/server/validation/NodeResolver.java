@@ -246,6 +246,7 @@ final class NodeResolver {
       return value;
     }
     NodeId target = NodeId.of(value.getReference().getNode());
+    boolean isCopy = value.getReference().getIsCopy();
     if (value.getReference().getPinned()) {
       OwnOperation failedCreator =
           chain.findLastFailed(
@@ -254,13 +255,12 @@ final class NodeResolver {
                   own.getKind() == OperationKind.INSERT || own.getKind() == OperationKind.ENSURE);
       if ((failedCreator != null
               || chain.findPlaceholderVerdict(List.of()) != null
-              || requiresPinTarget(target))
+              || (!isCopy && requiresPinTarget(target)))
           && hasNeverExisted(target)) {
         throw FailedGuard.ofMissingNode(target);
       }
-      return value;
+      return Values.ofPinnedReference(target, value.getReference().getPinnedTimestamp());
     }
-    boolean isCopy = value.getReference().getIsCopy();
     boolean hasEnded = (isCopy || resend.hasReceipt()) && !isLive(target, Grants.Right.READ, "");
     Header end = hasEnded && !hasNeverExisted(target) ? findTombstone(target) : null;
     boolean staysDangling =

@@ -63,11 +63,11 @@ record PositionGuards(
     List<Field> fields = requested.decode();
     for (int i = 0; i < fields.size(); i++) {
       Value value = resolver.resolveReference(fields.get(i).getValue());
-      if (Values.isLiveReference(value)) {
+      if (value.hasReference()) {
         fields.set(i, fields.get(i).toBuilder().setValue(value).build());
       }
     }
-    return requested.hasLiveReference() ? InsertedFields.encode(fields) : requested;
+    return InsertedFields.encode(fields);
   }
 
   void ensure(DecodedOperation.Ensuring ensure, Writer writer) {
