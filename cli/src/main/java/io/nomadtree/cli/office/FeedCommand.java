@@ -57,6 +57,10 @@ public final class FeedCommand extends JsonLinesCommand {
     JsonNode page;
     do {
       page = client.get("/v1/feed", query);
+      // The acknowledgement below clears lostAfter.
+      if (page.has("lostAfter")) {
+        printItems(List.of(Json.createObject().put("lostAfter", page.get("lostAfter").asText())));
+      }
       printItems(page.get("events"));
       String pageCursor = page.get("cursor").textValue();
       if (consumer != null) {

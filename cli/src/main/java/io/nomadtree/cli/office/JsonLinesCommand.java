@@ -28,7 +28,7 @@ abstract class JsonLinesCommand implements Callable<Integer> {
   }
 
   /** Returns once {@code items} are flushed, and throws if the output is closed or full. */
-  void printItems(JsonNode items) throws IOException {
+  void printItems(Iterable<JsonNode> items) throws IOException {
     PrintWriter output = spec.commandLine().getOut();
     items.forEach(item -> output.println(Json.formatAscii(item)));
     Main.checkOutput(spec.commandLine());

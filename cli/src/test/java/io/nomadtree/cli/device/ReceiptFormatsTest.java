@@ -55,7 +55,8 @@ class ReceiptFormatsTest {
             .output();
     assertThat(
             feed.lines().map(line -> JsonDevice.parse(line).at("/effects/0/op").asText()).toList())
-        .startsWith("add", "set");
+        .containsSequence("add", "set")
+        .doesNotContain("insert");
     try (JsonDevice stolen = openDevice(cluster, "stolen")) {
       assertThat(stolen.send("{'command':'sync'}").at("/error/code").asText())
           .isEqualTo("DEVICE_REVOKED");

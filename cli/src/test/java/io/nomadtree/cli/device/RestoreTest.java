@@ -209,6 +209,25 @@ class RestoreTest extends RestoreTestBase {
   }
 
   @Test
+  void feedCommandPrintsLostAfterBeforeItAcknowledges() throws Exception {
+    new JsonClient(cluster.getEndpoint())
+        .post("/v1/consumers/create", Json.createObject().put("name", "erp").put("from", "latest"));
+    String kept = getId(rep.commit(formatAdd(1)));
+    restoreCluster(createBackup("backup"), createLayout(1, 1));
+    JsonNode page =
+        new JsonClient(cluster.getEndpoint()).get("/v1/feed", Map.of("consumer", "erp"));
+    Object[] command = {"feed", "--consumer", "erp", "--cluster", clusterDirectory};
+
+    List<JsonNode> lines =
+        CommandResult.runCommand(command).assertSuccess().lines().map(JsonDevice::parse).toList();
+
+    assertThat(lines).hasSize(2);
+    assertThat(lines.getFirst().path("lostAfter")).isEqualTo(page.get("lostAfter"));
+    assertThat(getId(lines.getLast())).isEqualTo(kept);
+    assertThat(CommandResult.runCommand(command).assertSuccess()).isEmpty();
+  }
+
+  @Test
   void idempotencyKeysSurviveRestoreUnderNewClusterKey() throws Exception {
     JsonNode request =
         JsonDevice.parse(

@@ -1,16 +1,17 @@
 package io.nomadtree.simulator.deterministic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Deletes that observed nothing, as those of SDK 0.1.0, behind own work and without other writers.
- */
+/** Work that observed nothing, as that of SDK 0.1.0, without a conflicting writer. */
 class ReleasedOutboxScriptTest extends ScriptedTestBase {
   @Test
   void deletesAccountWithQueuedOrder() {
@@ -36,6 +37,20 @@ class ReleasedOutboxScriptTest extends ScriptedTestBase {
         });
 
     assertDeleteCommits();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void editOnALostViewCommits() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.insert(west, "cole", Map.of()));
+    queue(tx -> tx.set(acme, "note", "call"));
+    rep.removeUnsentObservations();
+
+    restoreBackup(backup);
+    List.of(office, rep, rep).forEach(this::sync);
+
+    assertThat(getNode("/west/acme").fields()).containsKey("note");
   }
 
   private void assertDeleteCommits() {
