@@ -43,10 +43,7 @@ record FeedCursor(int epoch, long timestamp) {
     }
     shared = shared.limitToBackup(cluster);
     if (shared.timestamp < cursor.timestamp) {
-      throw new NomadtreeException(
-          ErrorCode.CURSOR_INVALID,
-          "cursor %s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", and replace each record whose \"firstAttempt\" you have"
-              .formatted(text, Timestamps.format(shared.timestamp)));
+      throw createRestartError("cursor " + text, shared.timestamp);
     }
     cluster.checkPast(shared.timestamp);
     return shared;
@@ -62,8 +59,29 @@ record FeedCursor(int epoch, long timestamp) {
   /** Parses the key {@code from}: "earliest", which is the default, "latest" or a timestamp. */
   static FeedCursor parseStart(Arguments request, ClusterAccess cluster) {
     boolean isEarliest = request.getText("from", EARLIEST).equals(EARLIEST);
-    return new FeedCursor(
-        cluster.getEpoch(), isEarliest ? 0 : cluster.getTimestamp(request, "from"));
+    return createStart(cluster.getEpochs(), isEarliest ? 0 : cluster.getTimestamp(request, "from"));
+  }
+
+  /**
+   * A {@code timestamp} at which an epoch has left its parent is the one that {@code
+   * CURSOR_INVALID} named in that epoch. Throws that error again if a later epoch has begun below
+   * it.
+   */
+  static FeedCursor createStart(Epochs epochs, long timestamp) {
+    for (EpochOrigin origin : epochs.getState().getOriginsList()) {
+      long sharedThrough = epochs.getSharedThrough(origin.getEpoch());
+      if (origin.getTimestamp() == timestamp && sharedThrough < timestamp) {
+        throw createRestartError("position " + Timestamps.format(timestamp), sharedThrough);
+      }
+    }
+    return new FeedCursor(epochs.getCurrent(), timestamp);
+  }
+
+  private static NomadtreeException createRestartError(String position, long restartTimestamp) {
+    return new NomadtreeException(
+        ErrorCode.CURSOR_INVALID,
+        "%s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", and replace each record whose \"firstAttempt\" you have"
+            .formatted(position, Timestamps.format(restartTimestamp)));
   }
 
   /** Returns the last position of the current history that is not past this one. */
