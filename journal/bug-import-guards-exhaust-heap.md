@@ -10,7 +10,7 @@ The importer of 0.2.0 finished there. An idle node with the default heap survive
 **Fix.** The importer has at most 100,000 guards in flight. The same update now finishes.
 
 **What remains.** Admission counts a parsed request, but not the locks and facts of its evaluation. Several clients that send such
-transactions at once could therefore still fill a small heap. That was not tried.
+transactions at once could therefore still fill a small heap. That was [reproduced and fixed later](bug-concurrent-evaluations-exhaust-heap.md).
 
 **Cost.** With over 50,000 listed nodes, the transactions that delete commit one at a time.
 

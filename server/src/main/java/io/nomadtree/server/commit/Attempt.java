@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,18 @@ final class Attempt {
     }
   }
 
+  /** The facts exceed the upload's share of the {@link EvaluationMemory}. */
+  static final class InsufficientMemory extends NomadtreeException {
+    private static final long serialVersionUID = 1L;
+
+    final long factBytes;
+
+    InsufficientMemory(long factBytes) {
+      super(ErrorCode.OVERLOADED, "the node has no memory for " + factBytes + " bytes of facts");
+      this.factBytes = factBytes;
+    }
+  }
+
   private record Answer(int shardId, PrepareResponse response) {}
 
   private final AttemptKey key;
@@ -80,6 +93,9 @@ final class Attempt {
   private final Leadership leadership;
   private final Participant homeParticipant;
   private final ShardRouter router;
+
+  /** Returns whether the attempt may hold the given number of bytes of facts. */
+  private final LongPredicate memoryReserver;
 
   /** All rounds and the decision use one map, because locks are recorded by shard. */
   private final ShardMap shardMap;
@@ -103,12 +119,14 @@ final class Attempt {
       Leadership leadership,
       Participant homeParticipant,
       ShardRouter router,
-      Set<Integer> downShardIds) {
+      Set<Integer> downShardIds,
+      LongPredicate memoryReserver) {
     this.key = key;
     this.upload = upload;
     this.leadership = leadership;
     this.homeParticipant = homeParticipant;
     this.router = router;
+    this.memoryReserver = memoryReserver;
     shardMap = router.getShardMap();
     ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
     facts = new Facts(upload.chunk(), ancestorLoader::isShardDown);
@@ -216,6 +234,9 @@ final class Attempt {
                 ancestors.join().forEach(facts.ancestors::putAll);
                 recentAncestors.join().forEach(facts.recentAncestors::putIfAbsent);
                 received.forEach(answer -> countFactBytes(answer, needs));
+                if (!memoryReserver.test(factBytes)) {
+                  throw new InsufficientMemory(factBytes);
+                }
                 received.forEach(this::addAnswer);
                 evaluate(timestamps);
               },

@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.AttemptKey;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,13 +60,17 @@ public final class Coordinator {
   private final AncestorCache ancestors;
   private final SourceCache sources;
   private final DecisionListeners listeners;
+  private final EvaluationMemory memory;
   private final DecisionFinisher finisher;
   private final AttemptBatcher batcher;
   private final Set<AttemptKey> runningAttempts = ConcurrentHashMap.newKeySet();
   private final Map<Long, Deque<Runnable>> queuesByHomeKey = new HashMap<>();
+  private final Map<Long, EvaluationMemory.Reservation> reservationsByHomeKey =
+      new ConcurrentHashMap<>();
   private final Map<Sender, Integer> uploadCountsBySender = new ConcurrentHashMap<>();
   private final Set<Integer> downShardIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong nextSequence = new AtomicLong();
+  private boolean isClosed;
 
   public Coordinator(
       Leadership leadership,
@@ -72,13 +78,15 @@ public final class Coordinator {
       ShardRouter router,
       AncestorCache ancestors,
       SourceCache sources,
-      DecisionListeners listeners) {
+      DecisionListeners listeners,
+      EvaluationMemory memory) {
     this.leadership = leadership;
     this.participant = participant;
     this.router = router;
     this.ancestors = ancestors;
     this.sources = sources;
     this.listeners = listeners;
+    this.memory = memory;
     batcher = new AttemptBatcher(leadership, leadership.getEnvironment()::getMonotonicMillis);
     finisher = new DecisionFinisher(leadership, router);
     // A stored verdict is not acknowledged before its participants have applied it.
@@ -115,21 +123,49 @@ public final class Coordinator {
     enqueue(
         request.getHomeKey(),
         () -> {
-          runOnPool(
-              () ->
-                  start(
-                      Upload.load(
-                          UploadContext.load(
-                              request,
-                              leadership.getState(),
-                              ancestors,
-                              sources,
-                              leadership.getTime().getCurrentTimestamp())),
-                      result),
-              result);
+          reservationsByHomeKey.put(request.getHomeKey(), memory.new Reservation(leadership));
+          loadUpload(request, estimateHeapBytes(request, 0), result);
           return result;
         });
     return result;
+  }
+
+  /** Call it at the end of the term, whose uploads need not complete. */
+  public void close() {
+    isClosed = true;
+    reservationsByHomeKey.values().forEach(EvaluationMemory.Reservation::close);
+  }
+
+  private long estimateHeapBytes(UploadRequest request, long factBytes) {
+    long encodedBytes = 0;
+    for (ByteString transaction : request.getTransactionsList()) {
+      encodedBytes += transaction.size();
+    }
+    return memory.estimateHeapBytes(request.getOperationCount(), encodedBytes, factBytes);
+  }
+
+  /** Reads the shard's state and starts the upload, once it has {@code heapBytes}. */
+  private void loadUpload(
+      UploadRequest request, long heapBytes, CompletableFuture<UploadResponse> result) {
+    if (isClosed) {
+      return;
+    }
+    Runnable step =
+        () -> {
+          long timestamp = leadership.getTime().getCurrentTimestamp();
+          UploadContext context =
+              UploadContext.load(request, leadership.getState(), ancestors, sources, timestamp);
+          start(Upload.load(context), result);
+        };
+    try {
+      getReservation(request).reserveMemory(heapBytes, () -> runOnPool(step, result));
+    } catch (NomadtreeException e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private EvaluationMemory.Reservation getReservation(UploadRequest request) {
+    return Objects.requireNonNull(reservationsByHomeKey.get(request.getHomeKey()));
   }
 
   /**
@@ -177,6 +213,10 @@ public final class Coordinator {
     Deque<Runnable> queue = queuesByHomeKey.computeIfAbsent(homeKey, _ -> new ArrayDeque<>(1));
     Runnable next =
         () -> {
+          EvaluationMemory.Reservation reservation = reservationsByHomeKey.remove(homeKey);
+          if (reservation != null) {
+            reservation.close();
+          }
           queue.removeFirst();
           if (queue.isEmpty()) {
             queuesByHomeKey.remove(homeKey);
@@ -232,7 +272,17 @@ public final class Coordinator {
             .setTerm(leadership.getTerm())
             .setSequence(nextSequence.getAndIncrement())
             .build();
-    Attempt attempt = new Attempt(key, upload, leadership, participant, router, downShardIds);
+    UploadRequest request = upload.context().request();
+    EvaluationMemory.Reservation reservation = getReservation(request);
+    Attempt attempt =
+        new Attempt(
+            key,
+            upload,
+            leadership,
+            participant,
+            router,
+            downShardIds,
+            factBytes -> reservation.tryGrow(estimateHeapBytes(request, factBytes)));
     Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(earlierLocks);
     runningAttempts.add(key);
     leadership.execute(() -> batcher.add(key, earlierLocks != null, firstRound));
@@ -253,7 +303,10 @@ public final class Coordinator {
           boolean isClash =
               error instanceof Attempt.Blocked blocked
                   && blocked.outcome == PrepareResponse.Outcome.LOCK_TIMEOUT;
-          if ((isClash || error instanceof StaleShardMapException)
+          if (error instanceof Attempt.InsufficientMemory insufficient) {
+            // Doubling bounds the number of restarts.
+            loadUpload(request, estimateHeapBytes(request, 2 * insufficient.factBytes), result);
+          } else if ((isClash || error instanceof StaleShardMapException)
               && retryCount < MAX_LOCK_RETRY_COUNT) {
             retry(upload, attempt.getLocks(), retryCount + 1, result);
           } else if (attempt.recordBlockedShard(error)) {
@@ -316,6 +369,8 @@ public final class Coordinator {
           UploadResponse response = createResponse(upload, proposal);
           listeners.notifyListener(upload.context().request(), response);
           batcher.remove(decision.getAttempt());
+          // A participant that is down must not hold the memory.
+          getReservation(upload.context().request()).close();
           Futures.onComplete(
               applied,
               Runnable::run,

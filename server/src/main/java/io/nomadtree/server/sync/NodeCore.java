@@ -26,6 +26,7 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.DecisionListeners;
+import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.PageCache;
@@ -103,6 +104,7 @@ public final class NodeCore implements NodeService {
             new AncestorCache(router),
             new SourceCache(router),
             listeners,
+            new EvaluationMemory(Runtime.getRuntime().maxMemory() / 8),
             new StepCache(downloadCacheBytes / 2, pages),
             new TreeCaches(settings.cacheBytes() - downloadCacheBytes),
             settings.retention(),

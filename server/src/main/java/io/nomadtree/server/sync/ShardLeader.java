@@ -10,6 +10,7 @@ import io.nomadtree.server.backup.LossRecovery;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.commit.DecisionListeners;
+import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
@@ -51,6 +52,7 @@ final class ShardLeader {
       AncestorCache ancestors,
       SourceCache sources,
       DecisionListeners listeners,
+      EvaluationMemory evaluationMemory,
       StepCache stepCache,
       TreeCaches treeCaches,
       RetentionPolicy retention,
@@ -79,7 +81,13 @@ final class ShardLeader {
     participant = new Participant(leadership, router);
     coordinator =
         new Coordinator(
-            leadership, participant, router, shared.ancestors, shared.sources, shared.listeners);
+            leadership,
+            participant,
+            router,
+            shared.ancestors,
+            shared.sources,
+            shared.listeners,
+            shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant);
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate);
@@ -106,6 +114,7 @@ final class ShardLeader {
 
   void close() {
     leadership.close();
+    coordinator.close();
     logMaintainer.close();
   }
 

@@ -229,6 +229,10 @@ final class Sync {
             .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
             .setMinimumWatermark(start.minimumWatermark())
             .addAllTransactions(getNextChunk());
+    for (int i = 0; i < upload.getTransactionsCount(); i++) {
+      upload.setOperationCount(
+          upload.getOperationCount() + transactions.get(decidedCount + i).operationCount());
+    }
     if (decidedCount + upload.getTransactionsCount() == transactions.size()) {
       upload
           .setOldestBase(Math.clamp(request.getOldestBase(), 0, knownPast))
