@@ -6,11 +6,14 @@ Found by a model's testing of [the fix for short subtotals](bug-import-short-tot
 
 **Cause.** The detector relied on the sums never matching again after a coincidence. A sum of amounts with both signs keeps returning.
 
-**Fix.** If each column has both signs, the matches need other evidence: a word that the suspected labels share and later data rows
+**Fix.** If each matching column has both signs, the matches need other evidence: a word that the suspected labels share and later data rows
 lack, or a last row with the total of the file.
 
 **Failed attempt.** Any last row that matched the sum without the suspected rows counted as a grand total. That sum stays small, so six of the
 12 files were still refused. A grand total now has to be the only suspected row that directly follows another.
+
+The first fix also required both signs in the columns that a suspected row leaves empty. A model's test of it added an optional fee, and
+five of eight files were refused. Only the columns of the last suspected row now count. Two of the eight still have the cost below.
 
 **Open.** Short subtotals of signed amounts, with unrelated labels and no grand total, are data again, as in 0.2.0. Nothing tells
 `a,5`, `b,-2`, `North,3`, `c,4`, `d,1`, `South,5` from six movements.

@@ -13,3 +13,6 @@ Otherwise the call fails, and no row changes. A temporary failure of a few pages
 **Cost.** A damaged store is read once more. One that has lost over a quarter of its sectors does not open.
 
 **Test.** `FailingDiskTest.readsThatFailDuringOneOpenLoseNothing`, of which 2 of 3 cases fail without the fix.
+
+A model's test of the fix failed 1, 2, 3, 6 or all further system calls from each call of an open and three saves on, also during the upgrade
+from 0.2.0. None of 8,511 runs lost an order. In both SDKs, failed reads of the replica during an open drop it until the next sync.

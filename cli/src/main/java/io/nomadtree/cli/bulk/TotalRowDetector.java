@@ -85,7 +85,7 @@ final class TotalRowDetector {
     String label = findLabel(row);
     boolean matchesAllRows = tableSums.matches(amounts) || groupSums.matches(amounts);
     if (label != null && (matchesAllRows || shortSums.matches(amounts))) {
-      shortSums.addSuspectedRow(location, label, matchesAllRows);
+      shortSums.addSuspectedRow(location, label, amounts.keySet(), matchesAllRows);
     } else {
       shortSums.addDataRow(label, amounts);
     }
@@ -151,6 +151,9 @@ final class TotalRowDetector {
     private String firstLocation = "";
     private String lastLocation = "";
 
+    /** The columns in which the last suspected row has an amount. */
+    private Set<String> matchedColumns = Set.of();
+
     /** The words of each suspected row's label that no data row after the first of them has. */
     private final Set<String> labelWords = new HashSet<>();
 
@@ -171,7 +174,7 @@ final class TotalRowDetector {
      * need other evidence.
      */
     boolean isUnlikelyByChance() {
-      return !tableSums.hasMixedSigns() || endsWithTotals || !labelWords.isEmpty();
+      return !tableSums.hasMixedSigns(matchedColumns) || endsWithTotals || !labelWords.isEmpty();
     }
 
     void addDataRow(@Nullable String label, Map<String, BigDecimal> amounts) {
@@ -184,7 +187,8 @@ final class TotalRowDetector {
       trailingRowCount++;
     }
 
-    void addSuspectedRow(String location, String label, boolean matchesAllRows) {
+    void addSuspectedRow(
+        String location, String label, Set<String> columns, boolean matchesAllRows) {
       // A table has only one grand total, which directly follows a subtotal.
       boolean isGrandTotal = suspectedCount > 0 && trailingRowCount == 0 && ++adjacentCount == 1;
       if (suspectedCount++ == 0) {
@@ -193,6 +197,7 @@ final class TotalRowDetector {
       }
       labelWords.retainAll(splitWords(label));
       lastLocation = location;
+      matchedColumns = columns;
       endGroup(matchesAllRows || isGrandTotal);
     }
 
@@ -228,9 +233,10 @@ final class TotalRowDetector {
       rowCount += hasNonzeroAmount(amounts) ? 1 : 0;
     }
 
-    /** Returns whether each column has amounts of both signs, or only zeros. */
-    boolean hasMixedSigns() {
-      return positiveColumns.equals(negativeColumns);
+    /** Returns whether each of {@code columns} has amounts of both signs, or only zeros. */
+    boolean hasMixedSigns(Set<String> columns) {
+      return columns.stream()
+          .allMatch(column -> positiveColumns.contains(column) == negativeColumns.contains(column));
     }
 
     Sums createCopy() {

@@ -178,6 +178,23 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
+  void importsSignedAmountsBesideAnOptionalPositiveColumn() throws IOException {
+    writeFile(
+        "mapping.json",
+        """
+        {"tables": [{"file": "rows.csv", "nodes": [{}],
+                     "columns": {"id": "text", "quantity": "integer", "fee": "decimal"}}]}
+        """);
+    writeFile(
+        "rows.csv",
+        "id,quantity,fee\ns1,1,5\ns2,-1,\ns3,1,\ns4,1,\ns5,1,\ns6,1,\ns7,-1,\ns8,-1,\n");
+
+    assertExitCode(runImport(), 0);
+
+    assertThat(readSubtree(target)).hasSize(9);
+  }
+
+  @Test
   void importsRanksThatEqualASumByCoincidence() throws IOException {
     writeInput("'name': '{id}'", "a,1\nb,2\nc,3\nd,4\ne,5\n");
 
