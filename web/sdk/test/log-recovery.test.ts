@@ -199,15 +199,17 @@ test("opens with the writes of the log if a table cannot be read", async () => {
   await storage.close();
 });
 
-/** Under any name of the file at `path`, `readFile` gets a short read, and each page that `isBad` fails. */
+/** Under any name of the file at `path`, `readFile` fails or stops early, and each page that `isBad` fails. */
 async function failPages(path: string, isBad: (pageIndex: number) => boolean): Promise<void> {
   const actual = await vi.importActual<{ open: typeof open }>("node:fs/promises");
   const { ino, size } = statSync(path);
-  const readableSize = size > 4096 ? 4096 : 0;
-  vi.mocked(readFile).mockImplementation(((name: string) =>
-    Promise.resolve(
-      readFileSync(name).subarray(0, statSync(name).ino === ino ? readableSize : undefined),
-    )) as typeof readFile);
+  vi.mocked(readFile).mockImplementation(((name: string) => {
+    const content = readFileSync(name);
+    if (statSync(name).ino !== ino) {
+      return Promise.resolve(content);
+    }
+    return size > 4096 ? Promise.resolve(content.subarray(0, 4096)) : Promise.reject(IO_ERROR);
+  }) as typeof readFile);
   vi.mocked(open).mockImplementation(async (name, flags) => {
     const file = await actual.open(name, flags);
     const read = file.read.bind(file);
