@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class ConcurrentEvaluationTest extends LargeDataTestBase {
   private static final int DEVICE_COUNT = 24;
   private static final int OPERATION_COUNT = 40_000;
-  private static final int CHILD_COUNT = 8000;
+  private static final int CHILD_COUNT = 15_000;
 
   @Override
   LocalClusterOptions getOptions() {
