@@ -52,7 +52,7 @@ public final class ScanService {
 
   public CompletableFuture<ScanResponse> scan(ScanRequest request) {
     return request.getMaxNodeCount() > 0
-        ? gate.renewLease(request.getTo())
+        ? gate.requireLease(request.getTo())
             .thenCombine(startScan(request), (_, response) -> response)
         : startScan(request);
   }

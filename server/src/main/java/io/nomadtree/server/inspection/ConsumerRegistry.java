@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -24,9 +25,11 @@ final class ConsumerRegistry {
   private static final int MAX_CONSUMER_COUNT = 1000;
 
   private final Leadership leadership;
+  private final ReadGate gate;
   private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
 
-  ConsumerRegistry(Leadership leadership) {
+  ConsumerRegistry(Leadership leadership, ReadGate gate) {
+    this.gate = gate;
     this.leadership = leadership;
   }
 
@@ -36,8 +39,8 @@ final class ConsumerRegistry {
   }
 
   /**
-   * Logs {@code planned} as this shard's horizon, unless a consumer has a lower position, and
-   * completes with the lower one. No consumer can be created below that afterwards.
+   * Logs {@code planned} as this shard's horizon, unless a consumer or a read needs a lower one,
+   * and completes with the lower one. No consumer can be created below that afterwards.
    */
   CompletableFuture<Long> advanceHorizon(long planned) {
     return enqueue(
@@ -45,9 +48,17 @@ final class ConsumerRegistry {
           long horizon =
               loadConsumers(ShardKeys.getConsumerPrefix()).getConsumersList().stream()
                   .mapToLong(StoredConsumer::getPosition)
-                  .reduce(planned, Math::min);
+                  .reduce(Math.min(planned, gate.getLowestTimestampInUse()), Math::min);
           return leadership.advanceHorizon(horizon).thenApply(_ -> horizon);
         });
+  }
+
+  /** Completes with the horizon. Unless that exceeds {@code timestamp}, the lease holds. */
+  CompletableFuture<Long> renewLease(long timestamp) {
+    return enqueue(
+        () ->
+            gate.renewLocalLease(timestamp)
+                .thenApply(_ -> leadership.getState().getCounters().getHorizon()));
   }
 
   private <T> CompletableFuture<T> enqueue(Supplier<CompletableFuture<T>> request) {

@@ -64,7 +64,7 @@ public final class InspectionService {
     this.leadership = leadership;
     this.gate = gate;
     feed = new FeedReader(leadership, gate, coordinator);
-    consumers = new ConsumerRegistry(leadership);
+    consumers = new ConsumerRegistry(leadership, gate);
     idempotencySecret = new IdempotencySecret(leadership);
     changes = new ChangePublisher(leadership, router);
   }
@@ -87,6 +87,8 @@ public final class InspectionService {
     return switch (request.getKindCase()) {
       case FEED -> feed.readPage(request.getFeed()).thenApply(response::setFeed);
       case CONSUMERS -> consumers.update(request.getConsumers()).thenApply(response::setConsumers);
+      case READ_LEASE ->
+          consumers.renewLease(request.getReadLease()).thenApply(response::setHorizon);
       case CHANGES -> changes.listChanges(request.getChanges()).thenApply(response::setChanges);
       case IDEMPOTENCY_SECRET ->
           idempotencySecret
@@ -101,10 +103,7 @@ public final class InspectionService {
       }
       case COMPARISON -> {
         ComparisonQuery query = request.getComparison();
-        CompletableFuture<Void> leased =
-            query.getFrom() == 0
-                ? CompletableFuture.completedFuture(null)
-                : gate.renewLease(query.getFrom());
+        CompletableFuture<Void> leased = gate.requireLease(query.getFrom());
         yield readVersions(
                 query.getTo(), query.getNodesList(), reader -> reader.compareNodes(query))
             .thenCombine(leased, (changes, _) -> response.setNodeChanges(changes));
@@ -181,10 +180,15 @@ public final class InspectionService {
   }
 
   private CompletableFuture<NodeChanges> leaseNextPage(NodeChanges history) {
-    return history.getHasMore()
-        ? gate.renewLease(history.getChangesList().getLast().getWriter().getTimestamp() - 1)
-            .thenApply(_ -> history)
-        : CompletableFuture.completedFuture(history);
+    if (!history.getHasMore()) {
+      return CompletableFuture.completedFuture(history);
+    }
+    long nextTo = history.getChangesList().getLast().getWriter().getTimestamp() - 1;
+    return gate.renewLease(nextTo)
+        .thenApply(
+            _ ->
+                VersionReader.removePrunedVersions(
+                    history, leadership.getState().getCounters().getHorizon()));
   }
 
   /** Returns the newest rules of the shard afterwards. */

@@ -108,6 +108,10 @@ record VersionReader(ShardState state, TreeReader reader) {
     // Pruning can have overtaken the oldest versions during the read.
     long horizon = state.getCounters().getHorizon();
     state.checkRetained(query.getTo());
+    return removePrunedVersions(page, horizon);
+  }
+
+  static NodeChanges removePrunedVersions(NodeChanges page, long horizon) {
     List<NodeChange> retained =
         page.getChangesList().stream()
             .filter(change -> change.getWriter().getTimestamp() > horizon)

@@ -38,6 +38,7 @@ public final class DeviceRegistry {
    * raises the shard's clock, so that every later pin and watermark is at least the floor.
    */
   public CompletableFuture<Long> getLowestPin(PinsRequest request) {
+    gate.recordPlannedHorizon(request.getMaxHorizon());
     long lowestInUse = gate.getLowestTimestampInUse();
     return leadership
         .append(

@@ -52,7 +52,7 @@ public final class HorizonPlanner {
 
   /**
    * {@code advanceOwnHorizon} logs a horizon on this shard before the others get it, and returns a
-   * lower one if a consumer has been created since the pins were read.
+   * lower one if a consumer or a lease has begun since the pins were read.
    */
   public HorizonPlanner(
       Leadership leadership,
@@ -93,6 +93,7 @@ public final class HorizonPlanner {
     PinsRequest.Builder request =
         PinsRequest.newBuilder()
             .setFloor(timestamp)
+            .setMaxHorizon(oldestRetained)
             .setMaxWatermarkAge(maxWatermarkAge)
             .setExpiry(getTimestampAtAge(pinLifetimeMillis));
     Futures.onComplete(

@@ -4,6 +4,7 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.NodeHistory;
@@ -69,10 +70,10 @@ public final class ReadGate {
   private long requestedCeiling;
   private CompletableFuture<Void> ceilingLogged = CompletableFuture.completedFuture(null);
 
-  public ReadGate(Leadership leadership, Participant participant) {
+  public ReadGate(Leadership leadership, Participant participant, ShardRouter router) {
     this.leadership = leadership;
     lockTable = participant.getLockTable();
-    leases = new ReadLeases(leadership);
+    leases = new ReadLeases(leadership, router);
   }
 
   /**
@@ -150,12 +151,28 @@ public final class ReadGate {
 
   /**
    * Keeps the history above {@code timestamp} for the next page of a read, unless it is pruned.
-   * Return the page only after the result has completed.
+   * Check that only after the result has completed, and then return the page.
    */
   public CompletableFuture<Void> renewLease(long timestamp) {
-    return timestamp < leadership.getState().getCounters().getHorizon()
+    return leases.renewLease(timestamp);
+  }
+
+  /** As {@link #renewLease}, but fails with {@code HISTORY_PRUNED} if that is too late. */
+  public CompletableFuture<Void> requireLease(long timestamp) {
+    // The tree at timestamp 0 is empty, and needs no history.
+    return timestamp == 0
         ? CompletableFuture.completedFuture(null)
-        : leases.renewLease(timestamp);
+        : renewLease(timestamp).thenRun(() -> leadership.getState().checkRetained(timestamp));
+  }
+
+  /** Call it before the planner of a horizon up to {@code maxHorizon} gets this shard's leases. */
+  public void recordPlannedHorizon(long maxHorizon) {
+    leases.recordPlannedHorizon(maxHorizon);
+  }
+
+  /** As {@link #renewLease}, on the root's shard and between two advances of its horizon. */
+  public CompletableFuture<Void> renewLocalLease(long timestamp) {
+    return leases.renewLocalLease(timestamp);
   }
 
   /** Returns the lowest timestamp that a running read or an undecided attempt needs, or LATEST. */

@@ -88,7 +88,7 @@ final class ShardLeader {
             shared.sources,
             shared.listeners,
             shared.evaluationMemory);
-    ReadGate gate = new ReadGate(leadership, participant);
+    ReadGate gate = new ReadGate(leadership, participant, router);
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate);
     pruner = new Pruner(leadership);

@@ -45,10 +45,10 @@ final class ReadGateTest {
                       process,
                       new ClusterTime(process));
               ShardMap shardMap = ShardMap.createUniform(List.of(1), 1, 1);
-              Participant participant =
-                  new Participant(leadership, new ShardRouter(1, shardMap, process, process));
+              ShardRouter router = new ShardRouter(1, shardMap, process, process);
+              Participant participant = new Participant(leadership, router);
               lockTable = participant.getLockTable();
-              gate = new ReadGate(leadership, participant);
+              gate = new ReadGate(leadership, participant, router);
             })
         .start();
     simulation.runFor(1);

@@ -15,6 +15,8 @@ import io.nomadtree.server.simulation.SimulatedNode;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A page keeps the history for the next one, also across a change of leader. */
 class ReadLeaseScriptTest extends ScriptedTestBase {
@@ -75,6 +77,28 @@ class ReadLeaseScriptTest extends ScriptedTestBase {
     callShard(
         ShardRequest.newBuilder().setInspection(InspectionRequest.newBuilder().setHistory(query)));
     assertLeased(to - 1);
+  }
+
+  /** Shard 3 delays its pins, so the planner already has those of the shard that is read. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsALeaseThatBeginsWhileAHorizonIsPlanned(int shardId) {
+    simulation.runFor(10_000);
+    cluster.setRaftFilter((_, message) -> message.getGroupId() != 3);
+    simulation.runFor(400);
+    long oldest =
+        cluster.getReplicas().stream().mapToLong(ReplicaStatus::getHorizon).max().orElseThrow();
+    ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setFrom(oldest).setTo(oldest);
+    ShardRequest.Builder request =
+        ShardRequest.newBuilder()
+            .setInspection(InspectionRequest.newBuilder().setComparison(query));
+
+    cluster.call(
+        (node, _) -> node.getReadServices().router().callOwner(createKey(shardId), request));
+    cluster.setRaftFilter((_, _) -> true);
+    simulation.runFor(3000);
+
+    assertLeased(oldest);
   }
 
   @Override
