@@ -10,7 +10,17 @@ A node is down while a token is ended. It restarts while no shard and no informe
 
 The node's disk and messages equal those of a run without the ending.
 
-## Why it is open
+## Proof that no fix exists
+
+Two requirements hold: a token can be ended while a minority of the nodes is down, and a valid administrator token works on a node that reaches no other.
+Take three nodes, and a token T that has not expired.
+
+1. In run A, node 1 stops, nodes 2 and 3 acknowledge the ending of T and stop, and node 1 starts and gets a request with T.
+2. Run B is the same without the ending.
+3. Node 1 has the same disk, clock and messages in both, so it gives the same answer.
+4. In B it must accept T. So it accepts T in A.
+
+The same holds for a revocation. A fix must therefore drop one of the requirements.
 
 Refusing all tokens would lock the operator out of `/v1/force-rejoin`. An ending that waits for every node could not close a leak while one is down.
 

@@ -7,8 +7,15 @@ created that path, and the first copy arrived and committed. A client that took 
 
 **Cause.** Without `base`, each copy resolves its paths at the latest timestamp, and a 404 stores nothing.
 
-**Why it stays.** The delayed copy has the same bytes as a deliberate resend after the missing node was created. The documents allow that
-resend, and it is the usual repair of an order whose account arrives later. The server must answer both alike:
+**Proof that no server can fix it.** Release 0.2.0 documents that a 404 stores nothing, and its requests need carry neither a time nor an attempt number.
+The network can delay a request for any time. Let R be a request without `base`.
+
+1. In run A, the client sends R, which is delayed before its first byte arrives. It sends R again and gets 404. The path is created, and the first copy arrives.
+2. In run B, the client sends R and gets 404. The path is created, and the client sends R again, which arrives at the same instant as the delayed copy of A.
+3. Every node gets the same bytes at the same times in both runs, so it gives the last request the same answer.
+4. In B, that request must commit: nothing was stored, and it is the usual repair of an order whose account arrives later. So it commits in A.
+
+Each partial measure gives up step 4, or leaves run A as it is:
 
 - Storing the 404 under the key makes that repair fail for ever.
 - Storing it for a time makes the repair fail for that time, and a copy in a paused node's socket can outlast any time.

@@ -10,12 +10,16 @@ A device that only uploads still adds data under a withdrawn grant, and through 
 
 Its new work has the old base, for which the pin has recorded the grant.
 
-## Why it is open
+## Proof that no fix exists
 
-Its requests equal those of a device that uploads an old outbox in several parts, whose orders must commit. Nothing proves when a transaction was saved.
+An order that was saved under a grant must commit while its pin lasts, also if the outbox is uploaded in parts and every download fails.
 
-Compare the test's device with one that saved both orders before the withdrawal, and whose first upload ended after one. The server gets the
-same two requests, so it must commit both second orders or neither. A count of the pending work, or a mark on the last request, is the
+1. In run A, a device saves orders 1 and 2, and loses the grant. It uploads order 1, and the link fails before the download ends. Later it uploads order 2.
+2. In run B, a device that ignores downloads saves order 2 only after that first upload, with the base, nonce and device time of A. It chooses all three, and the server signs nothing at a save.
+3. The server gets the same bytes at the same times in both runs, so order 2 gets the same verdict.
+4. In A it must commit. So it commits in B. The same holds for any number of orders, and any delay within the pin's lifetime.
+
+A count of the pending work, or a mark on the last request, is the
 device's own claim: a dishonest one overstates it, and an honest one that has not downloaded still sells to an account that it is shown.
 
 A hash of the whole outbox in the first request would bind a device from then on. But SDK 0.2.0 sends none and its orders must commit,
@@ -24,3 +28,4 @@ so a dishonest device would send none either. It was not built.
 ## Test
 
 `WithdrawnGrantScriptTest.deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant` is expected to fail.
+`commitsOrderThatWasSavedBeforeAnyReplyWithoutTheGrant` has the same two uploads from a device that could not know of the withdrawal.

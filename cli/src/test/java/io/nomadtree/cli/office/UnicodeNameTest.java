@@ -142,6 +142,19 @@ class UnicodeNameTest extends OfficeTestBase {
     assertThat(order).isNotNull();
   }
 
+  @Test
+  void nfcGrantDoesNotOpenAStoredNfdSibling() {
+    NodeId top = NodeId.parse(admin.getId("~"));
+    admin.commit(formatEnsure("~", NFC));
+    Device office = openDevice(admin);
+    Ensure.Builder ensure = Ensure.newBuilder().setParent(top.toBytes()).setName(NFD);
+    office.transact(edit -> edit.append(Operation.newBuilder().setEnsure(ensure).build()));
+    syncWithoutRefusals(office);
+
+    assertFails(
+        () -> createCaller(NFC).getId(NodeId.ofEnsured(top, NFD).toString()), "NOT_AUTHORIZED");
+  }
+
   private ApiCaller createCaller(String territory) {
     return new ApiCaller(admin.url(), issueToken(territory, Duration.ofHours(1)), topPath);
   }

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
@@ -37,6 +38,17 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
     upload(rep);
 
     assertInvalid(queue(tx -> tx.insert(acme, "2", Map.of())), ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void commitsOrderThatWasSavedBeforeAnyReplyWithoutTheGrant() {
+    withdrawWest();
+    queue(tx -> tx.insert(acme, "1", Map.of()));
+    rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    TransactionId order = queue(tx -> tx.insert(acme, "2", Map.of()));
+    fleet.awaitSyncs(List.of(rep));
+
+    assertCommitted(order);
   }
 
   @Test
