@@ -16,3 +16,6 @@ that the view lacks, only the server can judge it, so the documented intervals s
 
 **Test.** `ReceiptScriptTest.resendThatAlsoNamesAnEndedNodeCommitsOnceItsMissingNodeArrives`, and the same case on a real
 server in `server-faults.test.ts`. Both failed without the fix.
+
+**Second fix.** In the `resend` seed 71002675 the missing node arrived together with a later rename, so the waiting rename had a conflict on the view. A signed resend
+that had failed on a missing node is now sent whenever the view has its nodes. `supersededResendCommitsOnceItsMissingNodeArrives` and the extended TypeScript test failed before.

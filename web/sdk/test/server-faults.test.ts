@@ -162,7 +162,7 @@ test("repeats the dismissal, and the retry that had committed, once their refusa
   expect(readField(office, bolt, "phone")).toBe("office");
 });
 
-test("resends work that names an ended node as soon as its missing node arrives", async () => {
+test("resends work that names an ended node, or is superseded, as soon as its missing node arrives", async () => {
   let cluster = await startOwnCluster("--nodes", "1");
   const { office, openRep, acme, bolt } = await createTree({
     urls: () => cluster.urls,
@@ -179,6 +179,9 @@ test("resends work that names an ended node as soon as its missing node arrives"
     tx.rename(bolt, "buyer");
     tx.insert(account, "4711", {});
   });
+  await commitTransaction(rep, (tx) => tx.rename(account, "coal"));
+  await syncDevice(warehouse);
+  await commitTransaction(warehouse, (tx) => tx.rename(account, "kohl"));
   await syncDevice(office);
   await commitTransaction(office, (tx) => tx.rename(bolt, "former"));
   await commitTransaction(office, (tx) => tx.delete(bolt));
@@ -195,10 +198,10 @@ test("resends work that names an ended node as soon as its missing node arrives"
   // The interval after the eighth attempt is the time since the first.
   for (let syncCount = 0; syncCount < 8; syncCount++) {
     await new Promise((resolve) => setTimeout(resolve, 250));
-    expect(await syncDevice(rep)).toEqual(["invalid"]);
+    expect(await syncDevice(rep)).toEqual(["invalid", "invalid"]);
   }
   await syncDevice(warehouse);
 
-  expect(await syncDevice(rep)).toEqual(["committed"]);
+  expect(await syncDevice(rep)).toEqual(["committed", "committed"]);
   expect(rep.getRefusals()).toEqual([]);
 });

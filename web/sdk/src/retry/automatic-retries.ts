@@ -22,6 +22,7 @@ const UNDELAYED_ATTEMPT_COUNT = 8;
 interface LostWork {
   readonly latestAttempt: Transaction;
   readonly hasFailedGuard: boolean;
+  readonly wasNodeMissing: boolean;
   /** With a signed receipt: the operation that the latest attempt failed on. */
   readonly failedIndex: number | undefined;
   readonly attemptCount: number;
@@ -48,6 +49,7 @@ export function listLostWork(outbox: Outbox): LostWork[] {
       workById.set(getFirstAttempt(transaction), {
         latestAttempt: transaction,
         hasFailedGuard: verdict.guardFailure !== "GUARD_FAILURE_UNSPECIFIED",
+        wasNodeMissing: verdict.guardFailure === "NODE_MISSING",
         failedIndex: receipt?.signature.length ? verdict.operationIndex : undefined,
         attemptCount: (earlier?.attemptCount ?? 0) + 1,
         lossTimestamp: earlier?.lossTimestamp ?? latestTimestamp,
@@ -68,6 +70,7 @@ export function addAutomaticRetry(
   {
     latestAttempt,
     hasFailedGuard,
+    wasNodeMissing,
     failedIndex,
     attemptCount,
     lossTimestamp,
@@ -95,8 +98,9 @@ export function addAutomaticRetry(
         return false;
       }
       const conflicts = new Replayer().replayUnchanged(latestAttempt, draft);
+      // The missing node can have arrived with later writes, which are conflicts only on the view.
       return (
-        (isSigned && hasDelayElapsed) ||
+        (isSigned && (hasDelayElapsed || wasNodeMissing)) ||
         !conflicts.some(({ operationIndex }) => isDecisive(operationIndex))
       );
     });

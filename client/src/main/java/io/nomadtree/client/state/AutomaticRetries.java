@@ -101,7 +101,8 @@ final class AutomaticRetries {
     draft.copyMetadata(latest.transaction());
     List<RetryConflict> conflicts =
         new Replayer(Map.of(), random).replayUnchanged(latest.transaction(), draft);
-    return (isSigned && hasDelayElapsed)
+    // The missing node can have arrived with later writes, which are conflicts only on the view.
+    return (isSigned && (hasDelayElapsed || verdict.getGuardFailure() == GuardFailure.NODE_MISSING))
         || conflicts.stream().mapToInt(RetryConflict::operationIndex).noneMatch(isDecisive);
   }
 

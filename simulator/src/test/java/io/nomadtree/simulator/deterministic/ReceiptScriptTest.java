@@ -62,14 +62,33 @@ class ReceiptScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.delete(contact));
     restoreBackup(backup);
     sync(office);
+    exhaustUndelayedAttempts();
+
+    List.of(warehouse, rep).forEach(this::sync);
+
+    assertThat(findId("/east/cole/4711")).isNotNull();
+  }
+
+  @Test
+  void supersededResendCommitsOnceItsMissingNodeArrives() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.insert(east, "draft", Map.of()));
+    commit(rep, tx -> tx.rename(tx.resolve("/east/draft"), "coal"));
+    sync(office);
+    commit(office, tx -> tx.rename(tx.resolve("/east/coal"), "cole"));
+    restoreBackup(backup);
+    exhaustUndelayedAttempts();
+
+    List.of(office, rep).forEach(this::sync);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  private void exhaustUndelayedAttempts() {
     for (int syncCount = 0; syncCount < 8; syncCount++) {
       simulation.runFor(5000);
       sync(rep);
     }
     assertThat(rep.getDevice().getRefusals()).hasSize(1);
-
-    List.of(warehouse, rep).forEach(this::sync);
-
-    assertThat(findId("/east/cole/4711")).isNotNull();
   }
 }
