@@ -10,6 +10,7 @@ The same happened if the backup held the merge.
 **Fix.** A view that showed the merge of an ensured node can have had that node only after a reopening. So the work gets `BASE_LOST` until the node is live.
 A merge above the pending base forwards it as before.
 
-**Cost.** If the `ensure` never returns, or a program used the ID of the merged node without ensuring it, the work needs a person.
+**Cost.** If the `ensure` never returns, or a program used the ID of the merged node without ensuring it, the work needs a person or a later `ensure`.
+An insert does not record whether the view had its parent, so the server cannot tell the two apart.
 
 **Test.** `SuccessorScriptTest.orderStaysInAnEnsuredNodeThatWasReopenedAfterAMerge` and `orderWaitsForTheReopeningOfANodeWhoseMergeIsInTheBackup`, which failed without the fix.

@@ -3,7 +3,7 @@
 Found by a model's testing of the restore fixes, on separate processes with both SDKs. A fuzzer gave three devices random structural work in
 hundreds of subtrees, restored a backup, and compared each subtree that had no inbox entry with the last device's view. Scripts found the waits.
 
-A fix is kept only if it refuses no order in a history that had ended right. The tests of what is open are in `PendingWorkGapScriptTest`.
+The tests of what is open are in `PendingWorkGapScriptTest`.
 
 | How it showed | State |
 |---|---|

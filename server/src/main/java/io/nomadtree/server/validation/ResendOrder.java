@@ -264,6 +264,11 @@ public final class ResendOrder {
       return Position.ORIGINAL;
     }
     requireNoLater(writers, GuardFailure.VALUE_CHANGED, cell.node());
+    // Even if the write changes nothing now, it can have changed what the successor started from.
+    requireNoSuccessor(
+        writers.stream().filter(writer -> FieldRules.isRelative(writer.kind())).toList(),
+        GuardFailure.VALUE_CHANGED,
+        cell.node());
     return Position.LAST;
   }
 

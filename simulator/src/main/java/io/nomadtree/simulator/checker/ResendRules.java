@@ -219,10 +219,12 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
 
   /**
    * Returns whether a resend that can be later has a write that does not commute with {@code kind}.
+   * A successor's relative write counts too.
    */
   boolean isOvertaken(Fact fact, OperationKind kind) {
     return streamWrites(fact)
-        .anyMatch(write -> canBeLater(write) && !(write.isRelative() && write.kind() == kind));
+        .filter(write -> !(write.isRelative() && write.kind() == kind))
+        .anyMatch(write -> canBeLater(write) || (write.isRelative() && isSuccessor(write)));
   }
 
   /**

@@ -38,6 +38,36 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void pendingOrderFollowsADownloadedMergeOfItsEnsuredParent() {
+    NodeId orders = shareEnsured(acme, "orders");
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.merge(orders, bolt));
+    queue(tx -> tx.insert(orders, "4711", Map.of()));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertThat(findId("/east/bolt/4711")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void maximumFollowsAnOwnWaitingAddition() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> account = tx.insert(acme, "branch", Map.of()));
+    queue(
+        tx -> {
+          tx.insert(account, "4711", Map.of());
+          tx.add(acme, "stock", -2);
+        });
+    queue(tx -> tx.max(acme, "stock", 20));
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void pendingDeleteSurvivesTheEnsureOfAResentOrder() {
     NodeId drafts = shareEnsured(acme, "drafts");
     BackupOperator.Backup backup = createBackup();

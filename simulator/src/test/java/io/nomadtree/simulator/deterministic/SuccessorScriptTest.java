@@ -205,6 +205,18 @@ class SuccessorScriptTest extends ScriptedTestBase {
     assertThat(findId("/west/acme/orders/4711")).isNotNull();
   }
 
+  @Test
+  void resentMaximumIsNotDroppedBehindAPendingAddition() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.max(acme, "stock", 12));
+    queue(tx -> tx.add(acme, "stock", 5));
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+    assertThat(office.getDevice().getRefusals()).hasSize(1);
+  }
+
   /** Queues an order for a lost account, with {@code edit}. Later work has the new epoch. */
   private void queueWaitingOrder(Consumer<TransactionBuilder> edit) {
     BackupOperator.Backup backup = createBackup();
