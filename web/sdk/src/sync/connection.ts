@@ -89,7 +89,10 @@ export async function isNodeReachable({
   signal,
   idleTimeoutMillis,
 }: Call): Promise<boolean> {
-  const probeSignal = AbortSignal.any([signal, AbortSignal.timeout(idleTimeoutMillis)]);
+  // Node.js can collect the signal of AbortSignal.timeout if only AbortSignal.any refers to it.
+  const timeout = new AbortController();
+  const timer = setTimeout(() => timeout.abort(), idleTimeoutMillis);
+  const probeSignal = AbortSignal.any([signal, timeout.signal]);
   const probe = async () => {
     const response = await fetch(joinUrl(url, "/health"), {
       signal: probeSignal,
@@ -99,7 +102,9 @@ export async function isNodeReachable({
     await response.arrayBuffer();
     return response.ok;
   };
-  return waitUnlessAborted(probe(), probeSignal).catch(() => false);
+  return waitUnlessAborted(probe(), probeSignal)
+    .catch(() => false)
+    .finally(() => clearTimeout(timer));
 }
 
 async function* streamBody(call: Call, path: string, body: Uint8Array) {
