@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.cli.device.ClusterTestBase;
+import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.Fallback;
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
@@ -193,6 +196,29 @@ class RulesTest extends OfficeTestBase {
 
     assertThat(admin.get("/v1/tree?node=~/west").findValuesAsText("revenue"))
         .containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
+  void orderWithARenamedFieldAndAFailedInsertGetsAVerdict() {
+    admin.commit(formatInsert("~/west", "product", "{}"));
+    Device rep = openDevice(west);
+    for (int stockDelta : List.of(1, -5)) {
+      rep.transact(
+          tx -> {
+            NodeId acme = tx.resolve(topPath + "/west/acme");
+            tx.add(acme, "sales", 1);
+            NodeReference product = NodeReference.live(tx.resolve(topPath + "/west/product"));
+            NodeId line = tx.insert(acme, "line" + stockDelta, Map.of("product", product));
+            tx.add(acme, "stock", stockDelta, Bounds.atLeast(0), Fallback.set(line, "late", true));
+          });
+    }
+    admin.commit("{'op':'delete','node':'~/west/product'}");
+    setRules("{'path':'~/west/**','fields':{'sales':{'renamedTo':'revenue'}}}");
+
+    assertThat(rep.sync(SYNC_TIMEOUT).isComplete()).isTrue();
+    assertThat(rep.getRefusals())
+        .extracting(refusal -> refusal.getVerdict().getError().getCode())
+        .containsExactly(ErrorCode.RULE_VIOLATED, ErrorCode.RULE_VIOLATED);
   }
 
   @Test

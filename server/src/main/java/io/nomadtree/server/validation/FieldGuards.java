@@ -29,6 +29,12 @@ record FieldGuards(
     ResendOrder order) {
 
   void evaluate(DecodedOperation.FieldAccess field, Writer writer) {
+    for (DecodedOperation.FieldAccess fallback : field.otherwise()) {
+      // An evaluation that only collects facts or renamed fields goes on after a failed insert.
+      if (tree.getHistory(fallback.node()).isEmpty()) {
+        throw FailedGuard.ofMissingNode(fallback.node());
+      }
+    }
     if (order.resend.hasReceipt() && isSettled(field)) {
       repeatFallback(field, writer);
       return;
