@@ -103,6 +103,20 @@ export class Outbox {
     });
   }
 
+  /** Returns the failed attempts whose unchanged retry would lack the redirect of a dependency. */
+  listAttemptsNeedingRedirects(): Set<TransactionId> {
+    // A failed retry can be repeated automatically, in the same batch as its dependents.
+    const graph = new DependencyGraph(this.store.state.resolvedWork, this.unresolved, [
+      ...this.unresolved.filter(({ transaction }) => transaction.redirects?.length),
+      ...this.pending,
+    ]);
+    return new Set(
+      this.unresolved.flatMap(({ transaction }) =>
+        graph.needsRedirect(transaction) ? transaction.id : [],
+      ),
+    );
+  }
+
   /** Returns the decided entries that are in the view, or were in that of a pending transaction. */
   async readDecidedInViews(): Promise<DecidedEntry[]> {
     let entries = this.uncovered;

@@ -180,9 +180,12 @@ export class SyncState {
     }
     const recentIds = new Set(recentVerdicts.map(({ transaction }) => transaction));
     const saved = await local.runExclusive(() =>
-      TransactionBatch.build(local, (batch) =>
-        listWork().forEach((work) => addAutomaticRetry(batch, work, recentIds)),
-      ).save("retryQueued"),
+      TransactionBatch.build(local, (batch) => {
+        const excludedIds = local.outbox.listAttemptsNeedingRedirects();
+        listWork()
+          .filter(({ latestAttempt }) => !excludedIds.has(latestAttempt.id))
+          .forEach((work) => addAutomaticRetry(batch, work, recentIds));
+      }).save("retryQueued"),
     );
     return saved.length > 0;
   }

@@ -4,6 +4,7 @@ import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.ResolvedWork;
+import io.nomadtree.core.DependencyRedirects;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.ErrorCode;
@@ -260,6 +261,24 @@ final class Outbox {
   DependencyGraph createDependencyGraph() {
     return new DependencyGraph(
         store.readState().getResolvedWorkList(), getUnresolved(), getPending());
+  }
+
+  /** Returns the failed attempts whose unchanged retry would lack the redirect of a dependency. */
+  Set<TransactionId> listAttemptsNeedingRedirects() {
+    // A failed retry can be repeated automatically, in the same batch as its dependents.
+    List<OutboxEntry> retries = new ArrayList<>(getUnresolved());
+    retries.removeIf(entry -> entry.transaction().getRedirectsCount() == 0);
+    retries.addAll(getPending());
+    DependencyGraph graph =
+        new DependencyGraph(store.readState().getResolvedWorkList(), getUnresolved(), retries);
+    Set<TransactionId> ids = new HashSet<>();
+    for (OutboxEntry entry : getUnresolved()) {
+      Transaction attempt = entry.transaction();
+      if (DependencyRedirects.needsRedirect(attempt, graph.listRedirects(attempt.getId()))) {
+        ids.add(attempt.getId());
+      }
+    }
+    return ids;
   }
 
   /** Returns whether a retry or dismissal failed because someone else had resolved the work. */

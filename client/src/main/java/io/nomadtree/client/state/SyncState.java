@@ -191,10 +191,15 @@ public final class SyncState {
     return !local
         .saveTransactions(
             selected,
-            batch ->
-                retries
-                    .listCandidates(outbox)
-                    .forEach(attempts -> retries.addRetry(attempts, batch)),
+            batch -> {
+              Set<TransactionId> excludedIds = outbox.listAttemptsNeedingRedirects();
+              for (List<OutboxEntry> attempts : retries.listCandidates(outbox)) {
+                OutboxEntry latest = attempts.get(attempts.size() - 1);
+                if (!excludedIds.contains(latest.transaction().getId())) {
+                  retries.addRetry(attempts, batch);
+                }
+              }
+            },
             ChangeCause.RETRY_QUEUED)
         .isEmpty();
   }

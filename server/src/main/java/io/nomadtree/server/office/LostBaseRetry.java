@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.DependencyRedirects;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Receipts;
@@ -13,6 +14,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
@@ -26,6 +28,7 @@ import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,9 @@ final class LostBaseRetry {
   private final ClusterAccess cluster;
   private final ArrayNode verdicts;
 
+  /** Those of this request's commits, by home key. The records of the page predate them. */
+  private final Map<Long, List<Redirect>> committedRedirects = new HashMap<>();
+
   private LostBaseRetry(ClusterAccess cluster, ArrayNode verdicts) {
     this.cluster = cluster;
     this.verdicts = verdicts;
@@ -52,6 +58,7 @@ final class LostBaseRetry {
             cluster,
             FindTransactionsRequest.newBuilder()
                 .setUnresolvedOnly(true)
+                .setWithDependencyRedirects(true)
                 .setAfterTimestamp(cluster.findTimestamp(request, "after").orElse(0))
                 .setMaxRecordCount(request.getLimit(MAX_RECORD_COUNT, MAX_RECORD_COUNT)));
     cluster.reserveReplyMemory(page.getSerializedSize(), 0);
@@ -100,8 +107,14 @@ final class LostBaseRetry {
             new SnapshotTree(cluster, cluster.getLatestTimestamp()),
             Placement.NEAR.createKey(homeKey, RetryQueue.RANDOM.nextLong() | 1));
 
+    List<Redirect> storeRedirects =
+        committedRedirects.computeIfAbsent(homeKey, _ -> new ArrayList<>());
     Replayer replayer = new Replayer(Map.of(), RetryQueue.RANDOM);
     try {
+      if (DependencyRedirects.needsRedirect(original, latest.getDependencyRedirectsList())
+          || DependencyRedirects.needsRedirect(original, storeRedirects)) {
+        return false;
+      }
       List<RetryConflict> conflicts =
           queue.addRetry(
               original,
@@ -126,6 +139,9 @@ final class LostBaseRetry {
             .filter(verdict -> verdict.getStatus() == VerdictStatus.COMMITTED)
             .toList();
     committed.forEach(verdict -> verdicts.add(TransactionJson.formatVerdict(verdict)));
+    if (!committed.isEmpty()) {
+      storeRedirects.addAll(original.getRedirectsList());
+    }
     return !committed.isEmpty();
   }
 

@@ -367,11 +367,11 @@ public final class Chain {
   }
 
   /**
-   * Returns the failed pending predecessors, other than {@code dependsOn}, that were to insert a
-   * node which the current transaction names.
+   * Returns the failed predecessors, other than {@code dependsOn}, that were to insert a node which
+   * the current transaction names. Each was pending, or had committed in its lost view.
    */
   public Set<TransactionId> listOtherDependencies(TransactionId dependsOn) {
-    if (!hasFailedPendingPredecessor()) {
+    if (!hasFailedPendingPredecessor() && !hasLostView) {
       return Set.of();
     }
     Set<TransactionId> ids = new LinkedHashSet<>();
@@ -385,6 +385,12 @@ public final class Chain {
       if (insert != null) {
         ids.add(insert.link().envelope.getId());
       }
+      Verdict resend = hasLostView ? findCreatorFailure(node) : null;
+      if (resend != null
+          && resend.getReceipt().getTimestamp() != 0
+          && resend.getEpoch() == epochs.getCurrent()) {
+        ids.add(resend.getTransaction());
+      }
     }
     ids.remove(dependsOn);
     return ids;
@@ -392,12 +398,18 @@ public final class Chain {
 
   /** Returns whether the ID of {@code node} has the nonce of a failed transaction of this store. */
   boolean hasFailedCreator(NodeId node) {
+    return findCreatorFailure(node) != null;
+  }
+
+  private @Nullable Verdict findCreatorFailure(NodeId node) {
     Link link = linksByNonce.get(node.group());
     if (link != null) {
-      return link.failure != null;
+      return link.failure;
     }
     StoredTransaction stored = store.loadTransaction(node.group());
-    return stored != null && stored.getVerdict().getStatus() != VerdictStatus.COMMITTED;
+    return stored != null && stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
+        ? stored.getVerdict()
+        : null;
   }
 
   boolean hasFailedPendingPredecessor() {
