@@ -94,6 +94,22 @@ By reading, the checker accepts a `Resolution` that names any committed `resolve
 dismissal although it holds a failed signed resend, or of one that was already replaced. It does not see the inbox either.
 `DismissalScriptTest` asserts that such a resend commits later, and that the work is in the inbox meanwhile.
 
+## A third model's review
+
+That model had written none of these commits. Its forgeries are in `ForgedRetryTest` and `ForgedReceiptTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| e114a95d | An unobserved `expectChildren` that commits behind a superseded move | Reported |
+| 6904d81e, 62034fbd | A retry made after the restore that presents an invented pending base, and pins a lost node | **Passed.** Now reported |
+| 05c682fb | A former node that is still in the deleted subtree | **Passed.** Now reported |
+| 2381cbd4 | A forwarded `ensure` whose receipt omits the ended node of its name, or lists that of another name | **The omission passed,** and a test required it. The contract [was wrong](bug-ensure-takes-deleted-namesake.md). Both are now reported |
+| 476bc7d1, a8b395c9 | None; they were read against `ResolutionTracker` | No further hole was seen. That of a `Resolution`, above, remains |
+| 79b646ca, 3019945e, db25fc4d | None; they were read | They only add tests, and do not change the checker |
+
+6904d81e speaks of failed work that was to *insert* the pinned node. So the automatic retry of a pending order commits a pin of a node that its store's failed work was to *ensure*, as real
+processes showed. The contract permits that, and the order is whole. An ensured ID does not name its creator, so the server would have to search the outbox, or hold back each pin of a lost ensured node.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.

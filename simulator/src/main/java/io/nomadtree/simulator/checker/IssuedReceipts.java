@@ -9,8 +9,10 @@ import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The receipts that the cluster had a reason to sign, in all epochs. They stand in for the
@@ -19,6 +21,7 @@ import java.util.Map;
 final class IssuedReceipts {
   private final Epochs epochs;
   private final Map<Receipt, List<TransactionEntry>> entriesByReceipt = new HashMap<>();
+  private final Map<TransactionId, Set<Long>> pendingBasesByWork = new HashMap<>();
 
   IssuedReceipts(Epochs epochs) {
     this.epochs = epochs;
@@ -34,6 +37,12 @@ final class IssuedReceipts {
                 && receipt.getEpoch() == verdict.getEpoch()
                 && receipt.getTimestamp() == verdict.getTimestamp()
             : receipt.getPinnedBase() != 0 && hasOwnPinnedBase(entry.decodeContent(), verdict);
+    if (receipt.getPendingBase() != 0
+        && receipt.getPendingBase() == entry.decodeContent().getBase()) {
+      pendingBasesByWork
+          .computeIfAbsent(getWorkId(entry.decodeContent()), _ -> new HashSet<>())
+          .add(receipt.getPendingBase());
+    }
     if (isIssued) {
       entriesByReceipt.computeIfAbsent(createKey(receipt), _ -> new ArrayList<>(1)).add(entry);
     }
@@ -53,6 +62,12 @@ final class IssuedReceipts {
             first ->
                 getWorkId(first).equals(getWorkId(attempt))
                     && listWork(first).equals(listWork(attempt)));
+  }
+
+  boolean hasIssuedPendingBase(long base, TransactionEntry entry) {
+    return pendingBasesByWork
+        .getOrDefault(getWorkId(entry.decodeContent()), Set.of())
+        .contains(base);
   }
 
   boolean provesPinnedBase(Receipt receipt, TransactionEntry entry) {

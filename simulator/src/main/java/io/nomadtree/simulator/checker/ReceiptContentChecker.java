@@ -97,6 +97,15 @@ final class ReceiptContentChecker {
             .filter(node -> node != null && !node.isLive())
             .toList();
     endedNodes.forEach(this::addEndedNode);
+    if (operation.hasEnsure()) {
+      // This differs from its result if it was forwarded to an inserted child.
+      ModelNode derived =
+          tree.findNode(
+              ModelOperations.getNodeId(chain.getEntry().getId(), chain.getIndex(), operation));
+      if (derived != null && !derived.isLive()) {
+        addEndedNode(derived);
+      }
+    }
     boolean canOmitTarget = !endedNodes.stream().allMatch(ReceiptContentChecker::isEndedByDevice);
     for (Redirect redirect : Set.copyOf(outcome.redirects())) {
       Redirect.Builder expected = redirect.toBuilder().setOperationIndex(index);
@@ -133,10 +142,10 @@ final class ReceiptContentChecker {
     return node != null
         && node.streamVersions()
             .map(PositionVersion::position)
-            .anyMatch(position -> position.isLive() && takesOrEnds(outcome, position));
+            .anyMatch(position -> position.isLive() && takesOrEnds(outcome, node, position));
   }
 
-  private boolean takesOrEnds(Outcome outcome, Position position) {
+  private boolean takesOrEnds(Outcome outcome, ModelNode node, Position position) {
     Operation operation = outcome.operation();
     ModelNode parent = position.parent();
     if (parent == null || operation.hasResolve()) {
@@ -152,7 +161,8 @@ final class ReceiptContentChecker {
           position.holdsName(
               Objects.requireNonNull(named.getParent()), operation.getRename().getName());
       case DELETE, MERGE ->
-          parent.listLineage().contains(named)
+          (parent.listLineage().contains(named)
+                  && !(node.isLive() && node.listLineage().contains(named)))
               || (operation.getMerge().getWithChildren()
                   && parent.listLineage().contains(tree.findNode(ids.getLast())));
       default -> false;

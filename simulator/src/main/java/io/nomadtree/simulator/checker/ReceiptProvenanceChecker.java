@@ -12,6 +12,7 @@ record ReceiptProvenanceChecker(HistoryIndex history, Findings findings) {
     TransactionEntry entry = chain.getEntry();
     Receipt receipt = entry.getReceipt();
     if (receipt == null) {
+      checkPresentedBases(entry);
       checkPendingBase(chain);
       Receipt pending = entry.getVerdict().getReceipt();
       if (pending.getPinnedBase() != 0 && !hasPinnedBase(pending, entry)) {
@@ -25,6 +26,16 @@ record ReceiptProvenanceChecker(HistoryIndex history, Findings findings) {
       }
     } else if (!history.getIssuedReceipts().isIssuedFor(receipt, entry)) {
       report(entry, "has a signed receipt that no commit of the same work and subject got");
+    }
+  }
+
+  /** A pending base exempts a retry from the check of its pins, and makes it a successor. */
+  private void checkPresentedBases(TransactionEntry entry) {
+    for (Receipt presented : entry.listPresentedReceipts()) {
+      long base = presented.getPendingBase();
+      if (base != 0 && !history.getIssuedReceipts().hasIssuedPendingBase(base, entry)) {
+        report(entry, "presents pending_base " + base + ", which no attempt of its work got");
+      }
     }
   }
 

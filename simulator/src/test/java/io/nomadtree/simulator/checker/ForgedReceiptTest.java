@@ -66,6 +66,34 @@ class ForgedReceiptTest {
     assertResult(isForged, "wrong ended_nodes");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"correct", "missing", "otherName"})
+  void receiptOfForwardedEnsureListsEndedNamesake(String variant) {
+    ByteString namesake = Scenario.getEnsuredId(EAST, "orders");
+    ByteString other = Scenario.getEnsuredId(EAST, "notes");
+    office.commit(ensure(EAST, "orders"), ensure(EAST, "notes"), delete(namesake), delete(other));
+    ByteString inserted = office.commit(insert(EAST, "orders"), merge(TERMS, EAST)).getNodeId(0);
+    Upload first =
+        rep.send(ensure(TERMS, "orders"))
+            .addRedirect(0, TERMS, EAST)
+            .addRedirect(0, Scenario.getEnsuredId(TERMS, "orders"), inserted)
+            .signReceipt();
+    Receipt.Builder receipt = first.verdict.getReceiptBuilder().addEndedNodes(TERMS);
+    switch (variant) {
+      case "correct" -> receipt.addEndedNodes(namesake);
+      case "otherName" -> receipt.addEndedNodes(namesake).addEndedNodes(other);
+      default -> {}
+    }
+    first.commit();
+    assertResult(!variant.equals("correct"), "wrong ended_nodes");
+  }
+
+  @Test
+  void reportsFormerNodeThatIsStillInTheSubtree() {
+    commitSigned(delete(ACME), receipt -> receipt.addFormerNodes(ACME_CONTACT));
+    assertResult(true, "wrong former_nodes");
+  }
+
   @Test
   void reportsEndedNodeThatTheCommitDidNotUse() {
     office.commit(delete(TERMS));

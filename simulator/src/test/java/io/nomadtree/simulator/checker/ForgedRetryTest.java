@@ -116,6 +116,39 @@ class ForgedRetryTest {
     scenario.assertViolates(Promise.SERIALIZABLE, "NODE_MISSING");
   }
 
+  @Test
+  void reportsRetryThatInventsAPendingBaseToPinALostNode() {
+    var _ = savePendingRetryWithPin(/* isInsertRefused= */ false);
+    clerk.advanceBase();
+    Upload retry =
+        clerk.resend(clerk.saveRetry(refusal), Receipt.newBuilder().setPendingBase(1).build());
+    retry.verdict.clearReceipt();
+    retry.commit();
+    scenario.assertViolates(Promise.DURABLE_ORDER, "presents pending_base 1");
+  }
+
+  @Test
+  void reportsUnobservedExpectChildrenBehindASupersededMove() {
+    long backupTimestamp = clerk.commit(set(TERMS, "days", 30)).verdict.getTimestamp();
+    rep.observeNothing();
+    Upload departure =
+        rep.send(Operations.move(Scenario.ACME_CONTACT, TERMS)).signReceipt().commit();
+    office.advanceBase();
+    Upload reversal =
+        office.send(Operations.move(Scenario.ACME_CONTACT, ACME)).signReceipt().commit();
+    Transaction read = rep.save(Operations.expectChildren(ACME));
+    scenario.restoreBackup(backupTimestamp);
+    office.resend(reversal).commit();
+    Upload superseded = rep.resend(departure);
+    superseded.verdict.addSupersededIndexes(0);
+    superseded.commit();
+    scenario.assertPasses();
+
+    rep.send(read).commit();
+
+    scenario.assertViolates(Promise.SERIALIZABLE, "CHILDREN_CHANGED");
+  }
+
   private Transaction savePendingRetryWithPin(boolean isInsertRefused) {
     ByteString target =
         isInsertRefused
