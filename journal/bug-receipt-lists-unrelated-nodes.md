@@ -22,4 +22,4 @@ The other readers of `Children.changed` go on to read each child's history. No a
 
 **Cost.** No further reads, since those histories were already loaded.
 
-**Test.** The first two tests of `ReceiptScriptTest`. Both failed without the fix.
+**Test.** The first test of `ReceiptScriptTest`, which failed without the fix. The second change was wrong, and is [undone](bug-ensure-takes-deleted-namesake.md).

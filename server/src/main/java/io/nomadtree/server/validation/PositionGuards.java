@@ -90,6 +90,10 @@ record PositionGuards(
     if (history.isEmpty() || end != null) {
       TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ true);
       if (isForwarded && slot.isPresent()) {
+        // Until that end is resent, the resend would find the derived node live, and take it.
+        if (end != null && Resend.isRetained(end)) {
+          order.resend.recordEndedNode(node, end);
+        }
         node = Objects.requireNonNull(slot.child());
       } else {
         if (end != null) {

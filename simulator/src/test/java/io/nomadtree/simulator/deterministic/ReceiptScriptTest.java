@@ -32,7 +32,7 @@ class ReceiptScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void forwardedEnsureListsNoEndedNodeIfItTakesAnotherChild() {
+  void forwardedEnsureListsTheEndedNodeThatHadItsName() {
     NodeId endedOrders = shareEnsured(bolt, "orders");
     createBackup();
     commit(office, tx -> tx.delete(endedOrders));
@@ -42,7 +42,29 @@ class ReceiptScriptTest extends ScriptedTestBase {
     TransactionId order = queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of()));
 
     assertCommitted(order);
-    assertThat(getVerdict(order).getReceipt().getEndedNodesList()).containsExactly(acme.toBytes());
+    assertThat(getVerdict(order).getReceipt().getEndedNodesList())
+        .containsExactlyInAnyOrder(acme.toBytes(), endedOrders.toBytes());
+  }
+
+  @Test
+  void forwardedEnsureWaitsForTheDeleteOfTheNodeThatHadItsName() {
+    SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
+    NodeId endedOrders = shareEnsured(bolt, "orders");
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.delete(endedOrders));
+    commit(office, tx -> tx.insert(bolt, "orders", Map.of()));
+    sync(warehouse);
+    commit(warehouse, tx -> tx.merge(acme, bolt));
+    assertCommitted(queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of())));
+
+    restoreBackup(backup);
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    sync(clerk);
+    commit(clerk, tx -> tx.merge(acme, bolt));
+    List.of(rep, office, rep, rep).forEach(this::sync);
+
+    assertThat(findId("/east/bolt/orders")).isNotEqualTo(endedOrders);
+    assertThat(findId("/east/bolt/orders/4711")).isNotNull();
   }
 
   @Test
