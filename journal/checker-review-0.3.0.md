@@ -104,6 +104,7 @@ That model had written none of these commits. Its forgeries are in `ForgedRetryT
 | 6904d81e, 62034fbd | A retry made after the restore that presents an invented pending base, and pins a lost node | **Passed.** Now reported |
 | 05c682fb | A former node that is still in the deleted subtree | **Passed.** Now reported |
 | 2381cbd4 | A forwarded `ensure` whose receipt omits the ended node of its name, or lists that of another name | **The omission passed,** and a test required it. The contract [was wrong](bug-ensure-takes-deleted-namesake.md). Both are now reported |
+| 1ad8f5ed, 5d5d622f | A copied pin of a refused pending insert; a failure for a copied pin | Both reported. The checker trusts `is_copy`, as the server does |
 | 476bc7d1, a8b395c9 | None; they were read against `ResolutionTracker` | No further hole was seen. That of a `Resolution`, above, remains |
 | 79b646ca, 3019945e, db25fc4d | None; they were read | They only add tests, and do not change the checker |
 

@@ -149,6 +149,35 @@ class ForgedRetryTest {
     scenario.assertViolates(Promise.SERIALIZABLE, "CHILDREN_CHANGED");
   }
 
+  @Test
+  void acceptsRetryThatCopiesAPinOfAMissingNode() {
+    refuseRetriably(copyPin(new NodeId(0, 999, 0).toBytes()));
+    office.retry(refusal).commit();
+    scenario.assertPasses();
+  }
+
+  @Test
+  void reportsRetryThatFailsForACopiedPin() {
+    refuseRetriably(copyPin(new NodeId(0, 999, 0).toBytes()));
+    office
+        .retry(refusal)
+        .setOperationIndex(1)
+        .reject(ErrorCode.GUARD_FALSE_AT_BASE, GuardFailure.NODE_MISSING);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "NODE_MISSING");
+  }
+
+  @Test
+  void reportsCopiedPinOfARefusedPendingInsert() {
+    rep.commit(copyPin(scenario.refuseAfter(office, rep, insert(ACME, "price")).getNodeId(0)));
+    scenario.assertViolates(Promise.SERIALIZABLE, "NODE_MISSING");
+  }
+
+  private static Operation copyPin(ByteString target) {
+    Operation.Builder pin = set(ACME, "price", createPinnedReference(target)).toBuilder();
+    pin.getSetBuilder().getValueBuilder().getReferenceBuilder().setIsCopy(true);
+    return pin.build();
+  }
+
   private Transaction savePendingRetryWithPin(boolean isInsertRefused) {
     ByteString target =
         isInsertRefused
