@@ -74,7 +74,7 @@ final class Evaluator {
   private final TreeEffects treeEffects;
   private final Guards guards;
   private final Resend resend;
-  private final Map<TransactionId, TransactionFact> chunkFailures = new HashMap<>();
+  private final Map<TransactionId, TransactionFact> chunkVerdicts = new HashMap<>();
   private final ResolutionTracker resolutions = new ResolutionTracker();
 
   Evaluator(UploadContext upload, List<QueuedTransaction> chunk, Facts facts) {
@@ -173,6 +173,10 @@ final class Evaluator {
     verdict.setTransaction(id).setTimestamp(timestamp).setEpoch(upload.epochs().getCurrent());
     addReceipt(queued, verdict.clearReceipt());
     if (failure == null) {
+      if (upload.epochs().isRestored()) {
+        // Only a resolve from another epoch tells a committed target from a missing one.
+        recordVerdict(verdict, writer.author());
+      }
       return new Outcome(
           queued,
           verdict.build(),
@@ -189,12 +193,7 @@ final class Evaluator {
     verdict.addAllOtherDependencies(chain.listOtherDependencies(verdict.getDependsOn()));
     // This verdict changes what a concurrent resolve of the transaction has read.
     needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
-    chunkFailures.put(
-        id,
-        TransactionFact.newBuilder()
-            .setVerdict(verdict)
-            .setAuthor(upload.request().getSubject())
-            .build());
+    recordVerdict(verdict, upload.request().getSubject());
     tree.rollBack();
     chain.fail(verdict.build());
     boolean isConflictHidden = isHidden(verdict.getConflict());
@@ -361,9 +360,15 @@ final class Evaluator {
     }
   }
 
+  private void recordVerdict(Verdict.Builder verdict, String author) {
+    chunkVerdicts.put(
+        verdict.getTransaction(),
+        TransactionFact.newBuilder().setVerdict(verdict).setAuthor(author).build());
+  }
+
   private void resolve(Resolve resolve, Writer writer) {
     TransactionId id = resolve.getTransaction();
-    TransactionFact original = chunkFailures.getOrDefault(id, tree.getTransaction(id));
+    TransactionFact original = chunkVerdicts.getOrDefault(id, tree.getTransaction(id));
     boolean isVisible =
         upload.isAdministrator()
             || upload.claims().getIsDelegate()

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Retry;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
@@ -29,6 +30,22 @@ class DismissalScriptTest extends ScriptedTestBase {
     List.of(rep, office, rep).forEach(this::sync);
 
     assertThat(findId("/west/acme/4711")).isNotNull();
+  }
+
+  @Test
+  void retryNamesTheCommitOfItsFirstAttemptInTheSameUpload() {
+    commit(office, tx -> tx.set(bolt, "phone", "1"));
+    BackupOperator.Backup backup = createBackup();
+    TransactionId order = queue(tx -> tx.add(acme, "stock", 1));
+    commit(office, tx -> tx.delete(acme));
+    SimulatedDevice copy = fleet.addClone(rep);
+    sync(copy);
+    TransactionId retry = queueRetry(Retry.of(order, copy.getDevice().getRefusals()));
+
+    restoreBackup(backup);
+
+    assertRefused(retry, GuardFailure.ALREADY_RESOLVED, order);
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
   }
 
   @Test
