@@ -43,7 +43,7 @@ record FeedCursor(int epoch, long timestamp) {
     }
     shared = shared.limitToBackup(cluster);
     if (shared.timestamp < cursor.timestamp) {
-      throw createRestartError("cursor " + text, shared.timestamp);
+      throw createRestartError(cluster.getEpochs(), "cursor " + text, shared.timestamp);
     }
     cluster.checkPast(shared.timestamp);
     return shared;
@@ -71,17 +71,21 @@ record FeedCursor(int epoch, long timestamp) {
     for (EpochOrigin origin : epochs.getState().getOriginsList()) {
       long sharedThrough = epochs.getSharedThrough(origin.getEpoch());
       if (origin.getTimestamp() == timestamp && sharedThrough < timestamp) {
-        throw createRestartError("position " + Timestamps.format(timestamp), sharedThrough);
+        throw createRestartError(epochs, "position " + Timestamps.format(timestamp), sharedThrough);
       }
     }
     return new FeedCursor(epochs.getCurrent(), timestamp);
   }
 
-  private static NomadtreeException createRestartError(String position, long restartTimestamp) {
+  private static NomadtreeException createRestartError(
+      Epochs epochs, String position, long restartTimestamp) {
     return new NomadtreeException(
         ErrorCode.CURSOR_INVALID,
-        "%s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", and replace each record whose \"firstAttempt\" you have"
-            .formatted(position, Timestamps.format(restartTimestamp)));
+        "%s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", preferably as \"cursor\": \"%s\", and replace each record whose \"firstAttempt\" you have"
+            .formatted(
+                position,
+                Timestamps.format(restartTimestamp),
+                new FeedCursor(epochs.getCurrent(), restartTimestamp).format(epochs)));
   }
 
   /** Returns the last position of the current history that is not past this one. */

@@ -8,12 +8,28 @@ import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.shard.Epochs;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedCursorTest {
   @Test
   void rejectsTheRestartPointOfARejoinOnceALaterOneIsLower() {
     assertThatThrownBy(() -> FeedCursor.createStart(createRejoins(200, 100, 300), 200))
         .hasMessageContaining("\"from\": \"" + Timestamps.format(100) + "\"");
+  }
+
+  @Test
+  void namesTheRestartPointAsACursorWithItsEpochs() {
+    Epochs epochs = createRejoins(200, 100);
+
+    assertThatThrownBy(() -> FeedCursor.createStart(epochs, 200))
+        .hasMessageContaining("\"cursor\": \"" + new FeedCursor(3, 100).format(epochs) + "\"");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsTheRestartPointOfARejoinThatEveryShardHasLost() {
+    assertThatThrownBy(() -> FeedCursor.createStart(createRejoins(100), 200))
+        .hasMessageContaining(Timestamps.format(100));
   }
 
   @Test
