@@ -37,11 +37,14 @@ The notice is not the map. A node that gets the map deletes its replicas, and af
 cluster's only copy of its commits. The notice has its own channel without acks, because the relay would probe a silent address for ever.
 A local cluster has no delay, because `cluster start` never starts a removed node.
 
+A model's testing of that fix (`late_notice`) found that a notice after the 5 s changed nothing: the second cluster kept acknowledging commits. A founder now
+stores the notice, stops its replicas if they serve, and starts none after a restart. It keeps their data.
+
 ## What remains
 
 Founders that no current node reaches have exactly the input of a first start: the same files, and no message from outside. So
 have the founders of a cluster that has no other nodes, and old disks whose map names none of the current nodes. No rule on the founders
-can refuse that founding and allow the first. Only a founding command, given once by the operator, would separate the two. That changes how
+can refuse that founding and allow the first. A first start has to serve after some finite time, and a partition can outlast it. Only a founding command, given once by the operator, would separate the two. That changes how
 every cluster is installed, and was not built.
 
 ## Cost
@@ -59,4 +62,5 @@ removed founder once a second, without end.
 
 `ScalingScriptTest.removedFoundersThatAreDeployedAgainFoundNoSecondCluster` was expected to fail, and is unchanged.
 `ClusterCommandsTest.removedFounderThatIsDeployedAgainStartsNoReplica` does the same on real processes, and fails without the delay.
+`removedFoundersStopTheirSecondClusterForGoodAtTheFirstNotice` failed before the notice was stored.
 `removedFoundersThatNoCurrentNodeReachesFoundNoSecondCluster` is expected to fail.

@@ -153,10 +153,7 @@ public final class RaftReplication implements Replication {
         : replica.forceRejoin(unixMillis);
   }
 
-  /**
-   * Transfers each leadership to another member, and stops all replicas. It needs running
-   * schedulers and a running transport, and completes when the storage engine can be closed.
-   */
+  @Override
   public CompletableFuture<Void> stop() {
     return CompletableFuture.allOf(
         replicasByGroupId.values().stream()

@@ -35,6 +35,12 @@ public interface Replication {
   CompletableFuture<Void> deleteReplica(int groupId);
 
   /**
+   * Transfers each leadership to another member, and stops all replicas. It needs running
+   * schedulers and a running transport, and completes when the storage engine can be closed.
+   */
+  CompletableFuture<Void> stop();
+
+  /**
    * Lets the node answer for the groups that it has no replica of. Call it after the replicas on
    * its disk have been started.
    *

@@ -17,9 +17,11 @@ final class MapStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapStore.class);
   private static final String STORE_NAME = "cluster-map";
   private static final byte[] MAP_KEY = {1};
+  private static final byte[] REMOVAL_NOTICE_KEY = {2};
 
   private final KeyValueStore store;
   private ClusterMap map;
+  private boolean hasRemovalNotice;
 
   private MapStore(KeyValueStore store, ClusterMap foundingMap) {
     this.store = store;
@@ -27,6 +29,7 @@ final class MapStore {
       map =
           Objects.requireNonNullElse(
               Messages.load(ClusterMap.parser(), store, MAP_KEY), foundingMap);
+      hasRemovalNotice = store.get(REMOVAL_NOTICE_KEY) != null;
     } catch (CorruptionException e) {
       store.close();
       throw e;
@@ -51,10 +54,23 @@ final class MapStore {
   }
 
   void save(ClusterMap latest) {
+    writeRecord(MAP_KEY, latest.toByteArray());
+    map = latest;
+  }
+
+  boolean hasRemovalNotice() {
+    return hasRemovalNotice;
+  }
+
+  void saveRemovalNotice() {
+    writeRecord(REMOVAL_NOTICE_KEY, new byte[0]);
+    hasRemovalNotice = true;
+  }
+
+  private void writeRecord(byte[] key, byte[] value) {
     WriteBatch batch = new WriteBatch();
-    batch.put(MAP_KEY, latest.toByteArray());
+    batch.put(key, value);
     store.write(batch);
     store.flush();
-    map = latest;
   }
 }

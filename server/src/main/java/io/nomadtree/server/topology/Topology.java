@@ -59,7 +59,7 @@ public final class Topology {
     scheduler = node.environment().createScheduler("topology");
     store = MapStore.open(node.storage(), node.foundingMap());
     map = store.getMap();
-    foundingGuard = new FoundingGuard(node);
+    foundingGuard = new FoundingGuard(node, store);
     loadMeter = new LoadMeter(node.environment());
     router =
         new ShardRouter(
@@ -185,7 +185,7 @@ public final class Topology {
       router.updateShardMap(ClusterMaps.toShardMap(committed));
       announce(committed);
       map = committed;
-      replicas.join().reconcile(committed);
+      reconcileReplicas(replicas.join());
     }
   }
 
@@ -199,7 +199,7 @@ public final class Topology {
 
   private void addFork(int groupId) {
     replicas.join().addFork(groupId);
-    replicas.join().reconcile(map);
+    reconcileReplicas(replicas.join());
   }
 
   private void reconcileReplicas(LocalReplicas local) {
@@ -211,6 +211,7 @@ public final class Topology {
   private void tick() {
     scheduler.schedule(() -> execute(this::tick), TICK_MILLIS);
     reconcileReplicas(replicas.join());
+    foundingGuard.applyNotice(map, replicas.join());
     foundingGuard.countTick();
     if (tickCount % TICKS_PER_SECOND == 0) {
       if (replicas.join().get(ClusterMaps.METADATA_GROUP_ID) != null) {

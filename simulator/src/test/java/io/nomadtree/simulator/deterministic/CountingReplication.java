@@ -24,6 +24,11 @@ record CountingReplication(Replication delegate, Coverage coverage) implements R
   }
 
   @Override
+  public CompletableFuture<Void> stop() {
+    return delegate.stop();
+  }
+
+  @Override
   public CompletableFuture<Void> deleteReplica(int groupId) {
     coverage.count("deletedReplicas");
     return delegate.deleteReplica(groupId);

@@ -236,12 +236,7 @@ class ScalingScriptTest extends ScriptedTestBase {
   @Test
   void removedFoundersThatAreDeployedAgainFoundNoSecondCluster() {
     Simulation other = new Simulation(1);
-    SimulatedCluster replaced = new SimulatedCluster(other, 1, 1, RetentionPolicy.DEFAULT);
-    replaced.change(SimulatedCluster.createAddition(replaced.addMachine()));
-    other.runFor(2000);
-    replaced.change(
-        ClusterChange.newBuilder().setDrainNode(DrainNodeRequest.newBuilder().setNodeId(1)));
-    replaced.awaitSettled();
+    SimulatedCluster replaced = replaceFounder(other);
 
     other.getNode(1).replaceDisk(new MemoryStorageEngine());
     other.getNode(1).cutPower();
@@ -257,12 +252,7 @@ class ScalingScriptTest extends ScriptedTestBase {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void removedFoundersThatNoCurrentNodeReachesFoundNoSecondCluster() {
     Simulation other = new Simulation(1);
-    SimulatedCluster replaced = new SimulatedCluster(other, 1, 1, RetentionPolicy.DEFAULT);
-    replaced.change(SimulatedCluster.createAddition(replaced.addMachine()));
-    other.runFor(2000);
-    replaced.change(
-        ClusterChange.newBuilder().setDrainNode(DrainNodeRequest.newBuilder().setNodeId(1)));
-    replaced.awaitSettled();
+    SimulatedCluster replaced = replaceFounder(other);
 
     other.getNetwork().dropMessages((channel, _) -> channel == Transport.Channel.REMOVAL);
     other.getNode(1).replaceDisk(new MemoryStorageEngine());
@@ -273,6 +263,45 @@ class ScalingScriptTest extends ScriptedTestBase {
     assertThat(replaced.getReplicas())
         .filteredOn(replica -> replica.getShardId() == 1 && replica.getServing())
         .hasSize(1);
+  }
+
+  @Test
+  void removedFoundersStopTheirSecondClusterForGoodAtTheFirstNotice() {
+    Simulation other = new Simulation(1);
+    SimulatedCluster replaced = replaceFounder(other);
+    other.getNetwork().isolate(1);
+    other.getNode(1).replaceDisk(new MemoryStorageEngine());
+    other.getNode(1).cutPower();
+    other.getNode(1).start();
+    other.runFor(10_000);
+
+    other.getNetwork().heal();
+    other.runFor(3000);
+
+    assertThat(countServingReplicas(replaced)).isOne();
+    other.getNetwork().isolate(1);
+    other.getNode(1).cutPower();
+    other.getNode(1).start();
+    other.runFor(10_000);
+    assertThat(countServingReplicas(replaced)).isOne();
+    assertThat(other.getNode(1).getDisk().listStores())
+        .anyMatch(name -> name.startsWith("group-1"));
+  }
+
+  private static long countServingReplicas(SimulatedCluster target) {
+    return target.getReplicas().stream()
+        .filter(replica -> replica.getShardId() == 1 && replica.getServing())
+        .count();
+  }
+
+  private static SimulatedCluster replaceFounder(Simulation other) {
+    SimulatedCluster replaced = new SimulatedCluster(other, 1, 1, RetentionPolicy.DEFAULT);
+    replaced.change(SimulatedCluster.createAddition(replaced.addMachine()));
+    other.runFor(2000);
+    replaced.change(
+        ClusterChange.newBuilder().setDrainNode(DrainNodeRequest.newBuilder().setNodeId(1)));
+    replaced.awaitSettled();
+    return replaced;
   }
 
   @Test
