@@ -35,9 +35,13 @@ the disk and memory that it had before those commits. Compare a run in which nod
 the copy. Nodes 2 and 3 have the same bytes in both runs, and exchange the same messages. The second run must serve,
 because a majority runs and has lost nothing, so the first does too. Only a counter outside the machine would differ.
 
+The same holds for a majority on old disks. Node 3 stops, and the disks of nodes 1 and 2 are copied. In one run the two then commit, and reboot from
+the copies. In the other they lose power at the time of the copies, and reboot. All three disks are equal in both runs, and both markers are gone. The second run is a plain power loss,
+after which the shard has to serve.
+
 A model's reading found two narrower gaps that this argument does not cover. Both are closed. Each node now sends its stamp once a
 second to the voters that have only an older one, so followers see each other's state. The other was an
-[old copy after a start with an empty disk](bug-old-copy-after-empty-start.md).
+[old copy after a start with an empty disk](bug-old-copy-after-empty-start.md). A model's testing found a third, [after several starts](bug-old-copy-after-several-starts.md).
 
 ## Cost
 

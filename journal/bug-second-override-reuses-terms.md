@@ -17,18 +17,23 @@ an attempt of a higher term aborted, because it could itself be deposed.
 The coordinator confirms its leadership, and then calls such an attempt aborted. An override adds the wall clock's minute,
 modulo 2^19, to its term. So the later one has the higher terms, and a returning member quarantines its state.
 
+That failed if the clock had gone back, if the counter wrapped, or if the first had had more elections than minutes. So the first
+entry after an override now has a random ID, which each store keeps (`OverrideIds`). Its term would not do, because two overrides in one minute share it.
+Two IDs in one range prove that the logs have diverged, and the majority decides instead of the clock:
+
+- A replica does not vote for a divergent log, and a rejoin round counts it as an empty disk. The later override has committed on a majority, so the earlier one cannot win an election.
+- A replica quarantines its state for a divergent leader only after that leader has committed an entry without it. Otherwise one append of a resumed leader would do.
+
 ## What remains
 
-The two overrides share no member's state, so only something outside the shard can order them. The clock fails to if it has gone
-back, if the counter wraps between them, if the first has had more elections than minutes, or if the survivor has missed several overrides. Terms have 31 bits, which leaves no room for more.
-The other shards' count of epochs would order them without a clock, unless those are overridden too. That was not built.
+If only one log of each remains, and the clocks are wrong, nothing orders them. The two orders of the overrides leave the same bytes on those two nodes. The shard then waits.
 
 ## Cost
 
-One confirmation for each query about an attempt of a higher term.
+One confirmation for each query about an attempt of a higher term. After an override, each append has a few more bytes. With one log of each override, the shard waits
+also if the clocks are right. The state store and the peer protocol have new fields.
 
 ## Test
 
 `ForcedRejoinScriptTest.releasesTheLocksOfAnAttemptFromALostTerm` and `RejoinTest.keepsTheEntriesOfASecondOverrideIfAMemberOfTheFirstReturns`
-failed before the fix. `keepsTheEntriesOfASecondOverrideIfTheClocksHaveGoneBack` is expected to fail: the returning node wins the election, the other two
-quarantine their stores, and the group waits.
+failed before the first fix. `keepsTheEntriesOfASecondOverrideIfTheClocksHaveGoneBack` and six further tests of several overrides failed without the second.

@@ -18,7 +18,7 @@ in that range then, so the shard's recovery still runs.
 
 ## Cost
 
-Two separate overrides within two minutes can share a range if no answering member has an entry of the first. The README lists overrides that close.
+Two separate overrides within two minutes can share a range if no answering member has an entry of the first.
 
 ## Test
 

@@ -35,6 +35,7 @@ final class ActiveReplica {
   private final Membership membership;
   private final LogApplier applier;
   private final RejoinProtocol rejoin;
+  private final OverrideIds overrideIds;
 
   /** Null until the rejoin protocol lets the replica follow. */
   private @Nullable RaftDriver driver;
@@ -66,9 +67,11 @@ final class ActiveReplica {
     membership = new Membership(placement);
     ControlEntries controlEntries =
         new ControlEntries(context, log, membership, state, stateMachine);
-    rejoin = new RejoinProtocol(context, log, membership);
+    overrideIds = new OverrideIds(log, state);
+    rejoin = new RejoinProtocol(context, log, membership, overrideIds);
     applier =
-        new LogApplier(context.options(), log, state, stateMachine, controlEntries, background);
+        new LogApplier(
+            context.options(), log, state, stateMachine, controlEntries, overrideIds, background);
     applier.replayLog();
     for (long index = state.getAppliedIndex() + 1; index <= log.getLast().getIndex(); index++) {
       membership.observeEntry(index, log.readEntry(index));
@@ -131,7 +134,7 @@ final class ActiveReplica {
   }
 
   boolean hasDiverged(ReplicaMessage message) {
-    return driver != null && driver.hasDiverged(message);
+    return driver != null && !rejoin.needsAdmission(message) && driver.hasDiverged(message);
   }
 
   void handle(int senderNodeId, ReplicaMessage message) {
@@ -154,7 +157,9 @@ final class ActiveReplica {
         }
       }
       default -> {
-        if (driver != null) {
+        if (rejoin.needsAdmission(message)) {
+          rejoin.requestAdmission(senderNodeId);
+        } else if (driver != null) {
           driver.handle(senderNodeId, message);
         }
       }
@@ -260,7 +265,8 @@ final class ActiveReplica {
         return;
       }
       driver =
-          new RaftDriver(context, scheduler, log, membership, rejoin, state.getAppliedPosition());
+          new RaftDriver(
+              context, scheduler, log, membership, rejoin, overrideIds, state.getAppliedPosition());
     }
     RaftDriver raft = driver;
     if (supervisor != null && supervisor.getTerm() != raft.getLeaderTerm()) {

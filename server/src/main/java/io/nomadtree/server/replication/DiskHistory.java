@@ -78,8 +78,25 @@ final class DiskHistory {
         && !ownRunIds.contains(stamp.getRunId());
   }
 
+  /** Never lowers the count, which {@link #continueAfter} can have raised during a commit. */
   synchronized void setCommitCount(long commitCount) {
-    runs.add(runs.removeLast().toBuilder().setCommitCount(commitCount).build());
+    if (commitCount > getStamp().getCommitCount()) {
+      runs.add(runs.removeLast().toBuilder().setCommitCount(commitCount).build());
+    }
+  }
+
+  /**
+   * Begins a run at {@code commitCount} if another disk of this node had come that far, and this
+   * one has not. Its stamps replace those of that disk, so they must prove the same copies old.
+   * Returns whether it did.
+   */
+  synchronized boolean continueAfter(long commitCount) {
+    if (commitCount <= getStamp().getCommitCount()) {
+      return false;
+    }
+    beginRun(getStamp().getRunNumber() + 1, /* followsLoss= */ false);
+    setCommitCount(commitCount);
+    return true;
   }
 
   /** Returns whether {@code stamp} is the first of a later run. */

@@ -41,6 +41,7 @@ final class FollowerTracker {
   private final Endpoint endpoint;
   private final FollowerState state;
   private final long termStartIndex;
+  private final List<Long> overrideIds;
 
   /** The flow sequence number of the message with entries that awaits a response, or 0. */
   private long unansweredSequence;
@@ -68,11 +69,17 @@ final class FollowerTracker {
   private int lastLogLatencyMillis;
 
   FollowerTracker(
-      ReplicaContext context, ReplicaLog log, RaftNodeImpl node, int nodeId, long termStartIndex) {
+      ReplicaContext context,
+      ReplicaLog log,
+      RaftNodeImpl node,
+      int nodeId,
+      long termStartIndex,
+      List<Long> overrideIds) {
     this.context = context;
     this.log = log;
     this.node = node;
     this.termStartIndex = termStartIndex;
+    this.overrideIds = overrideIds;
     endpoint = new Endpoint(nodeId);
     state = node.state().leaderState().getFollowerState(endpoint);
   }
@@ -275,6 +282,7 @@ final class FollowerTracker {
     // A single voter commits before its flush, and can have a learner.
     sentCommitIndex = Math.min(node.state().commitIndex(), log.getDurableIndex());
     append.setCommitIndex(sentCommitIndex).setTermStartIndex(termStartIndex);
+    overrideIds.forEach(append::addOverrideIds);
     context.send(getNodeId(), ReplicaMessage.newBuilder().setTerm(log.getTerm()).setAppend(append));
   }
 

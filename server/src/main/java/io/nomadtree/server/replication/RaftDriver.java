@@ -54,6 +54,7 @@ final class RaftDriver {
 
   private final ReplicaContext context;
   private final ReplicaLog log;
+  private final OverrideIds overrideIds;
   private final RaftTimers timers;
   private final RaftStorage storage;
   private final RaftNodeImpl node;
@@ -67,6 +68,7 @@ final class RaftDriver {
 
   private int leaderTerm;
   private long termStartIndex;
+  private List<Long> leaderOverrideIds = List.of();
 
   /** The target of a leadership transfer, until it is told to start an election; otherwise 0. */
   private int successorNodeId;
@@ -78,9 +80,11 @@ final class RaftDriver {
       ReplicaLog log,
       Membership membership,
       RejoinProtocol rejoin,
+      OverrideIds overrideIds,
       LogPosition appliedPosition) {
     this.context = context;
     this.log = log;
+    this.overrideIds = overrideIds;
     timers =
         new RaftTimers(context.environment(), scheduler, () -> getElections().abandonElection());
     storage = new RaftStorage(context, log, membership, this::getState);
@@ -221,7 +225,8 @@ final class RaftDriver {
     }
     Append append = message.getAppend();
     LogPosition committed = storage.getCachedPosition(state.commitIndex());
-    return (committed.getIndex() >= append.getTermStartIndex()
+    return overrideIds.isDivergent(append.getOverrideIdsList())
+        || (committed.getIndex() >= append.getTermStartIndex()
             && committed.getTerm() != message.getTerm())
         || (committed.getIndex() == append.getPrevious().getIndex()
             && committed.getTerm() != append.getPrevious().getTerm());
@@ -324,6 +329,12 @@ final class RaftDriver {
         // heap, which never happens if FollowerTracker sends it from the disk.
         node.submitLeaderFlushTask(state.leaderState());
         termStartIndex = log.getLast().getIndex();
+        leaderOverrideIds = overrideIds.listIds();
+        // That entry is not durable yet.
+        if (state.log().lastLogOrSnapshotEntry().getOperation() instanceof Entry first
+            && first.getOverrideId() != 0) {
+          leaderOverrideIds.add(first.getOverrideId());
+        }
       }
     }
     if (haveFollowersChanged && leaderTerm != 0) {
@@ -331,7 +342,9 @@ final class RaftDriver {
       followers.keySet().retainAll(nodeIds);
       for (int nodeId : nodeIds) {
         followers.computeIfAbsent(
-            nodeId, _ -> new FollowerTracker(context, log, node, nodeId, termStartIndex));
+            nodeId,
+            _ ->
+                new FollowerTracker(context, log, node, nodeId, termStartIndex, leaderOverrideIds));
       }
       followers.values().forEach(follower -> follower.setStandby(false));
       standbys.setVoters(
@@ -405,6 +418,10 @@ final class RaftDriver {
         () -> {
           if (message.getIsVoteGranted()) {
             elections.postponeCampaign(RaftTimers.ELECTION_TIMEOUT_MILLIS);
+          } else if (message.hasRequestPreVote()) {
+            message.getRequestPreVoteBuilder().addAllOverrideIds(overrideIds.listIds());
+          } else if (message.hasRequestVote()) {
+            message.getRequestVoteBuilder().addAllOverrideIds(overrideIds.listIds());
           }
           context.send(targetNodeId, message);
         });

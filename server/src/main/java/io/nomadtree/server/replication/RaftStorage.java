@@ -126,7 +126,10 @@ final class RaftStorage implements RaftStore, StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return Entry.newBuilder().setTerm(log.getTerm()).build();
+    return Entry.newBuilder()
+        .setTerm(log.getTerm())
+        .setOverrideId(OverrideIds.createId(log, context.environment()))
+        .build();
   }
 
   @Override

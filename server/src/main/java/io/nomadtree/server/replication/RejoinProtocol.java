@@ -6,9 +6,12 @@ import io.nomadtree.server.replication.proto.MemberState;
 import io.nomadtree.server.replication.proto.RejoinRequest;
 import io.nomadtree.server.replication.proto.RejoinResponse;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
+import io.nomadtree.server.replication.proto.RequestVote;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a replica that may have forgotten terms, votes or entries can take part in Raft.
@@ -26,14 +29,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A new replica of an existing group follows the same rule.
  */
 final class RejoinProtocol {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RejoinProtocol.class);
 
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
+  private final OverrideIds overrideIds;
   private RejoinRound round;
+  private boolean hasReportedDivergence;
+
+  /** The last term whose leader has admitted this replica. */
+  private int admittedTerm;
+
   private @Nullable LogPosition admission;
 
-  RejoinProtocol(ReplicaContext context, ReplicaLog log, Membership membership) {
+  RejoinProtocol(
+      ReplicaContext context, ReplicaLog log, Membership membership, OverrideIds overrideIds) {
+    this.overrideIds = overrideIds;
     this.membership = membership;
     this.context = context;
     this.log = log;
@@ -45,7 +57,20 @@ final class RejoinProtocol {
     return log.isVerified() || admission != null;
   }
 
-  boolean canVoteFor(LogPosition candidateLast) {
+  boolean canVoteFor(RequestVote request) {
+    if (!overrideIds.isDivergent(request.getOverrideIdsList())) {
+      return canVoteFor(request.getLast());
+    }
+    if (!hasReportedDivergence) {
+      hasReportedDivergence = true;
+      LOGGER.warn(
+          "Group {}: refusing to vote for a log that continues another override",
+          context.groupId());
+    }
+    return false;
+  }
+
+  private boolean canVoteFor(LogPosition candidateLast) {
     return log.isVerified() && LogPositions.isAtLeast(candidateLast, log.getVoteFloor());
   }
 
@@ -103,6 +128,23 @@ final class RejoinProtocol {
     }
   }
 
+  /**
+   * Returns whether {@code message} is an append that continues another override, from a leader
+   * that has not admitted this replica. A higher term does not prove that override to be the later
+   * one.
+   */
+  boolean needsAdmission(ReplicaMessage message) {
+    return message.getTerm() >= log.getTerm()
+        && message.getTerm() != admittedTerm
+        && overrideIds.isDivergent(message.getAppend().getOverrideIdsList());
+  }
+
+  void requestAdmission(int leaderNodeId) {
+    RejoinRequest.Builder request =
+        RejoinRequest.newBuilder().setNonce(round.getNonce()).setNeedsAdmission(true);
+    context.send(leaderNodeId, ReplicaMessage.newBuilder().setRejoinRequest(request));
+  }
+
   void answerRequest(int senderNodeId, RejoinRequest request) {
     RejoinResponse.Builder response =
         RejoinResponse.newBuilder().setNonce(request.getNonce()).setMemberState(describeState());
@@ -116,6 +158,8 @@ final class RejoinProtocol {
             .addAllCheckedNodeIds(context.stamps().listCheckedNodeIds())
             .setTerm(log.getTerm())
             .setLast(log.getLast())
+            .addAllOverrideIds(overrideIds.listIds())
+            .addAllAppliedOverrideIds(overrideIds.listAppliedIds())
             .setIsRolledBack(log.isRolledBack())
             .setIsIncomplete(log.isIncomplete())
             .setLostPosition(log.getLostPosition())
@@ -127,11 +171,14 @@ final class RejoinProtocol {
   }
 
   void handleResponse(int senderNodeId, RejoinResponse response) {
+    if (response.getNonce() == round.getNonce() && response.hasAdmission()) {
+      admittedTerm = response.getAdmission().getTerm();
+    }
     if (response.getNonce() != round.getNonce() || isCaughtUp()) {
       return;
     }
     if (response.hasMemberState()) {
-      round.addState(senderNodeId, response.getMemberState());
+      round.addState(senderNodeId, removeDivergentLog(response.getMemberState()));
       finishRoundIfComplete();
     } else if (response.hasPlacement()) {
       round.addPlacement(senderNodeId, response.getPlacement());
@@ -140,6 +187,13 @@ final class RejoinProtocol {
       admission = response.getAdmission();
       forfeitVotesUpTo(admission.getTerm());
     }
+  }
+
+  /** A member whose log continues another override counts as one with an empty disk. */
+  private MemberState removeDivergentLog(MemberState state) {
+    return overrideIds.isDivergent(state.getOverrideIdsList())
+        ? MemberState.newBuilder().setTerm(state.getTerm()).setIsIncomplete(true).build()
+        : state;
   }
 
   /** Lifts the restrictions that the log has outgrown. */

@@ -126,12 +126,21 @@ final class RejoinRound {
               voters,
               state ->
                   state.getIsIncomplete()
-                      || !LogPositions.isAtLeast(best, state.getLostPosition()));
+                      || !LogPositions.isAtLeast(best, state.getLostPosition())
+                      || isDivergent(state));
       if (nodeIds.size() > voters.size() / 2) {
         return nodeIds;
       }
     }
     return List.of();
+  }
+
+  private boolean isDivergent(MemberState state) {
+    return streamStates()
+        .anyMatch(
+            other ->
+                OverrideIds.areDivergent(
+                    other.getAppliedOverrideIdsList(), state.getOverrideIdsList()));
   }
 
   LogPosition getBestPeerPosition() {

@@ -87,6 +87,9 @@ final class StampExchange {
           senderNodeId);
       replicas.forEach(Replica::requestRestart);
     }
+    if (history.continueAfter(message.getTargetStamp().getCommitCount())) {
+      sharedLog.saveHistory();
+    }
     if (history.addPeerStamp(senderNodeId, message.getSenderStamp())) {
       sharedLog.saveHistory();
     }

@@ -289,6 +289,41 @@ class RejoinTest {
     assertNoLeader(1, "the data of nodes [1, 2]");
   }
 
+  /** Each earlier start replaces the stamps that node 3 has of the others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsIfOldCopiesReturnAfterSeveralOtherDisks(boolean areOtherDisksEmpty) {
+    startCluster(3, TINY_OPTIONS);
+    List<SimulatedNode> nodes = List.of(simulation.getNode(1), simulation.getNode(2));
+    List<MemoryStorageEngine> copies = nodes.stream().map(SimulatedNode::copyDisk).toList();
+    commitAndTruncate(50);
+    simulation.getNetwork().isolate(3);
+    cluster.commitEntries(5);
+    nodes.forEach(SimulatedNode::cutPower);
+    List<MemoryStorageEngine> volumes = nodes.stream().map(SimulatedNode::copyDisk).toList();
+    simulation.runFor(OBSERVATION_MILLIS);
+    simulation.getNetwork().heal();
+    List<MemoryStorageEngine> others =
+        areOtherDisksEmpty ? List.of(new MemoryStorageEngine(), new MemoryStorageEngine()) : copies;
+
+    for (List<MemoryStorageEngine> disks : List.of(others, others, copies)) {
+      rebootWithDisks(disks);
+      assertNoLeader(1, "the data of nodes [1, 2]");
+    }
+
+    rebootWithDisks(volumes);
+    assertAllHave(65);
+  }
+
+  private void rebootWithDisks(List<MemoryStorageEngine> disks) {
+    for (int index = 0; index < disks.size(); index++) {
+      SimulatedNode node = simulation.getNode(index + 1);
+      node.replaceDisk(disks.get(index));
+      node.cutPower();
+      node.start();
+    }
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsTheEntriesThatAStaleCopyLacksIfNoRunningPeerHasSeenALaterState() {
@@ -524,9 +559,109 @@ class RejoinTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsTheEntriesOfASecondOverrideIfTheClocksHaveGoneBack() {
     assertSecondOverrideWins(-3_600_000);
+  }
+
+  @Test
+  void keepsTheEntriesOfASecondOverrideInTheSameMinute() {
+    assertSecondOverrideWins(
+        -600_000 - OBSERVATION_MILLIS,
+        () -> {
+          List.of(1, 2).forEach(this::forceRejoin);
+          cluster.getChecker(1).forgetLeader(cluster.awaitLeader().getLeaderTerm());
+        });
+  }
+
+  @Test
+  void keepsTheEntriesOfAnOverrideThatHasMissedTwo() {
+    assertSecondOverrideWins(
+        0,
+        () -> {
+          List.of(1, 2).forEach(this::forceRejoin);
+          cluster.awaitLeader();
+          rebootWithDisks(
+              List.of(simulation.getNode(1).copyDisk(), simulation.getNode(2).copyDisk()));
+          assertNoLeader(1, "nodes [3]");
+          List.of(1, 2).forEach(this::forceRejoin);
+        });
+  }
+
+  @Test
+  void keepsTheEntriesOfASecondOverrideWithLowerTermsAfterAPowerLoss() {
+    overrideTwice(-3_600_000, () -> List.of(1, 2).forEach(this::forceRejoin));
+    cluster.commitEntries(50);
+    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).cutPower());
+    simulation.getNetwork().heal();
+    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
+    assertAllHave(65);
+  }
+
+  /** A paused leader of the first override sends such an append when it resumes. */
+  @Test
+  void keepsTheEntriesOfASecondOverrideIfAnAppendOfTheFirstArrives() {
+    List<ReplicaMessage> appends = new ArrayList<>();
+    overrideTwice(
+        -3_600_000,
+        () -> {
+          simulation
+              .getNetwork()
+              .dropMessages(
+                  (_, bytes) -> {
+                    ReplicaMessage message = Messages.parse(ReplicaMessage.parser(), bytes);
+                    if (message.hasAppend()) {
+                      appends.add(message);
+                    }
+                    return false;
+                  });
+          List.of(1, 2).forEach(this::forceRejoin);
+        });
+    simulation.runFor(1000);
+    simulation.getNetwork().heal();
+
+    // The stamps are for one target.
+    ReplicaMessage append = appends.getFirst().toBuilder().clearTargetStamp().build();
+    for (int nodeId : List.of(2, 3)) {
+      simulation.getNode(1).getProcess().send(nodeId, Channel.RAFT, append);
+    }
+
+    assertAllHave(15);
+  }
+
+  @Test
+  void waitsIfOnlyOneLogOfEachOverrideRemains() {
+    overrideTwice(-3_600_000, () -> List.of(1, 2).forEach(this::forceRejoin));
+    simulation.runFor(1000);
+    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
+    simulation.getNetwork().heal();
+    simulation.getNode(2).start();
+    assertNoLeader(2, "override");
+
+    simulation.getNode(1).replaceDisk(new MemoryStorageEngine());
+    simulation.getNode(1).start();
+    assertNoLeader(2, "override");
+    List.of(1, 2).forEach(this::forceRejoin);
+    assertAllHave(15);
+  }
+
+  /** The first override has a second election, and the second override is one minute later. */
+  @Test
+  void discardsTheEntriesOfAnOverrideWhoseLastTermTheNextOneReuses() {
+    overrideTwice(
+        -540_000 - OBSERVATION_MILLIS,
+        () -> {
+          List.of(1, 2).forEach(this::forceRejoin);
+          CheckedReplica leader = cluster.awaitLeader();
+          long term = leader.getLeaderTerm();
+          simulation.getNode(leader.getNodeId()).kill();
+          simulation.getNode(leader.getNodeId()).start();
+          cluster.getChecker(1).forgetLeader(cluster.awaitLeaderAfter(term).getLeaderTerm());
+        });
+    cluster.commitEntries(40);
+    assertThat(cluster.getReplica(1).getStatus().term())
+        .isEqualTo(cluster.getReplica(3).getStatus().term());
+    simulation.getNetwork().heal();
+    assertAllHave(55);
   }
 
   /** The command calls one node after the other, so the second has heard of the first's term. */
@@ -545,8 +680,20 @@ class RejoinTest {
     assertSecondOverrideWins(clockOffsetMillis, () -> List.of(1, 2).forEach(this::forceRejoin));
   }
 
-  /** Node 3 misses the first override, and the second loses all that the first had committed. */
   private void assertSecondOverrideWins(long clockOffsetMillis, Runnable firstOverride) {
+    overrideTwice(clockOffsetMillis, firstOverride);
+
+    // Only one log of each override takes part in the election.
+    simulation.getNode(3).kill();
+    simulation.getNetwork().heal();
+    simulation.runFor(OBSERVATION_MILLIS);
+    simulation.getNode(3).start();
+
+    assertAllHave(15);
+  }
+
+  /** Node 3 misses the first override, and the second loses all that the first had committed. */
+  private void overrideTwice(long clockOffsetMillis, Runnable firstOverride) {
     startCluster(3, ReplicationOptions.DEFAULT);
     simulation.getNode(3).kill();
     simulation.getNodes().forEach(SimulatedNode::cutPower);
@@ -563,14 +710,6 @@ class RejoinTest {
     cluster.getChecker(1).forgetEntriesAfter(10);
     List.of(2, 3).forEach(this::forceRejoin);
     cluster.commitEntries(5);
-
-    // Only one log of each override takes part in the election.
-    simulation.getNode(3).kill();
-    simulation.getNetwork().heal();
-    simulation.runFor(OBSERVATION_MILLIS);
-    simulation.getNode(3).start();
-
-    assertAllHave(15);
   }
 
   /** The new leader's log ends either before or after the returning member's commit index. */
