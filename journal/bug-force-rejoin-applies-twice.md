@@ -27,7 +27,7 @@ not know. They appear in the inbox and the feed, also if no device resends them.
 
 ## What remains
 
-Such a transaction stays applied in part. So does one whose home shard survived while
+Such a transaction stays applied in part, unless its resend [completes it](bug-force-rejoin-leaves-half-an-order.md). So does one whose home shard survived while
 [another lost its part](bug-force-rejoin-hides-lost-part.md).
 
 ## Cost

@@ -22,7 +22,7 @@ past their locks. The scan runs twice, first for removals, because two nodes can
 
 | Case | Why |
 |---|---|
-| The parent is lost | The edge has no place. A resend creates the parent later than the edge, which ends it |
+| The parent is lost, and [no device resends it](bug-force-rejoin-orphans-subtree.md) | Its position is unknown |
 | A tombstone is lost, and the edge's removal has survived | Writing it again would also delete children whose move out of the subtree is lost |
 | The records are pruned | Nothing lists the change |
 

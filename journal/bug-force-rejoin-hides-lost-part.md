@@ -24,17 +24,17 @@ commits of every home, and reports those of which its change log has no record. 
 
 ## What remains
 
-A `PARTLY_LOST` transaction stays applied in part until a person enters the rest. These options were weighed, and not built:
+Unless its resend [completes it](bug-force-rejoin-leaves-half-an-order.md), a `PARTLY_LOST` transaction stays applied in part until a person enters the rest. These options were weighed, and not built:
 
 | Option | Why not |
 |---|---|
 | Undo the surviving effects | Later commits on sound shards have read them, and would have to be undone too |
-| Evaluate the lost part again | Its guards would see the surviving part, and could choose another branch |
 | Store each commit's effects on all of its shards | It doubles the writes, and the effects can rest on commits that only the lost shard had |
 
 No design makes every such transaction atomic while the other shards lose nothing. Take three acknowledged JSON transactions, which no
 device holds. A creates an account, wholly on the lost shard. B inserts an order below it, and debits the stock on a sound shard. C,
-wholly on the sound shard, expects that stock. B cannot be completed, whatever is stored of it, because its parent is lost. It cannot be undone without C.
+wholly on the sound shard, expects that stock. B cannot be completed, whatever is stored of it, because its parent is lost: two executions in which A gives the
+account different positions leave the same bytes. Undoing B falsifies the guard of C, so the sound shard would lose C.
 
 Commits from before the upgrade to 0.3.0 have no list of partitions, and are not checked.
 

@@ -1,25 +1,23 @@
 package io.nomadtree.server.backup;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
-import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.EpochOrigin;
-import io.nomadtree.protocol.Omission;
-import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.proto.CommitQuery;
 import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.LossRecord;
 import io.nomadtree.server.proto.LossRequest;
 import io.nomadtree.server.proto.LossResponse;
+import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardPolicy;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.ShardWrites;
-import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.proto.SurvivingResolution;
 import io.nomadtree.server.proto.WriterQuery;
 import io.nomadtree.server.replication.ReplicatedLog;
@@ -30,7 +28,6 @@ import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.LostEdges;
 import io.nomadtree.server.tree.WriterScanner;
@@ -58,9 +55,11 @@ import org.slf4j.LoggerFactory;
  *   <li>It begins an epoch on all shards, so that devices and feed consumers act as after a
  *       restore.
  *   <li>It stores an invalid verdict for each transaction whose verdict it has lost while another
- *       shard has kept effects, so that no resend applies those again. The work that such a commit
- *       had retried becomes resolved again.
- *   <li>It completes the inserts, moves and deletes whose headers another shard has kept.
+ *       shard has kept effects, so that a resend applies at most the rest. The work that such a
+ *       commit had retried becomes resolved again.
+ *   <li>It completes the inserts, moves and deletes whose headers another shard has kept. A {@link
+ *       PositionRepairer} gets those whose parent is lost. The edges of moved nodes that are lost
+ *       are removed.
  * </ol>
  */
 public final class LossRecovery {
@@ -78,6 +77,7 @@ public final class LossRecovery {
   private final Coordinator coordinator;
   private final Participant participant;
   private final LostCommits lostCommits;
+  private final PositionRepairer positions;
   private volatile LossRecord record;
 
   /** This leader has written the lost headers that the edges on other shards must follow. */
@@ -90,6 +90,7 @@ public final class LossRecovery {
     this.coordinator = coordinator;
     this.participant = participant;
     lostCommits = new LostCommits(leadership);
+    positions = new PositionRepairer(leadership, router);
     state = leadership.getState();
     record =
         Objects.requireNonNullElse(
@@ -116,6 +117,8 @@ public final class LossRecovery {
     }
     if (isPending()) {
       adoptPolicy();
+    } else {
+      positions.scheduleRepairs();
     }
   }
 
@@ -151,14 +154,23 @@ public final class LossRecovery {
           .replaceVerdict(request.getLostPart())
           .thenApply(_ -> LossResponse.getDefaultInstance());
     }
+    if (request.hasDanglingEdge()) {
+      return removeDanglingEdge(request.getDanglingEdge())
+          .thenApply(_ -> LossResponse.getDefaultInstance());
+    }
     if (request.hasWriterQuery()) {
+      WriterQuery query = request.getWriterQuery();
+      // The lost decision can still be on its way, and would add effects behind the scan.
+      if (participant.hasAttemptOfOtherTerm(query.getShardId(), query.getTerm())) {
+        throw Futures.createUnavailable(
+            "an attempt of shard " + query.getShardId() + " is in doubt");
+      }
       long lastKey = leadership.getRange().lastKey();
       return leadership
           .confirm()
           .thenApplyAsync(
               _ ->
-                  WriterScanner.readPage(
-                          state.getStore(), state.getTree(), request.getWriterQuery(), lastKey)
+                  WriterScanner.readPage(state.getStore(), state.getTree(), query, lastKey)
                       .toBuilder()
                       .setHorizon(state.getCounters().getHorizon())
                       .build(),
@@ -310,6 +322,8 @@ public final class LossRecovery {
   private void startScan(LostEdges.Phase phase, Runnable onEnd) {
     scanChanges(
         WriterQuery.newBuilder()
+            .setShardId(leadership.getShardId())
+            .setTerm(leadership.getTerm())
             .setFirstKey(leadership.getRange().firstKey())
             .setLastKey(leadership.getRange().lastKey())
             .setAfter(record.getCompleteThrough())
@@ -330,39 +344,57 @@ public final class LossRecovery {
               > Math.max(record.getCompleteThrough(), record.getPrunedThrough())) {
             record = record.toBuilder().setPrunedThrough(page.getHorizon()).build();
           }
+          LostEdges.Repairs repairs =
+              LostEdges.createRepairs(
+                  state.getStore(),
+                  state.getTree(),
+                  leadership.getRange()::contains,
+                  page.getPositionsList(),
+                  phase);
+          repairs.orphans().forEach(positions::addPosition);
+          Runnable nextStep =
+              page.hasNextQuery() ? () -> scanChanges(page.getNextQuery(), phase, onEnd) : onEnd;
           leadership.whenDone(
-              applyPage(page, phase),
-              page.hasNextQuery() ? () -> scanChanges(page.getNextQuery(), phase, onEnd) : onEnd);
+              applyPage(page, repairs.records()),
+              () -> callUntilAnswered(() -> reportDanglingEdges(repairs), _ -> nextStep.run()));
         });
   }
 
-  private CompletableFuture<Void> applyPage(LossResponse page, LostEdges.Phase phase) {
-    TransactionStore transactions = new TransactionStore(state.getStore());
+  /** A resend inserts a lost node at its first position, where it would have a second edge. */
+  private CompletableFuture<List<ShardResponse>> reportDanglingEdges(LostEdges.Repairs repairs) {
+    return Futures.collect(
+        repairs.danglingEdges().stream()
+            .map(
+                move ->
+                    router.callOwner(
+                        NodeId.of(move.getHeader().getParent()).placementKey(),
+                        wrapRequest(LossRequest.newBuilder().setDanglingEdge(move))))
+            .toList());
+  }
+
+  private CompletableFuture<Void> removeDanglingEdge(HeaderWrite move) {
+    long timestamp = leadership.issueTimestamp();
+    ShardEntry.Builder entry =
+        ShardEntry.newBuilder().setCounters(ShardCounters.newBuilder().setClock(timestamp));
+    addRecords(entry, LostEdges.createRemoval(state.getStore(), state.getTree(), move, timestamp));
+    return leadership.append(entry);
+  }
+
+  private static void addRecords(ShardEntry.Builder entry, List<PartitionWrite> records) {
+    records.forEach(edges -> entry.getWritesBuilder().addPartitionWrites(edges.toByteString()));
+  }
+
+  private CompletableFuture<Void> applyPage(LossResponse page, List<PartitionWrite> records) {
     ShardEntry.Builder entry = ShardEntry.newBuilder();
-    Set<TransactionId> ids = new HashSet<>();
-    for (StoredWriter writer : page.getWritersList()) {
-      TransactionId id = TransactionIds.create(writer.getHomeKey(), writer.getNonce());
-      if (ids.add(id) && transactions.loadLocation(id) == null) {
-        lostCommits.addVerdict(
-            entry,
-            Transaction.newBuilder().setId(id).setOmission(Omission.FORCED_REJOIN).build(),
-            StoredTransaction.newBuilder().setAuthor(writer.getAuthor()),
-            LostCommits.createPartlyLost(
-                writer.getTimestamp(), "shard " + leadership.getShardId()));
-      }
-    }
+    Set<TransactionId> ids =
+        new HashSet<>(
+            lostCommits.addPlaceholders(entry, page.getRecordsList(), record.getOverrideCount()));
     for (SurvivingResolution surviving : page.getResolutionsList()) {
       if (ids.add(surviving.getResolution().getTransaction())) {
         lostCommits.addLostResolution(entry, surviving);
       }
     }
-    LostEdges.createRecords(
-            state.getStore(),
-            state.getTree(),
-            leadership.getRange()::contains,
-            page.getPositionsList(),
-            phase)
-        .forEach(edges -> entry.getWritesBuilder().addPartitionWrites(edges.toByteString()));
+    addRecords(entry, records);
     return entry.hasWrites() ? leadership.append(entry) : CompletableFuture.completedFuture(null);
   }
 
@@ -371,10 +403,13 @@ public final class LossRecovery {
     // Reads can have been served up to a ceiling that is lost too.
     ShardCounters.Builder counters =
         ShardCounters.newBuilder().setClock(leadership.issueTimestamp());
+    ShardEntry.Builder entry = createEntry(recovered).setCounters(counters);
+    positions.savePositions(entry);
     leadership.whenDone(
-        leadership.append(createEntry(recovered).setCounters(counters)),
+        leadership.append(entry),
         () -> {
           record = recovered;
+          positions.scheduleRepairs();
           LOGGER.warn(
               "Shard {}: serving in a new epoch; the override can have lost commits after {}",
               leadership.getShardId(),

@@ -1,6 +1,7 @@
 package io.nomadtree.server.backup;
 
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.Omission;
@@ -15,19 +16,25 @@ import io.nomadtree.server.proto.LossResponse;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.proto.SurvivingPart;
+import io.nomadtree.server.proto.SurvivingRecord;
 import io.nomadtree.server.proto.SurvivingResolution;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
+import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.shard.VerdictCursor;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.ChangeLog;
+import io.nomadtree.server.tree.SurvivingParts;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,13 +75,14 @@ final class LostCommits {
       long visitedBytes = 0;
       for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
         Verdict verdict = stored.getVerdict();
-        List<Long> keys =
-            stored.getWrittenPlacementKeysList().stream().filter(lostRange::contains).toList();
-        if (!keys.isEmpty() && homeRange.contains(verdict.getTransaction().getHomeKey())) {
-          page.addCommitPartsBuilder()
-              .setTransaction(verdict.getTransaction())
-              .setTimestamp(verdict.getTimestamp())
-              .addAllPlacementKeys(keys);
+        TransactionId id = verdict.getTransaction();
+        if (homeRange.contains(id.getHomeKey())) {
+          SurvivingPart earlier = stored.getSurvivingPart();
+          if (earlier.getTimestamp() > query.getAfter()) {
+            addPart(page, id, earlier.getTimestamp(), earlier.getPlacementKeysList(), lostRange);
+          }
+          addPart(
+              page, id, verdict.getTimestamp(), stored.getWrittenPlacementKeysList(), lostRange);
         }
         visitedBytes += stored.getSerializedSize();
         if (++visitedCount == MAX_VISITED_COUNT || visitedBytes >= MAX_VISITED_BYTES) {
@@ -88,6 +96,21 @@ final class LostCommits {
           query.toBuilder().setHomeKey(homeRange.lastKey() + 1).clearLastTimestamp());
     }
     return page.build();
+  }
+
+  private static void addPart(
+      LossResponse.Builder page,
+      TransactionId id,
+      long timestamp,
+      List<Long> keys,
+      KeyRange range) {
+    List<Long> keysInRange = keys.stream().filter(range::contains).toList();
+    if (!keysInRange.isEmpty()) {
+      page.addCommitPartsBuilder()
+          .setTransaction(id)
+          .setTimestamp(timestamp)
+          .addAllPlacementKeys(keysInRange);
+    }
   }
 
   /** Reduces {@code parts} to the partitions of which this shard has no record. It blocks. */
@@ -115,7 +138,9 @@ final class LostCommits {
       return running;
     }
     StoredTransaction stored = transactions.loadTransaction(id);
-    if (stored == null || stored.getVerdict().getTimestamp() != lostPart.getTimestamp()) {
+    if (stored == null
+        || (stored.getVerdict().getTimestamp() != lostPart.getTimestamp()
+            && stored.getSurvivingPart().getTimestamp() != lostPart.getTimestamp())) {
       return leadership.confirm();
     }
     Transaction transaction = TransactionStore.parseTransaction(stored);
@@ -124,6 +149,7 @@ final class LostCommits {
     // operations to retry.
     if (!transaction.hasFirstAttempt()
         && stored.getContentHash().isEmpty()
+        && !stored.hasSurvivingPart()
         && !stored.getWrittenPlacementKeysList().isEmpty()
         && Set.copyOf(lostPart.getPlacementKeysList())
             .containsAll(stored.getWrittenPlacementKeysList())) {
@@ -153,6 +179,57 @@ final class LostCommits {
     replacementsById.put(id, logged);
     leadership.whenDone(logged, () -> replacementsById.remove(id));
     return logged;
+  }
+
+  /**
+   * Adds a placeholder to {@code entry} for each transaction of {@code records} that has no
+   * verdict, and adds the records to its surviving part. Returns the IDs of all their transactions.
+   */
+  Set<TransactionId> addPlaceholders(
+      ShardEntry.Builder entry, List<SurvivingRecord> records, long overrideCount) {
+    Map<TransactionId, List<SurvivingRecord>> recordsById = new LinkedHashMap<>();
+    for (SurvivingRecord record : records) {
+      TransactionId id =
+          TransactionIds.create(record.getWriter().getHomeKey(), record.getWriter().getNonce());
+      recordsById.computeIfAbsent(id, _ -> new ArrayList<>()).add(record);
+    }
+    recordsById.forEach((id, ownRecords) -> addPlaceholder(entry, id, ownRecords, overrideCount));
+    return recordsById.keySet();
+  }
+
+  private void addPlaceholder(
+      ShardEntry.Builder entry,
+      TransactionId id,
+      List<SurvivingRecord> records,
+      long overrideCount) {
+    List<SurvivingPart> parts =
+        new ArrayList<>(records.stream().map(SurvivingRecord::getPart).toList());
+    TransactionLocation location = transactions.loadLocation(id);
+    if (location == null) {
+      StoredWriter writer = records.getFirst().getWriter();
+      long timestamp =
+          addVerdict(
+              entry,
+              Transaction.newBuilder().setId(id).setOmission(Omission.FORCED_REJOIN).build(),
+              StoredTransaction.newBuilder().setAuthor(writer.getAuthor()),
+              createPartlyLost(writer.getTimestamp(), "shard " + leadership.getShardId()));
+      location =
+          TransactionLocation.newBuilder()
+              .setChunkTimestamp(timestamp)
+              .setIndex(0)
+              .setFailureTimestamp(timestamp)
+              .build();
+    } else if (location.getSurvivingPart().getOverrideCount() == overrideCount) {
+      parts.add(location.getSurvivingPart());
+    } else {
+      return;
+    }
+    SurvivingPart part = SurvivingParts.mergeParts(parts);
+    TransactionLocation.Builder updated = location.toBuilder().clearSurvivingPart();
+    if (part.getTimestamp() != 0) {
+      updated.setSurvivingPart(part.toBuilder().setOverrideCount(overrideCount));
+    }
+    ShardState.addPut(entry.getWritesBuilder(), ShardKeys.getTransactionKey(id), updated.build());
   }
 
   /** Adds the resolution to {@code entry} if this shard has lost it, so that no retry follows. */

@@ -197,11 +197,14 @@ final class PageReader {
     page.addRecords(BackupRecord.newBuilder().setPlacementKey(homeKey).setChunk(copy));
   }
 
-  /** Returns whether a resend has reclaimed the ID, or a forced rejoin has replaced the verdict. */
+  /** Returns whether the backup has a later verdict of the ID, from a resend or a forced rejoin. */
   private boolean isDisplaced(TransactionStore transactions, Verdict verdict, StoredChunk chunk) {
     TransactionLocation location =
         isRestored ? transactions.loadLocation(verdict.getTransaction()) : null;
-    return location != null && location.getChunkTimestamp() != TransactionStore.getTimestamp(chunk);
+    return location != null
+        && location.getChunkTimestamp() != TransactionStore.getTimestamp(chunk)
+        && transactions.loadTransactions(location).stream()
+            .allMatch(successor -> successor.getVerdict().getTimestamp() <= timestamp);
   }
 
   private static BackupRecord.Builder createRecord(byte[] key, byte[] value) {

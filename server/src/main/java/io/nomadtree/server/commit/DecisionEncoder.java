@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -17,6 +18,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.ShardMap;
@@ -142,7 +144,8 @@ final class DecisionEncoder {
     int grantByteCount = 0;
     for (Evaluator.Outcome outcome : outcomes) {
       transactions.add(outcome.queued().getEnvelope());
-      if (outcome.queued().receipt() != null) {
+      SurvivingPart survivingPart = outcome.queued().survivingPart();
+      if (outcome.queued().receipt() != null || survivingPart != null) {
         removeDisplaced(outcome.verdict().getTransaction());
       }
       StoredTransaction.Builder stored =
@@ -164,6 +167,13 @@ final class DecisionEncoder {
         if (new EncodedWrite(part.serialized()).changesTree()) {
           stored.addWrittenPlacementKeys(part.placementKey());
         }
+      }
+      if (survivingPart != null && outcome.verdict().getStatus() == VerdictStatus.COMMITTED) {
+        stored.setSurvivingPart(survivingPart.toBuilder().clearWriteHashes());
+      } else if (survivingPart != null) {
+        // The inbox retries no placeholder.
+        Transaction suffix = Transaction.newBuilder().setOmission(Omission.FORCED_REJOIN).build();
+        stored.setTransaction(stored.getTransaction().concat(suffix.toByteString()));
       }
       chunk.addTransactions(stored);
     }

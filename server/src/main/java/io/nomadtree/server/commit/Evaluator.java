@@ -19,7 +19,9 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
@@ -155,6 +157,9 @@ final class Evaluator {
     guards.beginTransaction();
     tree.begin(writer);
     resolutions.beginTransaction();
+    if (queued.survivingPart() != null) {
+      requireUndismissed(id);
+    }
     Failure failure =
         queued.rejection() != null ? queued.rejection() : evaluateOperations(queued, writer);
     List<EffectWriter.Part> effects = failure == null ? tree.commit() : List.of();
@@ -168,10 +173,15 @@ final class Evaluator {
               ErrorCode.LIMIT_EXCEEDED,
               "the transaction writes more than " + MAX_EFFECT_BYTES + " bytes");
     }
+    if (failure != null && queued.survivingPart() != null) {
+      failure = Completions.createFailure(queued.survivingPart(), failure);
+    }
     Verdict.Builder verdict =
         failure == null ? createCommittedVerdict(link) : failure.getVerdict().toBuilder();
     verdict.setTransaction(id).setTimestamp(timestamp).setEpoch(upload.epochs().getCurrent());
-    addReceipt(queued, verdict.clearReceipt());
+    if (failure == null || queued.survivingPart() == null) {
+      addReceipt(queued, verdict.clearReceipt());
+    }
     if (failure == null) {
       if (upload.epochs().isRestored()) {
         // Only a resolve from another epoch tells a committed target from a missing one.
@@ -209,6 +219,18 @@ final class Evaluator {
         upload.request().getSubject(),
         false,
         isConflictHidden);
+  }
+
+  /** Aborts the attempt after a concurrent dismissal. The next upload gets the stored verdict. */
+  private void requireUndismissed(TransactionId id) {
+    try {
+      if (tree.getTransaction(id).getResolution().hasResolvedBy()) {
+        throw Futures.createUnavailable(
+            "transaction " + TransactionIds.format(id) + " was dismissed during its upload");
+      }
+    } catch (MissingFact _) {
+      // It causes another round.
+    }
   }
 
   private void addReceipt(QueuedTransaction queued, Verdict.Builder verdict) {
@@ -286,7 +308,11 @@ final class Evaluator {
     }
     authorizer.begin(queued, resend.isSigned());
     boolean isIncomplete = false;
+    SurvivingPart survivingPart = queued.survivingPart();
     for (int index = 0; index < queued.operations().size(); index++) {
+      if (survivingPart != null && survivingPart.containsWriteHashes(index)) {
+        continue;
+      }
       DecodedOperation operation = queued.operations().get(index);
       Writer writer = transactionWriter.withOperation(index, operation.kind());
       try {

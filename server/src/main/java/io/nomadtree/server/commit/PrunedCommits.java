@@ -6,8 +6,6 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.proto.LossRecord;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.shard.Epochs;
-import io.nomadtree.server.shard.ShardKeys;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +21,7 @@ final class PrunedCommits {
     if (!context.epochs().hasForcedRejoin()) {
       return null;
     }
-    LossRecord loss =
-        Messages.load(LossRecord.parser(), context.state().getStore(), ShardKeys.getLossKey());
+    LossRecord loss = context.loadLossRecord();
     if (loss == null || getEarliestLostCommit(transaction, context) > loss.getPrunedThrough()) {
       return null;
     }

@@ -11,6 +11,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.validation.Failure;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingReceipt the verified receipt that an earlier attempt got without a commit, or null
  * @param pendingBase as in {@link Receipt}, or 0 unless the work was pending at a restore
  * @param omitsOptionalFacts whether an attempt that could read optional facts has passed a limit
+ * @param survivingPart the writes that it completes, as in {@link Completions}, or null
  */
 record QueuedTransaction(
     DecodedTransaction transaction,
@@ -36,7 +38,8 @@ record QueuedTransaction(
     @Nullable Receipt receipt,
     @Nullable Receipt pendingReceipt,
     long pendingBase,
-    boolean omitsOptionalFacts) {
+    boolean omitsOptionalFacts,
+    @Nullable SurvivingPart survivingPart) {
 
   /** Throws {@code MALFORMED} if {@code serialized} is no transaction. */
   static QueuedTransaction read(
@@ -65,7 +68,8 @@ record QueuedTransaction(
         pending,
         Math.max(
             isOfLostEpoch ? envelope.getBase() : 0, pending == null ? 0 : pending.getPendingBase()),
-        /* omitsOptionalFacts= */ false);
+        /* omitsOptionalFacts= */ false,
+        /* survivingPart= */ null);
   }
 
   /** Returns the transaction without its operations. */
@@ -90,12 +94,34 @@ record QueuedTransaction(
         receipt,
         pendingReceipt,
         pendingBase,
-        omitsOptionalFacts);
+        omitsOptionalFacts,
+        survivingPart);
   }
 
   QueuedTransaction withoutOptionalFacts() {
     return new QueuedTransaction(
-        transaction, base, operations, rejection, receipt, pendingReceipt, pendingBase, true);
+        transaction,
+        base,
+        operations,
+        rejection,
+        receipt,
+        pendingReceipt,
+        pendingBase,
+        true,
+        survivingPart);
+  }
+
+  QueuedTransaction withSurvivingPart(SurvivingPart part) {
+    return new QueuedTransaction(
+        transaction,
+        base,
+        operations,
+        rejection,
+        receipt,
+        pendingReceipt,
+        pendingBase,
+        omitsOptionalFacts,
+        part);
   }
 
   /** Its author may have repeated the work since it failed, so it must not commit now. */

@@ -16,6 +16,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.shard.TransactionStore;
@@ -53,6 +54,12 @@ record Upload(
       Transaction transaction = queued.getEnvelope();
       Verdict stored =
           displacesStored(context, queued) ? null : findVerdict(context, queued.transaction());
+      SurvivingPart survivingPart =
+          stored == null ? null : Completions.findSurvivingPart(context, queued, stored);
+      if (survivingPart != null) {
+        queued = queued.withSurvivingPart(survivingPart);
+        stored = null;
+      }
       long predecessor = transaction.getPredecessorNonce();
       if (chunk.isEmpty() && stored != null) {
         storedVerdicts.add(stored);

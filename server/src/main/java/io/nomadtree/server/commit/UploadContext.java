@@ -11,12 +11,14 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
+import io.nomadtree.server.proto.LossRecord;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
@@ -107,6 +109,10 @@ record UploadContext(
 
   @Nullable StoredTransaction loadTransaction(long nonce) {
     return transactions.loadTransaction(createId(nonce));
+  }
+
+  @Nullable LossRecord loadLossRecord() {
+    return Messages.load(LossRecord.parser(), state.getStore(), ShardKeys.getLossKey());
   }
 
   /** Returns null if it is not resolved. Another subject does not learn who resolved it, or how. */

@@ -30,6 +30,7 @@ import java.util.List;
  * 32                            SplitRecord
  * 33                            the last SplitRecord whose foreign records are deleted
  * 34                            LossRecord
+ * 35                            DeferredPositions
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
@@ -191,6 +192,10 @@ public final class ShardKeys {
 
   public static byte[] getLossKey() {
     return new byte[] {34};
+  }
+
+  public static byte[] getDeferredPositionsKey() {
+    return new byte[] {35};
   }
 
   public static byte[] getSplitKey() {

@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -37,7 +38,7 @@ public final class VerdictCursor implements AutoCloseable {
   private final long afterTimestamp;
   private final long restoredThrough;
 
-  /** A forced rejoin can have replaced the verdict of a commit above it. */
+  /** A forced rejoin, or the completion that follows it, can have replaced a verdict above it. */
   private final long completeThrough;
 
   private final RangeCursor cursor;
@@ -84,12 +85,14 @@ public final class VerdictCursor implements AutoCloseable {
   }
 
   private boolean isReplaced(Verdict verdict) {
+    boolean isCommitted = verdict.getStatus() == VerdictStatus.COMMITTED;
     if (verdict.getTimestamp() <= completeThrough
-        || verdict.getStatus() != VerdictStatus.COMMITTED) {
+        || !(isCommitted || verdict.getError().getCode() == ErrorCode.PARTLY_LOST)) {
       return false;
     }
     TransactionLocation location = transactions.loadLocation(verdict.getTransaction());
-    return location != null && location.getFailureTimestamp() != 0;
+    return location != null
+        && location.getFailureTimestamp() != (isCommitted ? 0 : verdict.getTimestamp());
   }
 
   private List<StoredTransaction> loadEntry() {

@@ -1,6 +1,7 @@
 package io.nomadtree.server.tree;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.PositionChange;
 import io.nomadtree.server.proto.StoredHeader;
@@ -33,11 +34,23 @@ public final class LostEdges {
     ATTACH
   }
 
+  /**
+   * What some changes of position need.
+   *
+   * @param records the missing ones, each with the timestamp of its header
+   * @param orphans the headers on other shards whose parent this shard has lost
+   * @param danglingEdges the moves to other shards of nodes that this shard has lost
+   */
+  public record Repairs(
+      List<PartitionWrite> records, List<HeaderWrite> orphans, List<HeaderWrite> danglingEdges) {}
+
   private record PartitionCommit(long placementKey, long timestamp) {}
 
   private final KeyValueStore store;
   private final TreeReader reader;
   private final LongPredicate isOwnKey;
+  private final List<HeaderWrite> orphans = new ArrayList<>();
+  private final List<HeaderWrite> danglingEdges = new ArrayList<>();
   private final List<PartitionWrite.Builder> records = new ArrayList<>();
   private final Map<PartitionCommit, Integer> nextPartIndexes = new HashMap<>();
 
@@ -47,8 +60,8 @@ public final class LostEdges {
     this.isOwnKey = isOwnKey;
   }
 
-  /** Returns the missing records, each with the timestamp of its header. It blocks. */
-  public static List<PartitionWrite> createRecords(
+  /** It blocks. */
+  public static Repairs createRepairs(
       KeyValueStore store,
       TreeStore tree,
       LongPredicate isOwnKey,
@@ -64,13 +77,43 @@ public final class LostEdges {
           if (visitedNodes.add(node)) {
             edges.followHeader(node, header, change.getParentPlacementKeysList(), phase);
           }
+        } else if (reader.getHistory(node).isEmpty()) {
+          if (phase == Phase.ATTACH && !edges.isOwn(NodeId.of(header.getParent()))) {
+            edges.danglingEdges.add(change.getHeader());
+          }
         } else if (edges.isOwn(NodeId.of(header.getParent())) == (phase == Phase.ATTACH)
             && visitedNodes.add(node)) {
           edges.repeatMove(node, header);
         }
       }
-      return edges.records.stream().map(PartitionWrite.Builder::build).toList();
+      return new Repairs(edges.listRecords(), edges.orphans, edges.danglingEdges);
     }
+  }
+
+  /**
+   * Returns the records that remove the edge of {@code move} at {@code timestamp}, unless a later
+   * commit has replaced it. No commit relies on an edge to a lost node, so they need no lock. It
+   * blocks.
+   */
+  public static List<PartitionWrite> createRemoval(
+      KeyValueStore store, TreeStore tree, HeaderWrite move, long timestamp) {
+    NodeId child = NodeId.of(move.getNode());
+    StoredHeader.Builder header = move.getHeader().toBuilder();
+    NodeId parent = NodeId.of(header.getParent());
+    long moveTimestamp = header.getWriter().getTimestamp();
+    try (TreeReader reader = tree.openReader()) {
+      LostEdges edges = new LostEdges(store, reader, key -> key == parent.placementKey());
+      if (reader.getEdges().find(parent, header.getName(), 0, NodeHistory.LATEST).stream()
+          .anyMatch(edge -> edge.child().equals(child) && edge.timestamp() == moveTimestamp)) {
+        header.getWriterBuilder().setTimestamp(timestamp);
+        edges.addEdge(child, parent, header.getName(), header.build(), false);
+      }
+      return edges.listRecords();
+    }
+  }
+
+  private List<PartitionWrite> listRecords() {
+    return records.stream().map(PartitionWrite.Builder::build).toList();
   }
 
   private static List<PositionChange> sortNewestFirst(List<PositionChange> changes) {
@@ -98,7 +141,12 @@ public final class LostEdges {
         }
       } else if (phase == Phase.ATTACH && link == null) {
         NodeId parent = NodeId.of(header.getParent());
-        if (isLive && parent.placementKey() == key && checkAttachable(child, header)) {
+        if (!isLive || parent.placementKey() != key) {
+          continue;
+        }
+        if (!isLive(reader, parent)) {
+          orphans.add(HeaderWrite.newBuilder().setNode(child.toBytes()).setHeader(header).build());
+        } else if (checkAttachable(child, header)) {
           addEdge(child, parent, header.getName(), header, true);
         }
       }
@@ -109,8 +157,7 @@ public final class LostEdges {
   private void repeatMove(NodeId node, StoredHeader header) {
     NodeHistory history = reader.getHistory(node);
     NodeId parent = NodeId.of(header.getParent());
-    if (history.isEmpty()
-        || !Writer.of(header.getWriter()).isAfter(history.getLatest().writer())
+    if (!Writer.of(header.getWriter()).isAfter(history.getLatest().writer())
         || (isOwn(parent) && !checkAttachable(node, header))) {
       return;
     }
@@ -122,6 +169,10 @@ public final class LostEdges {
     if (isOwn(parent)) {
       addEdge(node, parent, header.getName(), header, true);
     }
+  }
+
+  public static boolean isLive(TreeReader reader, NodeId node) {
+    return node.isRoot() || reader.getLiveHeader(node, NodeHistory.LATEST) != null;
   }
 
   private boolean isOwn(NodeId node) {

@@ -62,7 +62,7 @@ public final class WriterScanner {
   private static void addWriter(EncodedWrite record, WriterQuery query, LossResponse.Builder page) {
     StoredWriter writer = Messages.parse(StoredWriter.parser(), record.getWriter());
     if (record.changesTree() && isInRange(writer.getHomeKey(), query)) {
-      page.addWriters(writer);
+      page.addRecordsBuilder().setWriter(writer).setPart(SurvivingParts.createPart(record));
     }
     WireReader item = record.openItems();
     if (record.changesTree() && item.findField(PartitionWrite.RESOLUTION_FIELD_NUMBER)) {

@@ -163,6 +163,9 @@ record PositionGuards(
       order.requireNoSuccessor(Fact.ofParent(node));
       requireOutside(parent, node);
       checkDepth(parent);
+    }
+    // A forced rejoin can have lost the node's edge, and so have freed its name.
+    if (!isInPlace || order.resend.epochs.hasForcedRejoin()) {
       requireFreeName(parent, header.name(), node);
     }
     if (access.isLimitedToOwnWrites()) {
@@ -252,7 +255,7 @@ record PositionGuards(
   private void requireFreeName(NodeId parent, String name, NodeId claimant) {
     TreeFacts.Slot slot =
         name.isEmpty() ? TreeFacts.Slot.UNUSED : tree.getSlot(parent, name, /* isTaking= */ true);
-    if (slot.isPresent()) {
+    if (slot.isPresent() && !claimant.equals(slot.child())) {
       NodeId holder = Objects.requireNonNull(slot.child());
       // This waits for a holder that its shard has yet to create.
       tree.getHeader(holder);

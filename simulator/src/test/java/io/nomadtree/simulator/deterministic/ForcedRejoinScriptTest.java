@@ -10,6 +10,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.RuleSet;
@@ -66,8 +67,8 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     sync(rep);
     assertThat(getNumber("/stock", "available")).isEqualTo(5000 - 1500 - 7);
     assertThat(orders)
-        .extracting(id -> seller.getDevice().findVerdict(id).getError().getCode())
-        .containsOnly(ErrorCode.PARTLY_LOST);
+        .extracting(id -> seller.getDevice().findVerdict(id).getStatus())
+        .containsOnly(VerdictStatus.COMMITTED);
   }
 
   @Test
@@ -215,7 +216,6 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsASubtreeWhoseParentIsLostAndResent() {
     SimulatedDevice author = addSeller();
     NodeId region = insertNamed(LOST_SHARD_ID, "region");
@@ -227,7 +227,74 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     loseMajorityAndOverride();
 
     sync(author);
+    simulation.runFor(2000);
     assertThat(listNames(region)).contains("territory", "account");
+  }
+
+  /** The leader that finds the orphans has been replaced by the time that their parents return. */
+  @Test
+  void reattachesSubtreesAfterARestartUnlessTheirNameIsTaken() {
+    NodeId region = insertNamed(LOST_SHARD_ID, "region");
+    SimulatedDevice author = addSeller();
+    stopReplication();
+    commit(author, tx -> tx.ensure(region, "accounts"));
+    NodeId accounts = NodeId.ofEnsured(region, "accounts");
+    SimulatedDevice seller = addSeller(3);
+    NodeId account = insertNamed(seller, 1, accounts, "account");
+    commit(seller, tx -> tx.insert(account, "order", Map.of("count", 3), Placement.INHERIT));
+    insertNamed(seller, 1, accounts, "taken");
+    loseMajorityAndOverride();
+    sync(rep);
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+
+    commit(author, tx -> tx.insert(accounts, "taken", Map.of(), Placement.INHERIT));
+    sync(rep);
+    simulation.runFor(3000);
+
+    assertThat(listNames(accounts)).containsExactly("account", "accounts", "order", "taken");
+    sync(rep);
+    assertThat(getNumber("/region/accounts/account/order", "count")).isEqualTo(3);
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true))
+        .filteredOn(record -> record.getAuthor().equals("force-rejoin"))
+        .extracting(record -> record.getVerdict().getGuardFailure())
+        .containsExactly(GuardFailure.NAME_TAKEN);
+  }
+
+  @Test
+  void listsANodeOnceIfItsInsertIsResentAndItsNewEdgeHasSurvived() {
+    NodeId source = insertNamed(LOST_SHARD_ID, "source");
+    NodeId destination = insertNamed(1, "destination");
+    SimulatedDevice author = addSeller();
+    stopReplication();
+    NodeId account = insertNamed(author, LOST_SHARD_ID, source, "account");
+    commit(addSeller(3), tx -> tx.move(account, destination));
+
+    loseMajorityAndOverride();
+
+    sync(rep);
+    sync(author);
+    assertThat(listNames(source)).containsExactly("account", "source");
+    assertThat(listNames(destination)).containsExactly("destination");
+    sync(rep);
+    assertThat(findId("/source/account")).isEqualTo(account);
+    commit(author, tx -> tx.move(account, destination));
+    sync(rep);
+    assertThat(findId("/destination/account")).isEqualTo(account);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsASubtreeWhoseParentNeverReturns() {
+    NodeId region = insertNamed(LOST_SHARD_ID, "region");
+    SimulatedDevice author = addSeller();
+    stopReplication();
+    NodeId territory = insertNamed(author, LOST_SHARD_ID, region, "territory");
+    insertNamed(addSeller(3), 1, territory, "account");
+
+    loseMajorityAndOverride();
+
+    assertThat(listNames(region)).contains("account");
   }
 
   /** Returns the sorted names in a snapshot read of the subtree, which follows the edges. */
@@ -240,12 +307,21 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void appliesATransactionOnAllShardsOrOnNone() {
+    assertOrderIsAtomic(LOST_SHARD_ID);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void appliesATransactionOfASurvivingHomeOnAllShardsOrOnNone() {
+    assertOrderIsAtomic(3);
+  }
+
+  private void assertOrderIsAtomic(int homeShardId) {
     NodeId stock = insertNamed(1, "stock");
     NodeId orders = insertNamed(LOST_SHARD_ID, "orders");
     share(tx -> tx.set(stock, "available", 100));
-    SimulatedDevice seller = addSeller();
+    SimulatedDevice seller = addSeller(homeShardId);
     stopReplication();
     commit(
         seller,
