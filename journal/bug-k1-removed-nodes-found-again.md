@@ -38,7 +38,7 @@ cluster's only copy of its commits. The notice has its own channel without acks,
 A local cluster has no delay, because `cluster start` never starts a removed node.
 
 A model's testing of that fix (`late_notice`) found that a notice after the 5 s changed nothing: the second cluster kept acknowledging commits. A founder now
-stores the notice, stops its replicas if they serve, and starts none after a restart. It keeps their data.
+stores the notice, stops its replicas if they serve, and starts none after a restart. It keeps their data. On real processes, the first version still answered `/ready` with 200.
 
 ## What remains
 

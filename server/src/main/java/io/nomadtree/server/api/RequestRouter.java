@@ -103,6 +103,13 @@ final class RequestRouter {
     if (status.getReplicasCount() == 0 && status.getMap().getVersion() == 0) {
       return false;
     }
+    // A removed founder has stopped the replicas of a second cluster.
+    if (status.getReplicasCount() == 0
+        && !status.hasMetadataReplica()
+        && status.getMap().getShardsList().stream()
+            .anyMatch(shard -> shard.getVoterNodeIdsList().contains(status.getNodeId()))) {
+      return false;
+    }
     // Requests do not need a leader of the metadata group.
     ReplicaStatus metadata = status.getMetadataReplica();
     if (!metadata.getIsTransitional() && !metadata.getWaitingFor().isEmpty()) {

@@ -172,6 +172,14 @@ class ApiServerTest {
   }
 
   @Test
+  void isNotReadyIfItRunsNoneOfItsReplicas() throws Exception {
+    StatusResponse.Builder status = StatusResponse.newBuilder().setNodeId(1);
+    status.getMapBuilder().setVersion(1).addShardsBuilder().addVoterNodeIds(1);
+    api.service.status = status.build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(503);
+  }
+
+  @Test
   void answersProbesWithoutToken() throws Exception {
     ReplicaStatus.Builder replica = ReplicaStatus.newBuilder().setLeaderNodeId(2);
     api.service.status = StatusResponse.newBuilder().addReplicas(replica).build();
