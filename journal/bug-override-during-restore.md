@@ -15,15 +15,16 @@ A shard that awaits its restore refuses the requests of the recovery, and one th
 
 The steps of a restore pass a pending recovery, which therefore runs after the restore, and counts the shard as complete up to the backup.
 
-That alone would lose data: a command that outlasts the override does not resend the pages that the shard has lost. So each leader
-with a pending recovery refuses pages and the last step until it has seen a restore begin.
+That alone would lose data: a command that outlasts the override does not resend the pages that the shard has lost. So the shard
+refuses pages and the last step until a restore has begun since its last override. At first only the leader remembered that. On real processes
+(`force_rejoin_blocks_restore`), the next run then failed too, as it does after any change of leader. The shard now logs it.
 
 The first version passed the simulation and still hung on real processes: with every shard overridden, none answered the
 query for ended tokens, so the API accepted no request. A shard that awaits its restore now answers it as provisional, as it does without an override.
 
 ## Cost
 
-After such an override, a change of leader during the restore also needs another run.
+After such an override, the restore runs again from its first page.
 
 ## Test
 

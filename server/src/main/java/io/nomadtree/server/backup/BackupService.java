@@ -146,11 +146,6 @@ public final class BackupService {
     return restorer.awaitsRestore();
   }
 
-  /** Refuses to continue an unfinished restore until it begins again, with all of its pages. */
-  public void requireNewRestore() {
-    restorer.requireNewBegin();
-  }
-
   /** Returns whether {@code request} is a step of a restore, which changes no restored shard. */
   public static boolean isRestoreStep(BackupRequest request) {
     return switch (request.getActionCase()) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.backup;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
@@ -21,6 +22,7 @@ import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
@@ -56,9 +58,6 @@ final class Restorer {
   /** The last change of the epoch state that this leader appended. The next action follows it. */
   private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
 
-  /** A restore that has begun before an override does not resend the pages that are lost. */
-  private boolean needsNewBegin;
-
   Restorer(Leadership leadership, boolean isRestoreTarget) {
     this.leadership = leadership;
     this.isRestoreTarget = isRestoreTarget;
@@ -73,10 +72,6 @@ final class Restorer {
   boolean awaitsRestore() {
     Epochs epochs = state.getEpochs();
     return epochs.getState().getIsRestoring() || (isRestoreTarget && !epochs.isRestored());
-  }
-
-  void requireNewBegin() {
-    needsNewBegin = true;
   }
 
   CompletableFuture<Void> beginRestore(EpochState proposed) {
@@ -95,15 +90,40 @@ final class Restorer {
             "the cluster already holds another backup, of timestamp "
                 + Timestamps.format(existing.getTimestamp()));
       }
-      needsNewBegin = false;
-      return lastChange;
+      return recordBegin();
     }
     if (!awaitsRestore() || hasData()) {
       throw createError("a restore needs a new cluster that was created with --for-restore");
     }
-    return appendChange(
-        proposed.toBuilder().setIsRestoring(true),
-        ShardCounters.newBuilder().setClock(origin.getTimestamp()));
+    var _ =
+        appendChange(
+            proposed.toBuilder().setIsRestoring(true),
+            ShardCounters.newBuilder().setClock(origin.getTimestamp()));
+    return recordBegin();
+  }
+
+  private CompletableFuture<Void> recordBegin() {
+    if (needsNewBegin()) {
+      ShardEntry.Builder entry = ShardEntry.newBuilder();
+      ShardState.addPut(
+          entry.getWritesBuilder(),
+          ShardKeys.getRestoreBeginKey(),
+          Int64Value.of(countOverrides()));
+      lastChange = leadership.append(entry);
+    }
+    return lastChange;
+  }
+
+  /** A restore that has begun before an override does not resend the pages that are lost. */
+  private boolean needsNewBegin() {
+    Int64Value countAtBegin =
+        Messages.load(Int64Value.parser(), state.getStore(), ShardKeys.getRestoreBeginKey());
+    return awaitsRestore()
+        && countOverrides() > (countAtBegin == null ? 0 : countAtBegin.getValue());
+  }
+
+  private long countOverrides() {
+    return leadership.getTerm() / ReplicatedLog.TERMS_PER_OVERRIDE;
   }
 
   /** Has no effect after the restore, because devices may have changed the same records. */
@@ -179,7 +199,7 @@ final class Restorer {
     if (!state.getEpochs().isRestored()) {
       throw createError("no restore has begun on shard " + leadership.getShardId());
     }
-    if (needsNewBegin && awaitsRestore()) {
+    if (needsNewBegin()) {
       throw createError(
           "a forced rejoin of shard %d can have lost pages; run the restore again"
               .formatted(leadership.getShardId()));

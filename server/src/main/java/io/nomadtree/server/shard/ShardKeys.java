@@ -31,6 +31,7 @@ import java.util.List;
  * 33                            the last SplitRecord whose foreign records are deleted
  * 34                            LossRecord
  * 35                            DeferredPositions
+ * 36                            Int64Value: the count of overrides when a restore last began
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
@@ -196,6 +197,10 @@ public final class ShardKeys {
 
   public static byte[] getDeferredPositionsKey() {
     return new byte[] {35};
+  }
+
+  public static byte[] getRestoreBeginKey() {
+    return new byte[] {36};
   }
 
   public static byte[] getSplitKey() {

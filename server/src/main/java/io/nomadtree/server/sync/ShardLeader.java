@@ -99,9 +99,6 @@ final class ShardLeader {
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
     lossRecovery.start(backups.awaitsRestore() && !leadership.getState().getEpochs().isRestored());
-    if (lossRecovery.isPending()) {
-      backups.requireNewRestore();
-    }
     if (!backups.awaitsRestore()) {
       new LogPreloader(leadership).start();
     }

@@ -7,6 +7,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.server.inspection.TokenEndingSource;
+import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,12 @@ final class OverriddenRestoreScriptTest extends ForcedRejoinTestBase {
                 .call(node -> new TokenEndingSource(node.getReadServices().router()).readEndings(0))
                 .getAwaitsRestore())
         .isTrue();
-    operator.restoreBackup(backup);
+    Runnable restartNodes =
+        () -> {
+          simulation.getNodes().forEach(SimulatedNode::kill);
+          simulation.getNodes().forEach(SimulatedNode::start);
+        };
+    operator.restoreBackup(backup, restartNodes, () -> {});
 
     assertThat(operator.readTree(request)).isEqualTo(expectedNodes);
     assertThat(listTransactions(/* isUnresolvedOnly= */ true)).isEmpty();
