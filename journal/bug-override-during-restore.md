@@ -17,7 +17,8 @@ The steps of a restore pass a pending recovery, which therefore runs after the r
 
 That alone would lose data: a command that outlasts the override does not resend the pages that the shard has lost. So the shard
 refuses pages and the last step until a restore has begun since its last override. At first only the leader remembered that. On real processes
-(`force_rejoin_blocks_restore`), the next run then failed too, as it does after any change of leader. The shard now logs it.
+(`force_rejoin_blocks_restore`), the next run then failed too, as it does after any change of leader. The shard now logs it. That run then restored
+everything, and still reported another epoch, which the recovery had begun before the repeated last step. That step now ignores the epochs of overrides.
 
 The first version passed the simulation and still hung on real processes: with every shard overridden, none answered the
 query for ended tokens, so the API accepted no request. A shard that awaits its restore now answers it as provisional, as it does without an override.

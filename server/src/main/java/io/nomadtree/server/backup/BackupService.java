@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.download.ClusterClock;
@@ -176,9 +177,18 @@ public final class BackupService {
                     .build());
   }
 
+  /** The recovery from an override during a restore begins an epoch as soon as that has ended. */
+  private int selectExpectedEpoch(BackupRequest request) {
+    return state.getEpochs().getState().getOriginsList().reversed().stream()
+        .dropWhile(origin -> request.hasFinishRestore() && origin.getIsForcedRejoin())
+        .mapToInt(EpochOrigin::getEpoch)
+        .findFirst()
+        .orElse(state.getEpochs().getCurrent());
+  }
+
   private CompletableFuture<BackupResponse.Builder> runAction(
       BackupRequest request, KeyRange range) {
-    int epoch = state.getEpochs().getCurrent();
+    int epoch = selectExpectedEpoch(request);
     if (request.getEpoch() != 0 && request.getEpoch() != epoch) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED,

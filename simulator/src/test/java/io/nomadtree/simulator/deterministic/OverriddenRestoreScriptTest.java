@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.inspection.TokenEndingSource;
+import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import java.util.List;
@@ -40,9 +43,24 @@ final class OverriddenRestoreScriptTest extends ForcedRejoinTestBase {
           simulation.getNodes().forEach(SimulatedNode::kill);
           simulation.getNodes().forEach(SimulatedNode::start);
         };
-    operator.restoreBackup(backup, restartNodes, () -> {});
+    EpochOrigin origin = operator.restoreBackup(backup, restartNodes, () -> {});
 
     assertThat(operator.readTree(request)).isEqualTo(expectedNodes);
     assertThat(listTransactions(/* isUnresolvedOnly= */ true)).isEmpty();
+    // The command repeats its last step on the first shard, and the recovery can precede that.
+    BackupRequest finish =
+        BackupRequest.newBuilder()
+            .setFormatVersion(BackupFormat.VERSION)
+            .setEpoch(origin.getEpoch())
+            .setFinishRestore(0)
+            .build();
+    assertThat(
+            operator
+                .call(node -> node.runBackupStep(SimulatedCluster.OPERATOR, finish))
+                .getEpochState()
+                .getOriginsList()
+                .getLast()
+                .getIsForcedRejoin())
+        .isTrue();
   }
 }
