@@ -29,8 +29,11 @@ record AncestorLoader(
   private static final long ROOT_TIMEOUT_MILLIS = 50;
 
   boolean isShardDown(NodeId node) {
-    int shardId = shardMap.getShardId(node.placementKey());
-    return downShardIds.contains(shardId) || upload.context().blockedShardIds().contains(shardId);
+    return downShardIds.contains(shardMap.getShardId(node.placementKey())) || isShardBlocked(node);
+  }
+
+  boolean isShardBlocked(NodeId node) {
+    return upload.context().blockedShardIds().contains(shardMap.getShardId(node.placementKey()));
   }
 
   /** Loads histories that are final through the given timestamps, or fails. */

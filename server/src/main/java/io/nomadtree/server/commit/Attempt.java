@@ -129,7 +129,7 @@ final class Attempt {
     this.memoryReserver = memoryReserver;
     shardMap = router.getShardMap();
     ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
-    facts = new Facts(upload.chunk(), ancestorLoader::isShardDown);
+    facts = new Facts(upload.chunk(), ancestorLoader::isShardDown, ancestorLoader::isShardBlocked);
     facts.omitsOptionalFacts =
         upload.chunk().stream().anyMatch(QueuedTransaction::omitsOptionalFacts);
     plan = Planner.plan(upload.chunk(), facts);
@@ -160,13 +160,17 @@ final class Attempt {
 
   /**
    * Records a shard that is down, or has a conflicting lock in doubt. Returns whether another
-   * attempt can then succeed, without locks on that shard's ancestors.
+   * attempt can then succeed, without locks on that shard's ancestors and optional facts.
    */
   boolean recordBlockedShard(NomadtreeException error) {
     return facts.hasAvoidableLock
         && error instanceof Blocked blocked
         && blocked.outcome != PrepareResponse.Outcome.LOCK_TIMEOUT
         && upload.context().blockedShardIds().add(blocked.shardId);
+  }
+
+  boolean usesOptionalFacts() {
+    return facts.usesOptionalFacts;
   }
 
   /** Returns the shards that can hold locks of this attempt. */

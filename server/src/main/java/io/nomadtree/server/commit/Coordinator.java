@@ -295,7 +295,7 @@ public final class Coordinator {
           } else {
             abort(key, attempt);
             String problem = "the transaction and its effects exceed " + MAX_ENTRY_BYTES + " bytes";
-            retry(shrinkOversized(upload, problem), null, 0, result);
+            retry(shrinkOversized(upload, attempt, problem), null, 0, result);
           }
         },
         error -> {
@@ -313,20 +313,20 @@ public final class Coordinator {
             retry(upload, null, retryCount, result);
           } else if (error.getCode() == ErrorCode.LIMIT_EXCEEDED
               && QueuedTransaction.countOperations(upload.chunk()) > 0) {
-            retry(shrinkOversized(upload, String.valueOf(error.getMessage())), null, 0, result);
+            retry(shrinkOversized(upload, attempt, String.valueOf(error.getMessage())), null, 0, result);
           } else {
             retryPrefix(upload, error, result);
           }
         });
   }
 
-  private static Upload shrinkOversized(Upload upload, String problem) {
+  private static Upload shrinkOversized(Upload upload, Attempt attempt, String problem) {
     if (upload.chunk().size() > 1) {
       return upload.truncate(upload.chunk().size() / 2);
     }
     QueuedTransaction queued = upload.chunk().getFirst();
     QueuedTransaction replacement =
-        queued.transaction().hasEnding() && !queued.omitsOptionalFacts()
+        attempt.usesOptionalFacts()
             ? queued.withoutOptionalFacts()
             : queued.reject(Failure.createInvalid(ErrorCode.LIMIT_EXCEEDED, problem));
     return new Upload(upload.context(), upload.storedVerdicts(), List.of(replacement), false);

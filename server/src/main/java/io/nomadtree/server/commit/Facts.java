@@ -60,11 +60,17 @@ final class Facts {
   /** Whether {@link TreeFacts#readOptionalFacts} reads nothing. */
   boolean omitsOptionalFacts;
 
-  /** Whether {@link CurrentAncestors} has requested a lock that it can replace or omit. */
+  /** Whether {@link TreeFacts#readOptionalFacts} has run a reader. */
+  boolean usesOptionalFacts;
+
+  /** Whether a lock is only for an optional fact, or {@link CurrentAncestors} can avoid it. */
   boolean hasAvoidableLock;
 
   /** Whether the shard of a node has stopped answering, or has blocked this upload. */
   final Predicate<NodeId> isShardDown;
+
+  /** Whether the shard of a node has blocked this upload. {@link #isShardDown} can be older. */
+  final Predicate<NodeId> isShardBlocked;
 
   private final EntryTable<LockState> partitions;
   private final EntryTable<BlockState> blocks;
@@ -78,10 +84,11 @@ final class Facts {
 
   /** Allocates for the usual needs of {@code chunk}. */
   Facts(List<QueuedTransaction> chunk) {
-    this(chunk, _ -> false);
+    this(chunk, _ -> false, _ -> false);
   }
 
-  Facts(List<QueuedTransaction> chunk, Predicate<NodeId> isShardDown) {
+  Facts(List<QueuedTransaction> chunk, Predicate<NodeId> isShardDown, Predicate<NodeId> isShardBlocked) {
+    this.isShardBlocked = isShardBlocked;
     this.isShardDown = isShardDown;
     int operationCount = QueuedTransaction.countOperations(chunk);
     // The answers also hold ancestors.

@@ -57,6 +57,15 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   /** So many headers of a node do not count toward {@link CommitLimit#HEADER_READS}. */
   private static final int UNCOUNTED_HEADER_COUNT = 256;
 
+  /** Ends a reader of {@link #readOptionalFacts} that needs a blocked shard. */
+  private static final class BlockedOptionalFact extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    BlockedOptionalFact() {
+      super(null, null, false, false);
+    }
+  }
+
   private final Facts facts;
   private final Needs needs;
   private final LongPredicate isChunkNonce;
@@ -74,6 +83,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private long headerReadCount;
   private long firstTimestamp = NodeHistory.LATEST;
   private long nonce;
+  private boolean isReadingOptionalFacts;
 
   /** An operation asks about its field several times in a row. */
   private @Nullable FieldState lastField;
@@ -177,7 +187,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   public NodeHistory getHistory(NodeId node) {
     NodeHistory history = peekHistory(node);
     if (history == null) {
-      needs.addNode(getNode(node), Lock.READ);
+      requestHistory(node, Lock.READ);
       throw new MissingFact();
     }
     if (history.headers().size() > UNCOUNTED_HEADER_COUNT) {
@@ -185,6 +195,16 @@ final class WorkingTree implements TreeFacts, TreeEffects {
       CommitLimit.HEADER_READS.checkSize(headerReadCount);
     }
     return history;
+  }
+
+  private void requestHistory(NodeId node, Lock partitionLock) {
+    if (isReadingOptionalFacts) {
+      if (facts.isShardBlocked.test(node)) {
+        throw new BlockedOptionalFact();
+      }
+      facts.hasAvoidableLock = true;
+    }
+    needs.addNode(getNode(node), partitionLock);
   }
 
   @Override
@@ -203,7 +223,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
         node -> {
           NodeHistory history = peekHistory(node);
           if (history == null) {
-            needs.addNode(getNode(node), Lock.EXCLUSIVE);
+            requestHistory(node, Lock.EXCLUSIVE);
             throw new MissingFact();
           }
           // Another operation can have read it under a shared lock, before its shard created it.
@@ -220,7 +240,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
       confirmAbsent(node);
       if (!needs.hasFactQueries() && getNode(node).stored == null) {
         // It only looks new: a transaction of the chunk has reused the nonce in its ID.
-        needs.addNode(getNode(node), Lock.READ);
+        requestHistory(node, Lock.READ);
       }
       throw explainInconsistency("node " + node + " is referenced but has no header");
     }
@@ -239,7 +259,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   @Override
   public void confirmAbsent(NodeId node) {
     if (!isNew(node) && !Lock.EXCLUSIVE.equals(getNode(node).partition.held)) {
-      needs.addNode(getNode(node), Lock.EXCLUSIVE);
+      requestHistory(node, Lock.EXCLUSIVE);
       throw new MissingFact();
     }
   }
@@ -423,11 +443,23 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public <T> @Nullable T readOptionalFacts(Supplier<@Nullable T> reader) {
+    if (facts.omitsOptionalFacts) {
+      return null;
+    }
+    facts.usesOptionalFacts = true;
+    boolean isNested = isReadingOptionalFacts;
+    isReadingOptionalFacts = true;
     try {
-      return facts.omitsOptionalFacts ? null : reader.get();
+      return reader.get();
+    } catch (BlockedOptionalFact _) {
+      // The reader can have requested facts of other shards before.
+      needs.hasOptionalFacts = true;
+      return null;
     } catch (MissingFact e) {
       needs.hasOptionalFacts = true;
       throw e;
+    } finally {
+      isReadingOptionalFacts = isNested;
     }
   }
 

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Gives an operation of a resend its original position among the writes since the backup, by the
@@ -101,12 +100,17 @@ public final class ResendOrder {
 
   /** Records for the receipt that {@code holder} has left a name which the operation takes. */
   void recordFormerHolder(NodeId holder) {
-    recordFormerNodes(() -> List.of(holder));
+    if (resend.isRecording()) {
+      recordFormerNode(holder, _ -> true);
+    }
   }
 
   /** Records for the receipt which nodes have left the subtree of the live {@code root}. */
   void recordFormerDescendants(NodeId root) {
-    recordFormerNodes(
+    if (!resend.isRecording()) {
+      return;
+    }
+    runOptionalRead(
         () -> {
           long since = Math.max(resend.epochs.getState().getBackupHorizon(), tree.getHorizon());
           Set<NodeId> members = tree.getSubtree(root, 0).fieldsByNode().keySet();
@@ -116,35 +120,29 @@ public final class ResendOrder {
                 members, member -> former.addAll(tree.getChildren(member, since).changed()));
           }
           former.removeAll(members);
-          Set<NodeId> confirmed = new TreeSet<>();
+          // A failed transaction of the chunk leaves its children listed.
           MissingFact.forEach(
               former.stream().limit(Resend.MAX_FORMER_NODE_COUNT).toList(),
-              node -> {
-                // A failed transaction of the chunk leaves its children listed.
-                if (tree.getHistory(node).headers().stream()
-                    .anyMatch(header -> members.contains(header.parent()))) {
-                  confirmed.add(node);
-                }
-              });
-          return List.copyOf(confirmed);
+              node -> recordFormerNode(node, header -> members.contains(header.parent())));
         });
   }
 
-  private void recordFormerNodes(Supplier<List<NodeId>> reader) {
-    if (!resend.isRecording()) {
-      return;
-    }
+  /** Each node has its own optional read, so a blocked shard omits only its own nodes. */
+  private void recordFormerNode(NodeId node, Predicate<Header> isFormerPosition) {
+    runOptionalRead(
+        () -> {
+          if (tree.getHistory(node).headers().stream().anyMatch(isFormerPosition)) {
+            resend.recordFormerNode(node, tree.getHeader(node).creator());
+          }
+        });
+  }
+
+  private void runOptionalRead(Runnable reader) {
     try {
       var _ =
           tree.readOptionalFacts(
               () -> {
-                MissingFact.forEach(
-                    reader.get(),
-                    node -> {
-                      if (!tree.getHistory(node).isEmpty()) {
-                        resend.recordFormerNode(node, tree.getHeader(node).creator());
-                      }
-                    });
+                reader.run();
                 return null;
               });
     } catch (Failure _) {

@@ -75,7 +75,7 @@ public interface TreeFacts extends Ancestry {
 
   /**
    * Returns the result of {@code reader}, which reads facts that no guard needs. Returns null if
-   * they are too large, so that they never cost a transaction its commit.
+   * they are too large or their shard is blocked, so that they never cost a transaction its commit.
    */
   default <T> @Nullable T readOptionalFacts(Supplier<@Nullable T> reader) {
     return reader.get();
