@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,24 @@ class LargeDeleteTest extends LargeDataTestBase {
 
     assertThat(verdict.getStatus()).isEqualTo(VerdictStatus.COMMITTED);
     assertThat(verdict.getReceipt().getDiscardsList()).hasSize(1);
+  }
+
+  @Test
+  void insertsCommitIfTheFormerHoldersOfTheirNamesExceedTheOptionalFacts() {
+    NodeId prices = insertAccount("prices");
+    List<String> names = IntStream.range(0, 2000).mapToObj(index -> "sku" + index).toList();
+    List<NodeId> holders = new ArrayList<>();
+    commitTransaction(
+        device, tx -> names.forEach(name -> holders.add(tx.insert(prices, name, Map.of()))));
+    // The headers of the holders grow to over 16 MiB.
+    for (int version = 0; version < 40; version++) {
+      String suffix = "x".repeat(200) + version;
+      commitTransaction(device, tx -> holders.forEach(node -> tx.rename(node, node + suffix)));
+    }
+
+    commitTransaction(device, tx -> names.forEach(name -> tx.insert(prices, name, Map.of())));
+
+    assertThat(NodeId.parse(admin.getId("~/prices/sku0"))).isNotIn(holders);
   }
 
   private NodeId insertAccount(String name) {
