@@ -13,7 +13,7 @@ To keep sharing the counter's lock, the check assumed that the stored value conf
 ## Fix
 
 The server looks at the value that it has read under the shared lock. If that breaks the rule, it locks the counter and judges the result. The SDKs
-always judge it. An addition that shares the lock with an exempt token's is still judged on the value before both.
+always judge it. For an exempt token's concurrent addition, see bug-concurrent-add-breaks-rule.md.
 
 ## Cost
 

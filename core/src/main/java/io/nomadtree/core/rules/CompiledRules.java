@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FieldRule;
 import io.nomadtree.protocol.Rule;
 import io.nomadtree.protocol.RuleSet;
+import io.nomadtree.protocol.Value;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -32,6 +33,9 @@ public final class CompiledRules {
   /** The old and the new name of each renamed field, whatever its path. */
   private final Set<List<String>> renamings = new HashSet<>();
 
+  /** The intersection for each field name, whatever its path. */
+  private final Map<String, CounterConstraint> counterConstraints = new HashMap<>();
+
   /** Takes the rules of one token. Throws {@code LIMIT_EXCEEDED} if they need too many states. */
   public CompiledRules(RuleSet source) {
     this.source = source;
@@ -39,6 +43,14 @@ public final class CompiledRules {
         .flatMap(rule -> rule.getFieldsList().stream())
         .filter(field -> !field.getRenamedTo().isEmpty())
         .forEach(field -> renamings.add(List.of(field.getName(), field.getRenamedTo())));
+    for (Rule rule : source.getRulesList()) {
+      for (FieldRule field : rule.getFieldsList()) {
+        counterConstraints.merge(
+            field.getName(),
+            new FieldConstraint(rule, field).getCounterConstraint(),
+            CounterConstraint::intersect);
+      }
+    }
     Map<StateKey, PathRules> states = new HashMap<>();
     Deque<PathRules> unlinked = new ArrayDeque<>();
     root = internState(new StateKey(listPatterns(source), false), states, unlinked);
@@ -58,6 +70,12 @@ public final class CompiledRules {
 
   public boolean hasRenamedField() {
     return !renamings.isEmpty();
+  }
+
+  /** It needs no path, so the first round of a commit can request the lock with it. */
+  public CounterConstraint getCounterConstraint(String field, Value delta) {
+    CounterConstraint constraint = counterConstraints.get(field);
+    return constraint == null ? CounterConstraint.NONE : constraint.selectForDelta(delta);
   }
 
   boolean hasRenaming(String name, String newName) {

@@ -2,6 +2,7 @@ package io.nomadtree.core.rules;
 
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.FieldRule;
+import io.nomadtree.protocol.FieldType;
 import io.nomadtree.protocol.Rule;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
@@ -92,6 +93,16 @@ final class FieldConstraint {
   }
 
   /**
+   * Returns the part that {@link #isImpliedByAddition} can accept without a bound of the addition.
+   */
+  CounterConstraint getCounterConstraint() {
+    return new CounterConstraint(
+        min != null && min.signum() <= 0 ? min : null,
+        max != null && max.signum() >= 0 ? max : null,
+        field.getType() == FieldType.FIELD_TYPE_INTEGER);
+  }
+
+  /**
    * Returns whether {@code own} is at least as tight as {@code bound}. {@code sign} is -1 for a
    * maximum.
    */
@@ -116,7 +127,7 @@ final class FieldConstraint {
     };
   }
 
-  private static boolean isInteger(Value value) {
+  static boolean isInteger(Value value) {
     return value.hasDecimal()
         && (value.getDecimal().indexOf('.') < 0
             || Values.toNumber(value).stripTrailingZeros().scale() <= 0);

@@ -132,7 +132,7 @@ final class Attempt {
     facts = new Facts(upload.chunk(), ancestorLoader::isShardDown, ancestorLoader::isShardBlocked);
     facts.omitsOptionalFacts =
         upload.chunk().stream().anyMatch(QueuedTransaction::omitsOptionalFacts);
-    plan = Planner.plan(upload.chunk(), facts);
+    plan = Planner.plan(upload.chunk(), facts, upload.context().getRules());
   }
 
   /**

@@ -313,7 +313,11 @@ public final class Coordinator {
             retry(upload, null, retryCount, result);
           } else if (error.getCode() == ErrorCode.LIMIT_EXCEEDED
               && QueuedTransaction.countOperations(upload.chunk()) > 0) {
-            retry(shrinkOversized(upload, attempt, String.valueOf(error.getMessage())), null, 0, result);
+            retry(
+                shrinkOversized(upload, attempt, String.valueOf(error.getMessage())),
+                null,
+                0,
+                result);
           } else {
             retryPrefix(upload, error, result);
           }

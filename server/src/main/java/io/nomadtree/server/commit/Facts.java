@@ -87,7 +87,10 @@ final class Facts {
     this(chunk, _ -> false, _ -> false);
   }
 
-  Facts(List<QueuedTransaction> chunk, Predicate<NodeId> isShardDown, Predicate<NodeId> isShardBlocked) {
+  Facts(
+      List<QueuedTransaction> chunk,
+      Predicate<NodeId> isShardDown,
+      Predicate<NodeId> isShardBlocked) {
     this.isShardBlocked = isShardBlocked;
     this.isShardDown = isShardDown;
     int operationCount = QueuedTransaction.countOperations(chunk);

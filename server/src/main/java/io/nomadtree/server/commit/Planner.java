@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
@@ -21,11 +22,13 @@ import java.util.Set;
  */
 final class Planner {
   private final Facts facts;
+  private final CompiledRules rules;
   private final Needs needs;
   private final NonceSet nonces;
 
-  private Planner(List<QueuedTransaction> chunk, Facts facts) {
+  private Planner(List<QueuedTransaction> chunk, Facts facts, CompiledRules rules) {
     this.facts = facts;
+    this.rules = rules;
     needs = new Needs(facts, QueuedTransaction.countOperations(chunk));
     nonces = new NonceSet(chunk.size());
   }
@@ -33,12 +36,12 @@ final class Planner {
   /** Returns the shards that the first round of {@code transaction} alone would ask. */
   static Set<Integer> listShardIds(QueuedTransaction transaction, ShardMap shardMap) {
     List<QueuedTransaction> chunk = List.of(transaction);
-    return plan(chunk, new Facts(chunk)).encodeByShard(shardMap).keySet();
+    return plan(chunk, new Facts(chunk), CompiledRules.NONE).encodeByShard(shardMap).keySet();
   }
 
   /** Returns the first round of an attempt whose {@code facts} are empty. */
-  static Needs plan(List<QueuedTransaction> chunk, Facts facts) {
-    Planner planner = new Planner(chunk, facts);
+  static Needs plan(List<QueuedTransaction> chunk, Facts facts, CompiledRules rules) {
+    Planner planner = new Planner(chunk, facts, rules);
     for (QueuedTransaction queued : chunk) {
       planner.nonces.add(queued.getEnvelope().getId().getNonce());
       for (DecodedOperation operation : queued.operations()) {
@@ -109,7 +112,7 @@ final class Planner {
     if (planNode(access.node(), Lock.forPartition(access))) {
       FieldState field = facts.getField(facts.getNode(access.node()), access.field());
       field.recordAccess(access);
-      needs.addLock(field, Lock.forField(access));
+      needs.addLock(field, Lock.forField(access, rules));
       needs.addField(field, 1, access.isOverwrite() ? base : NodeHistory.LATEST);
     }
     planValue(access.operand());

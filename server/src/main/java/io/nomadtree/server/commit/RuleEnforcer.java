@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * after forwarding, and only operations that have a grant. For one evaluation.
  */
 final class RuleEnforcer implements TreeEffects {
+  private final CompiledRules rules;
   private final WorkingTree tree;
   private final Chain chain;
   private final RuleChecker checker;
@@ -39,6 +40,7 @@ final class RuleEnforcer implements TreeEffects {
   private @Nullable Set<RenamedField> renamedFields;
 
   RuleEnforcer(CompiledRules rules, RuleFacts facts, WorkingTree tree, Chain chain) {
+    this.rules = rules;
     this.tree = tree;
     this.chain = chain;
     checker = new RuleChecker(rules, facts);
@@ -57,7 +59,7 @@ final class RuleEnforcer implements TreeEffects {
 
   @Override
   public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
-    tree.lockField(cell, access);
+    tree.lockField(cell, access, rules);
     if (isExempt(cell.node())) {
       return;
     }

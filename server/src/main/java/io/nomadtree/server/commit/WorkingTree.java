@@ -6,6 +6,7 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Reference;
@@ -423,11 +424,15 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
+    lockField(cell, access, CompiledRules.NONE);
+  }
+
+  void lockField(Cell cell, DecodedOperation.FieldAccess access, CompiledRules rules) {
     FieldState field = getField(cell);
     field.recordAccess(access);
     needs.addLock(field.owner.partition, Lock.forPartition(access));
     if (!isNew(field.owner)) {
-      needs.addLock(field, Lock.forField(access));
+      needs.addLock(field, Lock.forField(access, rules));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
 import java.util.List;
@@ -16,13 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param lowerBound the highest {@code min} of its guards
  * @param upperBound the lowest {@code max} of its guards
  * @param failsBelow below this value every one of its guards fails, so it changes nothing
+ * @param constraint what its rules require of the other holders
+ * @param hasFraction whether one of its deltas is not an integer
  */
 public record Escrow(
     BigDecimal decrease,
     BigDecimal increase,
     @Nullable BigDecimal lowerBound,
     @Nullable BigDecimal upperBound,
-    @Nullable BigDecimal failsBelow) {
+    @Nullable BigDecimal failsBelow,
+    CounterConstraint constraint,
+    boolean hasFraction) {
 
   /** The values are decimals. {@code operand} is the delta, which is absent for an expect. */
   static Escrow of(Value operand, @Nullable Value min, @Nullable Value max) {
@@ -33,16 +38,33 @@ public record Escrow(
         delta.max(BigDecimal.ZERO),
         lowerBound,
         max == null ? null : Values.toNumber(max),
-        lowerBound == null ? null : lowerBound.subtract(delta));
+        lowerBound == null ? null : lowerBound.subtract(delta),
+        CounterConstraint.NONE,
+        delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0);
   }
 
-  static Escrow read(PackedReader input) {
+  Escrow withConstraint(CounterConstraint newConstraint) {
+    return new Escrow(
+        decrease, increase, lowerBound, upperBound, failsBelow, newConstraint, hasFraction);
+  }
+
+  /** Returns whether the encoding has {@link #constraint} and {@link #hasFraction}. */
+  boolean isExtended() {
+    return hasFraction || !constraint.equals(CounterConstraint.NONE);
+  }
+
+  static Escrow read(PackedReader input, boolean isExtended) {
     return new Escrow(
         new BigDecimal(input.readText()),
         new BigDecimal(input.readText()),
         parse(input.readText()),
         parse(input.readText()),
-        parse(input.readText()));
+        parse(input.readText()),
+        isExtended
+            ? new CounterConstraint(
+                parse(input.readText()), parse(input.readText()), input.readInt() != 0)
+            : CounterConstraint.NONE,
+        isExtended && input.readInt() != 0);
   }
 
   void writeTo(PackedWriter output) {
@@ -51,6 +73,12 @@ public record Escrow(
     output.writeText(format(lowerBound));
     output.writeText(format(upperBound));
     output.writeText(format(failsBelow));
+    if (isExtended()) {
+      output.writeText(format(constraint.min()));
+      output.writeText(format(constraint.max()));
+      output.writeInt(constraint.isInteger() ? 1 : 0);
+      output.writeInt(hasFraction ? 1 : 0);
+    }
   }
 
   Escrow add(Escrow other) {
@@ -65,7 +93,8 @@ public record Escrow(
   /**
    * Returns whether all guards of all holders pass, or all fail, for every subset and order of
    * their operations. A guard that fails must see every earlier write, because its verdict names
-   * one. It calls {@code currentValue} only if the answer depends on it.
+   * one. Additions that pass must also keep each holder's {@link #constraint}. It calls {@code
+   * currentValue} only if the answer depends on it.
    */
   static boolean canShare(List<Escrow> holders, Supplier<Value> currentValue) {
     boolean hasBound = false;
@@ -78,7 +107,7 @@ public record Escrow(
           !isBounded || holder.decrease.signum() != 0 || holder.increase.signum() != 0;
     }
     if (!hasBound) {
-      return true;
+      return keepsConstraints(holders, currentValue);
     }
     Value value = currentValue.get();
     if (!canChangeValue) {
@@ -102,7 +131,30 @@ public record Escrow(
               && (holder.upperBound == null || highest.compareTo(holder.upperBound) <= 0);
       allFail &= holder.failsBelow != null && highest.compareTo(holder.failsBelow) < 0;
     }
-    return allPass || allFail;
+    return allFail || (allPass && keepsConstraints(holders, () -> value));
+  }
+
+  /**
+   * Returns whether a conforming value conforms after every subset of the additions. A holder that
+   * reads another value takes the lock alone.
+   */
+  private static boolean keepsConstraints(List<Escrow> holders, Supplier<Value> currentValue) {
+    if (holders.stream().allMatch(holder -> holder.constraint.equals(CounterConstraint.NONE))) {
+      return true;
+    }
+    Escrow total = holders.stream().reduce(Escrow::add).orElseThrow();
+    if (total.hasFraction && total.constraint.isInteger()) {
+      return false;
+    }
+    BigDecimal min = total.decrease.signum() == 0 ? null : total.constraint.min();
+    BigDecimal max = total.increase.signum() == 0 ? null : total.constraint.max();
+    if (min == null && max == null) {
+      return true;
+    }
+    Value value = currentValue.get();
+    BigDecimal number = value.hasDecimal() ? Values.toNumber(value) : BigDecimal.ZERO;
+    return (min == null || number.add(total.decrease).compareTo(min) >= 0)
+        && (max == null || number.add(total.increase).compareTo(max) <= 0);
   }
 
   private Escrow withBoundsOf(Escrow other, BigDecimal newDecrease, BigDecimal newIncrease) {
@@ -111,7 +163,9 @@ public record Escrow(
         newIncrease,
         select(lowerBound, other.lowerBound, BigDecimal::max),
         select(upperBound, other.upperBound, BigDecimal::min),
-        failsBelow == null || other.failsBelow == null ? null : failsBelow.min(other.failsBelow));
+        failsBelow == null || other.failsBelow == null ? null : failsBelow.min(other.failsBelow),
+        constraint.intersect(other.constraint),
+        hasFraction || other.hasFraction);
   }
 
   private static @Nullable BigDecimal select(

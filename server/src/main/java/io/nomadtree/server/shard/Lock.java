@@ -1,6 +1,8 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.rules.CompiledRules;
+import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
@@ -19,16 +21,22 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
 
   public static final Lock ENSURE = new Lock(LockMode.ENSURE, null);
 
-  /** Returns the lock that {@code access} needs on its field. */
-  public static Lock forField(DecodedOperation.FieldAccess access) {
+  /** Set in the encoded mode if {@link Escrow#isExtended}. */
+  private static final int EXTENDED_ESCROW_FLAG = 64;
+
+  /** Returns the lock that {@code access} needs on its field, under the token's {@code rules}. */
+  public static Lock forField(DecodedOperation.FieldAccess access, CompiledRules rules) {
     boolean isText = access.operand().hasText();
     return switch (access.kind()) {
-      case ADD -> createEscrow(access);
+      case ADD ->
+          createEscrow(access, rules.getCounterConstraint(access.field(), access.operand()));
       case MAX -> new Lock(isText ? LockMode.MAX_TEXT : LockMode.MAX_NUMBER, null);
       case MIN -> new Lock(isText ? LockMode.MIN_TEXT : LockMode.MIN_NUMBER, null);
       case EXPECT -> {
         Value bound = access.min() != null ? access.min() : access.max();
-        yield bound != null && bound.hasDecimal() ? createEscrow(access) : READ;
+        yield bound != null && bound.hasDecimal()
+            ? createEscrow(access, CounterConstraint.NONE)
+            : READ;
       }
       default -> EXCLUSIVE;
     };
@@ -39,22 +47,28 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
     return access.kind() == OperationKind.EXPECT ? READ : WRITE;
   }
 
-  private static Lock createEscrow(DecodedOperation.FieldAccess access) {
-    return new Lock(LockMode.ESCROW, Escrow.of(access.operand(), access.min(), access.max()));
+  private static Lock createEscrow(
+      DecodedOperation.FieldAccess access, CounterConstraint constraint) {
+    return new Lock(
+        LockMode.ESCROW,
+        Escrow.of(access.operand(), access.min(), access.max()).withConstraint(constraint));
   }
 
   static Lock read(PackedReader input) {
-    LockMode mode = LockMode.forNumber(input.readInt());
+    int tag = input.readInt();
+    LockMode mode = LockMode.forNumber(tag & ~EXTENDED_ESCROW_FLAG);
     return switch (mode) {
       case READ -> READ;
       case WRITE -> WRITE;
       case EXCLUSIVE -> EXCLUSIVE;
-      default -> new Lock(mode, mode == LockMode.ESCROW ? Escrow.read(input) : null);
+      case ESCROW -> new Lock(mode, Escrow.read(input, (tag & EXTENDED_ESCROW_FLAG) != 0));
+      default -> new Lock(mode, null);
     };
   }
 
   void writeTo(PackedWriter output) {
-    output.writeInt(mode.getNumber());
+    boolean isExtended = escrow != null && escrow.isExtended();
+    output.writeInt(mode.getNumber() | (isExtended ? EXTENDED_ESCROW_FLAG : 0));
     if (escrow != null) {
       escrow.writeTo(output);
     }

@@ -3,6 +3,7 @@ package io.nomadtree.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EscrowTest {
   private static final Random RANDOM = new Random(1);
@@ -68,6 +71,27 @@ class EscrowTest {
 
     assertThat(Escrow.canShare(List.of(mixed, tooLarge), () -> stock)).isFalse();
     assertThat(Escrow.canShare(List.of(mixed, mixed), () -> stock)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100,-1,0,true",
+    "0,-1,0,true",
+    "5000,-1,0,true",
+    "50,50,'',true",
+    "50,51,'',false",
+    "50,1.00,'',true",
+    "50,0.5,'',false"
+  })
+  void orderSharesUnlessTheOtherHolderCanBreakItsRule(
+      BigDecimal stock, String otherDelta, String otherMin, boolean expected) {
+    Escrow order =
+        toEscrow(createAdd(-1, "0", true))
+            .withConstraint(new CounterConstraint(null, BigDecimal.valueOf(100), true));
+    Escrow other = toEscrow(Add.newBuilder().setDelta(otherDelta).setMin(otherMin).build());
+
+    assertThat(Escrow.canShare(List.of(order, other), () -> Values.ofDecimal(stock)))
+        .isEqualTo(expected);
   }
 
   @Test
