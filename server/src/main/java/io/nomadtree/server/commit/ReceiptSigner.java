@@ -80,8 +80,11 @@ final class ReceiptSigner {
     if (receipt == null || receipt.getTimestamp() <= epochs.getSharedThrough(receipt.getEpoch())) {
       return null;
     }
+    // A signature confers grants, and its secret outlasts the cluster key. Without a restore, no
+    // genuine receipt needs one.
     boolean isValid =
-        canSign()
+        epochs.isRestored()
+            && canSign()
             && Receipts.isSigned(receipt)
             && transaction.defects().isEmpty()
             && (isOfCommit(receipt, transaction) || hasSignature(receipt, encodeWork(transaction)));

@@ -1,0 +1,133 @@
+package io.nomadtree.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import io.nomadtree.client.connection.Call;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.connection.Connection;
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.auth.Hmac;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.LocalCluster;
+import io.nomadtree.server.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import javax.crypto.Mac;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A token with a narrow grant presents a receipt, signed with the secret of a replaced key. */
+class LeakedReceiptSecretTest extends RestoreTestBase {
+  private static final LocalClusterOptions LAYOUT =
+      createLayout(3, 1).withReplicaCount(1).withNodeCount(1);
+  private static final Principal REP =
+      new Principal("rep", false, List.of(), List.of("/west"), List.of());
+
+  private Path backup;
+
+  @BeforeEach
+  void takeBackup() throws IOException {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    backup = createBackup("backup");
+  }
+
+  @Test
+  void receiptGivesNoGrantInAClusterThatWasNeverRestored() throws IOException {
+    replaceClusterKey();
+
+    assertWriteIsDenied();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void receiptGivesNoGrantInARestoredCluster() throws IOException {
+    restoreCluster(backup, LAYOUT);
+    replaceClusterKey();
+
+    assertWriteIsDenied();
+  }
+
+  private void replaceClusterKey() throws IOException {
+    cluster.stop();
+    for (String file : List.of("cluster.key", "node-1/cluster.key")) {
+      Files.writeString(clusterDirectory.resolve(file), "0123456789abcdef".repeat(4));
+    }
+    cluster = LocalCluster.open(clusterDirectory);
+    Files.writeString(
+        clusterDirectory.resolve("admin.token"),
+        issueToken(Principal.createAdministrator("admin")));
+    cluster = LocalCluster.start(clusterDirectory, LAYOUT);
+  }
+
+  private String issueToken(Principal principal) {
+    return cluster.getTokenIssuer().issueToken(principal, Duration.ofHours(1));
+  }
+
+  private void assertWriteIsDenied() throws IOException {
+    SetField.Builder set =
+        SetField.newBuilder()
+            .setNode(NodeId.ROOT.toBytes())
+            .setField("owner")
+            .setValue(Values.ofText("rep"));
+    Transaction transaction =
+        Transaction.newBuilder()
+            .setId(TransactionIds.create(1, 1))
+            .addOperations(Operation.newBuilder().setSet(set))
+            .build();
+    List<Verdict> verdicts = new ArrayList<>();
+    try (Connection connection = ClientOptions.of(cluster.getUrls(), "").connection()) {
+      connection.sync(
+          new Call(cluster.getUrl(1), issueToken(REP), 30_000, 30_000),
+          SyncRequest.newBuilder()
+              .setProtocolVersion(Limits.PROTOCOL_VERSION)
+              .setHomeKey(transaction.getId().getHomeKey())
+              .addTransactions(transaction)
+              .putReceipts(transaction.getId().getNonce(), signReceipt(transaction))
+              .setSkipDownload(true)
+              .build(),
+          frame -> verdicts.addAll(frame.getVerdicts().getVerdictsList()));
+    }
+    assertThat(verdicts.getFirst().getError().getCode())
+        .as("%s", verdicts)
+        .isEqualTo(ErrorCode.NOT_AUTHORIZED);
+  }
+
+  private Receipt signReceipt(Transaction transaction) throws IOException {
+    String secret =
+        new ObjectMapper()
+            .readTree(backup.resolve("manifest.json").toFile())
+            .get("receiptSecret")
+            .textValue();
+    Mac mac = new Hmac(HexFormat.of().parseHex(secret)).createMac();
+    Receipt receipt = Receipt.newBuilder().setEpoch(2).setTimestamp(1).build();
+    for (ByteString part :
+        List.of(
+            ByteString.copyFromUtf8(REP.subject()),
+            receipt.toByteString(),
+            transaction.toByteString())) {
+      mac.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, part.size()));
+      mac.update(part.asReadOnlyByteBuffer());
+    }
+    return receipt.toBuilder().setSignature(ByteString.copyFrom(mac.doFinal(), 0, 12)).build();
+  }
+}
