@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the replayed operations of one retry with a view. An operation passes if the view
- * displays what its author observed, or if the retry itself has written that fact. Where the view
- * does not carry the fact, the commit decides.
+ * displays what its author observed, or if the retry itself has written that fact without
+ * forwarding. Where the view does not carry the fact, the commit decides.
  */
 final class ReplayTrial {
   /**
@@ -36,6 +36,7 @@ final class ReplayTrial {
   private final long originalBase;
   private final Set<NodeId> insertedNodes = new HashSet<>();
   private final Set<Fact> writtenFacts = new HashSet<>();
+  private final Set<Fact> forwardedFacts = new HashSet<>();
 
   ReplayTrial(Observations.View view, long originalBase) {
     this.view = view;
@@ -43,12 +44,19 @@ final class ReplayTrial {
   }
 
   /** Records an operation that the retry has accepted, and the node that it created. */
-  void recordOperation(Operation operation, @Nullable NodeId createdNode) {
+  void recordOperation(Operation operation, @Nullable NodeId createdNode, boolean isForwarded) {
     Fact fact = findOverwrittenFact(operation);
     if (fact != null) {
-      writtenFacts.add(fact);
+      (isForwarded ? forwardedFacts : writtenFacts).add(fact);
     } else if (operation.hasInsert() && createdNode != null) {
       insertedNodes.add(createdNode);
+      if (isForwarded) {
+        forwardedFacts.add(new Fact(createdNode, PARENT));
+        forwardedFacts.add(new Fact(createdNode, NAME));
+        operation.getInsert().getFieldsList().stream()
+            .filter(field -> Values.isLiveReference(field.getValue()))
+            .forEach(field -> forwardedFacts.add(new Fact(createdNode, field.getName())));
+      }
     }
   }
 
@@ -71,7 +79,9 @@ final class ReplayTrial {
   }
 
   private Comparison compareEdit(Operation operation, Fact fact) {
-    boolean isOwn = insertedNodes.contains(fact.node) || writtenFacts.contains(fact);
+    boolean isOwn =
+        (insertedNodes.contains(fact.node) || writtenFacts.contains(fact))
+            && !forwardedFacts.contains(fact);
     if (operation.hasMove()) {
       ByteString observed = operation.getMove().getObservedParent();
       NodeId parent = view.isLive(fact.node) ? view.getParent(fact.node) : null;

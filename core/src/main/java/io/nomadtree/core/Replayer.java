@@ -59,6 +59,11 @@ public final class Replayer {
       return false;
     }
 
+    /** Returns whether a merge forwards {@code operation}. A device has no tombstones to tell. */
+    default boolean isForwarded(Operation operation) {
+      return false;
+    }
+
     ViewRules getRules();
   }
 
@@ -230,8 +235,8 @@ public final class Replayer {
       } else if (comparison != null) {
         String token = createConsentToken(index, operation);
         if (amendments.consentTokens.contains(token) || overwritesFoundValue(index, comparison)) {
+          trial.recordOperation(operation, null, draft.isForwarded(operation));
           draft.appendConsented(operation.toBuilder().clearIsReplayed().build());
-          trial.recordOperation(operation, null);
           return;
         }
         // A replay that the server has failed depends on more than the view displays.
@@ -299,8 +304,9 @@ public final class Replayer {
         NodeId id = formerId != null && !formerId.isEnsured() ? formerId : createAddedId(insert);
         operation = requested.toBuilder().setInsert(insert.toBuilder().setId(id.toBytes())).build();
       }
+      boolean isForwarded = draft.isForwarded(operation);
       NodeId createdNode = draft.append(operation);
-      trial.recordOperation(operation, createdNode);
+      trial.recordOperation(operation, createdNode, isForwarded);
       if (formerId != null && createdNode != null) {
         if (createdNode.equals(formerId)) {
           redirects.recordCreation(formerId, createdNode);

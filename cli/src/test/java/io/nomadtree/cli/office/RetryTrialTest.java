@@ -25,7 +25,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -61,6 +63,74 @@ class RetryTrialTest extends OfficeTestBase {
     for (TransactionRecord refusal : second.getRefusals()) {
       compareRetry(refusal);
     }
+  }
+
+  @Test
+  void listsAnEditOfAForwardedReference() {
+    compareRetry(
+        createRefusalAfterMerge(
+            tx -> {
+              NodeId source = resolveAccount(tx, "source");
+              tx.set(source, "link", NodeReference.live(resolveAccount(tx, "duplicate")));
+              tx.set(source, "link", 1);
+            }));
+  }
+
+  @Test
+  void listsAMoveOfAForwardedInsert() {
+    compareRetry(
+        createRefusalAfterMerge(
+            tx ->
+                tx.move(
+                    tx.insert(resolveAccount(tx, "duplicate"), "order", Map.of()),
+                    resolveAccount(tx, "source"))));
+  }
+
+  @Test
+  void allowsNoConsentToDeleteTheTargetOfAForwardedReference() {
+    compareRetry(
+        createRefusalAfterMerge(
+            tx -> {
+              NodeId source = resolveAccount(tx, "source");
+              tx.set(source, "link", NodeReference.live(resolveAccount(tx, "duplicate")));
+              tx.delete(resolveAccount(tx, "acme"));
+            }));
+  }
+
+  @Test
+  void reportsAnEnsuredChildOfAMissingParentAsMissing() {
+    Device device = openDevice(west);
+    admin.commit("{'op':'delete','node':'~/west/acme'}");
+    device.transact(tx -> tx.insert(resolveAccount(tx, "acme"), "site", Map.of()));
+    Transaction dependent =
+        device
+            .transact(
+                tx -> tx.add(tx.ensure(resolveAccount(tx, "acme/site"), "orders"), "count", 1))
+            .transaction();
+    device.sync(SYNC_TIMEOUT);
+
+    JsonNode reply =
+        admin.post(
+            "/v1/inbox/retry",
+            "{'transaction':'%s','dryRun':true}",
+            TransactionIds.format(dependent.getId()));
+
+    assertThat(admin.summarize(reply.get("conflicts"), "/guardFailure"))
+        .containsExactly("NODE_MISSING", "NODE_MISSING");
+  }
+
+  /** Runs {@code body} on a view that lacks the merge of the account "duplicate" into "acme". */
+  private TransactionRecord createRefusalAfterMerge(Consumer<TransactionBuilder> body) {
+    admin.commit(formatInsert("~/west", "duplicate", "{}"), formatInsert("~/west", "source", "{}"));
+    Device device = openDevice(west);
+    admin.commit("{'op':'merge','node':'~/west/duplicate','into':'~/west/acme'}");
+    device.transact(body);
+    device.sync(SYNC_TIMEOUT);
+    return device.getRefusals().getFirst();
+  }
+
+  private NodeId resolveAccount(TransactionBuilder tx, String name) {
+    return tx.resolve(topPath + "/west/" + name);
   }
 
   private void compareRetry(TransactionRecord refusal) {

@@ -80,6 +80,9 @@ final class DraftForwarding {
       forwardedIds.remove(createdNode);
       return;
     }
+    if (findEndingKind(NodeId.of(requested.getEnsure().getParent())) != OperationKind.MERGE) {
+      return;
+    }
     // A forwarded ensure takes whichever child has the name.
     NodeId parent = NodeId.of(operation.getEnsure().getParent());
     String name = operation.getEnsure().getName();

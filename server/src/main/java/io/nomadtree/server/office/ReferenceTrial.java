@@ -3,13 +3,16 @@ package io.nomadtree.server.office;
 import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Replayer.Failure;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.server.tree.Cell;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,24 +22,49 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceTrial {
   private final DraftTree tree;
   private final Set<Cell> writtenFields = new HashSet<>();
+  private final Set<Cell> forwardedFields = new HashSet<>();
   private final Set<NodeId> insertedNodes = new HashSet<>();
 
   ReferenceTrial(DraftTree tree) {
     this.tree = tree;
   }
 
-  /** Call it for each operation of the retry that no merge forwards. */
-  void recordOperation(Operation operation, @Nullable NodeId createdNode) {
+  /** Call it for each operation of the retry. */
+  void recordOperation(Operation operation, @Nullable NodeId createdNode, boolean isForwarded) {
     if (operation.hasSet() || operation.hasRepoint()) {
       SetField set = operation.hasSet() ? operation.getSet() : operation.getRepoint();
-      writtenFields.add(new Cell(NodeId.of(set.getNode()), set.getField()));
+      (isForwarded ? forwardedFields : writtenFields)
+          .add(new Cell(NodeId.of(set.getNode()), set.getField()));
     } else if (operation.hasInsert()) {
       insertedNodes.add(Objects.requireNonNull(createdNode));
+      if (isForwarded) {
+        operation.getInsert().getFieldsList().stream()
+            .filter(field -> Values.isLiveReference(field.getValue()))
+            .forEach(field -> forwardedFields.add(new Cell(createdNode, field.getName())));
+      }
     }
+  }
+
+  /**
+   * Returns a failure if {@code operation}, which has passed {@link GuardTrial}, ends the target of
+   * a live reference that a forwarded operation has written. No consent covers that reference.
+   */
+  @Nullable Failure findFailure(Operation operation) {
+    return !forwardedFields.isEmpty() && endsReferenceTarget(operation, forwardedFields::contains)
+        ? new Failure(
+            GuardFailure.UNSEEN_CHANGE,
+            "a forwarded operation of this retry writes a live reference to a node that would end")
+        : null;
   }
 
   /** {@code operation} has passed {@link GuardTrial}. */
   boolean endsReferencedNode(Operation operation) {
+    return endsReferenceTarget(
+        operation,
+        field -> !insertedNodes.contains(field.node()) && !writtenFields.contains(field));
+  }
+
+  private boolean endsReferenceTarget(Operation operation, Predicate<Cell> isUnseen) {
     if (!operation.hasDelete() && !operation.hasMerge()) {
       return false;
     }
@@ -56,16 +84,16 @@ final class ReferenceTrial {
       discardedNodes.addAll(endedNodes);
     }
     return tree.listReferenceSources(endedNodes).stream()
-        .filter(source -> !discardedNodes.contains(source) && !insertedNodes.contains(source))
-        .anyMatch(source -> tree.isLive(source) && hasUnseenReference(source, endedNodes));
+        .filter(source -> !discardedNodes.contains(source) && tree.isLive(source))
+        .anyMatch(source -> hasUnseenReference(source, endedNodes, isUnseen));
   }
 
-  private boolean hasUnseenReference(NodeId source, Set<NodeId> targets) {
+  private boolean hasUnseenReference(NodeId source, Set<NodeId> targets, Predicate<Cell> isUnseen) {
     return tree.readFields(source).entrySet().stream()
         .anyMatch(
             field ->
                 Values.isLiveReference(field.getValue())
                     && targets.contains(NodeId.of(field.getValue().getReference().getNode()))
-                    && !writtenFields.contains(new Cell(source, field.getKey())));
+                    && isUnseen.test(new Cell(source, field.getKey())));
   }
 }

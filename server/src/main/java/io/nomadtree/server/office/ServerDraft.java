@@ -131,7 +131,13 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   public Replayer.@Nullable Failure findFailure(Operation operation) {
     checkFormat(operation);
     tree.prefetchDiscardedNodes(operation);
-    return trial.findFailure(operation);
+    Replayer.Failure failure = trial.findFailure(operation);
+    return failure != null ? failure : referenceTrial.findFailure(operation);
+  }
+
+  @Override
+  public boolean isForwarded(Operation operation) {
+    return !forwarding.forwardOperation(operation).equals(operation);
   }
 
   @Override
@@ -177,9 +183,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
     transaction.addOperations(operation.getIsReplayed() ? operation : observeOperation(operation));
     if (transaction.hasFirstAttempt()) {
-      if (forwarding.forwardOperation(operation).equals(operation)) {
-        referenceTrial.recordOperation(operation, createdNode);
-      }
+      referenceTrial.recordOperation(operation, createdNode, isForwarded(operation));
       forwarding.applyOperation(operation, createdNode);
     } else {
       // A path must not lead a caller through a merge into a subtree that it may not read.
