@@ -12,6 +12,8 @@ import { decodeErrorCode } from "../wire/verdict-codec.js";
 const PROTOBUF_TYPE = "application/x-protobuf";
 const MAX_TIMER_DELAY_MILLIS = 250;
 
+type BodyParts = AsyncGenerator<Uint8Array<ArrayBuffer>, void>;
+
 /** The destination of one request. */
 export interface Call {
   readonly url: string;
@@ -58,11 +60,7 @@ export async function sendRequest<Desc extends DescMessage>(
   replySchema: Desc,
 ): Promise<MessageShape<Desc>> {
   try {
-    const parts = [];
-    for await (const part of streamBody(call, path, body)) {
-      parts.push(part);
-    }
-    return fromBinary(replySchema, new Uint8Array(await new Blob(parts).arrayBuffer()));
+    return fromBinary(replySchema, await joinParts(streamBody(call, path, body)));
   } catch (error) {
     throw toLinkError(error);
   }
@@ -94,12 +92,9 @@ export async function isNodeReachable({
   const timer = setTimeout(() => timeout.abort(), idleTimeoutMillis);
   const probeSignal = AbortSignal.any([signal, timeout.signal]);
   const probe = async () => {
-    const response = await fetch(joinUrl(url, "/health"), {
-      signal: probeSignal,
-      cache: "no-store",
-      redirect: "error",
-    });
-    await response.arrayBuffer();
+    const request = { url: joinUrl(url, "/health"), init: { cache: "no-store" } } as const;
+    const { response, parts } = await fetchReply(fetch, request, probeSignal);
+    await joinParts(parts);
     return response.ok;
   };
   return waitUnlessAborted(probe(), probeSignal)
@@ -128,22 +123,59 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
   call.signal.throwIfAborted();
   call.signal.addEventListener("abort", abort);
   try {
-    const response = await waitForNode(
-      call.fetch(request.url, { ...request.init, signal: controller.signal }),
+    const { response, parts } = await waitForNode(
+      fetchReply(call.fetch, request, controller.signal),
       call.idleTimeoutMillis + call.uploadMillis,
     );
     hasNodeAnswered = true;
     if (response.status !== 200 || !isProtobuf(response)) {
-      throw await waitForNode(parseError(response));
+      throw await waitForNode(parseError(response, parts));
     }
-    const reader = response.body?.getReader();
-    for (let part; reader && !(part = await waitForNode(reader.read())).done;) {
+    for (let part; !(part = await waitForNode(parts.next())).done;) {
       yield part.value;
     }
   } finally {
     call.signal.removeEventListener("abort", abort);
     abort();
   }
+}
+
+/**
+ * Returns a response and the parts of its body, which `signal` cancels. After a garbage collection,
+ * the fetch of Node.js 20 no longer passes an abort on to the body if `redirect` is "error".
+ */
+async function fetchReply(
+  fetch: Call["fetch"],
+  { url, init }: { url: string; init: RequestInit },
+  signal: AbortSignal,
+): Promise<{ response: Response; parts: BodyParts }> {
+  const response = await fetch(url, { ...init, signal, redirect: "error" });
+  const reader = response.body?.getReader();
+  const cancelBody = () => void reader?.cancel().catch(() => undefined);
+  signal.addEventListener("abort", cancelBody, { once: true });
+  if (signal.aborted) {
+    cancelBody();
+  }
+  async function* readParts(): BodyParts {
+    try {
+      for (let part; reader && !(part = await reader.read()).done;) {
+        yield part.value;
+      }
+      // A cancelled body ends like a complete one.
+      signal.throwIfAborted();
+    } finally {
+      signal.removeEventListener("abort", cancelBody);
+    }
+  }
+  return { response, parts: readParts() };
+}
+
+async function joinParts(parts: BodyParts): Promise<Uint8Array> {
+  const receivedParts = [];
+  for await (const part of parts) {
+    receivedParts.push(part);
+  }
+  return new Uint8Array(await new Blob(receivedParts).arrayBuffer());
 }
 
 /**
@@ -176,7 +208,6 @@ function createRequest({ url, token }: Call, path: string, body: Uint8Array) {
     method: "POST",
     headers: { Authorization: `Bearer ${token}`, "Content-Type": PROTOBUF_TYPE },
     body: body as Uint8Array<ArrayBuffer>,
-    redirect: "error",
   };
   return { url: joinUrl(url, path), init };
 }
@@ -185,10 +216,10 @@ function joinUrl(url: string, path: string): string {
   return url.replace(/\/$/, "") + path;
 }
 
-async function parseError(response: Response): Promise<NomadtreeError> {
+async function parseError(response: Response, parts: BodyParts): Promise<NomadtreeError> {
   const retryAfter = response.headers.get("Retry-After") ?? "";
   const detail = isProtobuf(response)
-    ? fromBinary(ErrorDetailSchema, new Uint8Array(await response.arrayBuffer()))
+    ? fromBinary(ErrorDetailSchema, await joinParts(parts))
     : describeForeignReply(response.status);
   return new ServerError(detail, /^[0-9]{1,9}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0);
 }
