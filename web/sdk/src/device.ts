@@ -140,7 +140,8 @@ export class Device {
 
   /**
    * Syncs now, after each save, and whenever the server reports a change in scope, until the
-   * returned function is called or the device is closed. `onStatus` hears of each new state.
+   * returned function is called or the device is closed. `onStatus` hears of each new state, and of
+   * each new error in the state `failed`.
    */
   startAutoSync(onStatus: (status: SyncStatus) => void = () => undefined): () => void {
     const controller = new AbortController();

@@ -1,6 +1,7 @@
 import { expect, inject, test } from "vitest";
+import { ErrorCode } from "../src/generated/nomadtree/v1/error_pb.js";
 import type { Device, SyncStatus } from "../src/index.js";
-import { failRequest, FaultyLink } from "./faulty-link.js";
+import { failRequest, FaultyLink, replyWithFrames } from "./faulty-link.js";
 import { commitTransaction, createTree, openDevice, readField } from "./fixtures.js";
 
 function recordStates(device: Device) {
@@ -56,4 +57,43 @@ test("leaves saves to a manual sync once it is stopped", async () => {
   await rep.transact((tx) => tx.add(acme, "total", 1));
 
   expect((await rep.sync({ timeoutMillis: Infinity })).verdicts).toHaveLength(1);
+});
+
+test("reports the error of a failure that follows another", async () => {
+  const { openRep, acme } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  const createFault = (message: string) =>
+    replyWithFrames({
+      kind: { case: "error", value: { code: ErrorCode.NOT_AUTHORIZED, message } },
+    });
+  link.fault = createFault("first");
+  const statuses: SyncStatus[] = [];
+  rep.startAutoSync((status) => statuses.push(status));
+  await expect.poll(() => statuses).toHaveLength(1);
+
+  link.fault = createFault("second");
+  await rep.transact((tx) => tx.add(acme, "total", 1));
+
+  await expect
+    .poll(() => statuses, { timeout: 20_000 })
+    .toMatchObject(["first", "second"].map((message) => ({ state: "failed", error: { message } })));
+});
+
+test("leaves a node that does not answer the request for a watch stream", async () => {
+  const { openRep, office, acme } = await createTree();
+  let watchCount = 0;
+  const rep = await openRep({
+    fetch: (url, init) =>
+      (url as string).endsWith("/v1/watch") && watchCount++ === 0
+        ? new Promise<Response>(() => undefined)
+        : fetch(url, init),
+  });
+  const { states } = recordStates(rep);
+  await expect.poll(() => states).toEqual(["online"]);
+
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "2"));
+
+  // The timeout is below the 75 s of silence that an open stream may have.
+  await expect.poll(() => readField(rep, acme, "phone"), { timeout: 30_000 }).toBe("2");
 });

@@ -1,6 +1,7 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import { dequal } from "dequal";
 import { WatchFrameSchema, WatchRequestSchema } from "../generated/nomadtree/v1/watch_pb.js";
+import { describeError } from "../model/errors.js";
 import { sleep } from "../model/waiting.js";
 import { callListener } from "../state/listeners.js";
 import type { LocalState } from "../state/local-state.js";
@@ -16,7 +17,7 @@ export type SyncStatus =
   | { readonly state: "connecting" | "online" }
   | { readonly state: "offline" | "failed"; readonly error: unknown };
 
-/** The server sends a heartbeat every 30 seconds. */
+/** Applies after the first frame. The server sends a heartbeat every 30 seconds. */
 const WATCH_IDLE_TIMEOUT_MILLIS = 75_000;
 const FAILURE_DELAY_MILLIS = 30_000;
 
@@ -148,11 +149,13 @@ export class AutoSync {
   async #readStream(call: Call, failover: Failover): Promise<never> {
     const { subscriptions } = this.local.store.state;
     const body = toBinary(WatchRequestSchema, create(WatchRequestSchema, { subscriptions }));
-    const watchCall = { ...call, idleTimeoutMillis: WATCH_IDLE_TIMEOUT_MILLIS };
-    for await (const { kind } of streamFrames(watchCall, "/v1/watch", body, WatchFrameSchema)) {
+    for await (const { kind } of streamFrames(call, "/v1/watch", body, WatchFrameSchema)) {
       if (kind.case === "error") {
         throw new ServerError(kind.value);
       }
+      call.idleTimeoutMillis = WATCH_IDLE_TIMEOUT_MILLIS;
+      // The next stream again gets the shortest timeout for its first frame.
+      failover.timeoutCount = 0;
       failover.recordProgress();
       const timestamp = kind.value?.timestamp;
       if (timestamp === 0n || (timestamp ?? 0n) > this.local.store.state.watermark) {
@@ -163,9 +166,16 @@ export class AutoSync {
   }
 
   #setStatus(status: SyncStatus): void {
-    if (status.state !== this.#status.state && !this.#stopSignal.aborted) {
+    if (!isSameStatus(status, this.#status) && !this.#stopSignal.aborted) {
       this.#status = status;
       callListener(this.onStatus, status);
     }
   }
+}
+
+/** An outage is one status, although its error differs from node to node. */
+function isSameStatus(left: SyncStatus, right: SyncStatus): boolean {
+  return left.state === "failed" && right.state === "failed"
+    ? describeError(left.error) === describeError(right.error)
+    : left.state === right.state;
 }

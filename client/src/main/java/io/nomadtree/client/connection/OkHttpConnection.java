@@ -51,7 +51,7 @@ public final class OkHttpConnection implements Connection {
   private static final int COMPRESSION_LEVEL = 1;
   private static final long ASSUMED_ROUND_TRIP_MILLIS = 50;
 
-  /** Two and a half heartbeat intervals. */
+  /** Two and a half heartbeat intervals. It applies after the first frame. */
   private static final long WATCH_IDLE_TIMEOUT_MILLIS = 75_000;
 
   private static final OkHttpClient SHARED_CLIENT =
@@ -138,7 +138,13 @@ public final class OkHttpConnection implements Connection {
       @Override
       public void readFrames(Consumer<WatchFrame> frameConsumer) throws IOException {
         try (Response response = execute(httpCall)) {
-          readStream(response, WatchFrame.parser(), frameConsumer);
+          readStream(
+              response,
+              WatchFrame.parser(),
+              frame -> {
+                CallSocket.setReadTimeout(response, WATCH_IDLE_TIMEOUT_MILLIS);
+                frameConsumer.accept(frame);
+              });
         }
       }
 
@@ -178,9 +184,7 @@ public final class OkHttpConnection implements Connection {
     return builder
         .callTimeout(Math.min(call.timeoutMillis(), Integer.MAX_VALUE), MILLISECONDS)
         .connectTimeout(call.connectTimeoutMillis(), MILLISECONDS)
-        .readTimeout(
-            message instanceof WatchRequest ? WATCH_IDLE_TIMEOUT_MILLIS : replyTimeoutMillis,
-            MILLISECONDS)
+        .readTimeout(replyTimeoutMillis, MILLISECONDS)
         .writeTimeout(replyTimeoutMillis, MILLISECONDS)
         .build()
         .newCall(request.build());

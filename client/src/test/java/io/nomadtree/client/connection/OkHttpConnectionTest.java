@@ -15,6 +15,8 @@ import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.WatchFrame;
+import io.nomadtree.protocol.WatchRequest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -28,6 +30,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class OkHttpConnectionTest {
   private static final long LONG_TIMEOUT_MILLIS = 60_000;
@@ -132,6 +135,37 @@ class OkHttpConnectionTest {
   }
 
   @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void watchAppliesTheIdleTimeoutUntilItsFirstFrame() throws IOException {
+    server.createContext("/v1/watch", exchange -> startReply(exchange, 200).flush());
+
+    try (ServerSocket silentNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      for (String url : List.of("http://localhost:" + silentNode.getLocalPort(), getUrl())) {
+        assertThatThrownBy(() -> readWatchFrames(url, 100))
+            .isInstanceOf(InterruptedIOException.class);
+      }
+    }
+  }
+
+  @Test
+  void watchOutlastsTheIdleTimeoutAfterItsFirstFrame() throws IOException {
+    server.createContext(
+        "/v1/watch",
+        exchange -> {
+          try (OutputStream body = startReply(exchange, 200)) {
+            WatchFrame.getDefaultInstance().writeDelimitedTo(body);
+            body.flush();
+            Thread.sleep(2500);
+            WatchFrame.getDefaultInstance().writeDelimitedTo(body);
+          } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+          }
+        });
+
+    assertThat(readWatchFrames(getUrl(), 2000)).hasSize(2);
+  }
+
+  @Test
   void leavesASilentNodeOnceTheNextAnswersAndReusesThatConnection() throws IOException {
     List<InetSocketAddress> peers = new CopyOnWriteArrayList<>();
     server.createContext(
@@ -174,6 +208,15 @@ class OkHttpConnectionTest {
   private static Call createCall(String url, String nextUrl) {
     return new Call(
         url, "token", LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, LONG_TIMEOUT_MILLIS, 0, nextUrl);
+  }
+
+  private List<WatchFrame> readWatchFrames(String url, long idleTimeoutMillis) throws IOException {
+    Call call =
+        new Call(
+            url, "token", LONG_TIMEOUT_MILLIS, idleTimeoutMillis, LONG_TIMEOUT_MILLIS, 0, null);
+    List<WatchFrame> watchFrames = new ArrayList<>();
+    connection.watch(call, WatchRequest.getDefaultInstance()).readFrames(watchFrames::add);
+    return watchFrames;
   }
 
   private String getUrl() {
