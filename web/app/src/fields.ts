@@ -10,10 +10,16 @@ export function readText(node: TreeNode | undefined, field: string): string | un
   return isReference(value) ? undefined : value?.toString();
 }
 
+/** Returns undefined for an absent field and for a value of another type. */
+export function readDecimal(node: TreeNode | undefined, field: string): Decimal | undefined {
+  const value = node?.fields.get(field);
+  return value instanceof Decimal ? value : undefined;
+}
+
 /** Returns zero for an absent field, and undefined for a value of another type. */
 export function readAmount(node: TreeNode | undefined, field: string): Decimal | undefined {
-  const value = node?.fields.get(field) ?? Decimal.ZERO;
-  return value instanceof Decimal ? value : undefined;
+  const isAbsent = (node?.fields.get(field) ?? null) === null;
+  return isAbsent ? Decimal.ZERO : readDecimal(node, field);
 }
 
 export function readReference(node: TreeNode, field: string): NodeId | undefined {

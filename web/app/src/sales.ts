@@ -19,7 +19,7 @@ import {
   type TreeNode,
   type TreeReader,
 } from "@nomadtree/sdk";
-import { readAmount, readReference, readText } from "./fields.js";
+import { readAmount, readDecimal, readReference, readText } from "./fields.js";
 
 export const DETAIL_LABELS = { contact: "Contact", phone: "Phone" };
 export type DetailField = keyof typeof DETAIL_LABELS;
@@ -78,7 +78,7 @@ function toProduct(reader: TreeReader, node: TreeNode) {
     id: node.id,
     title: readText(node, "title") ?? node.name,
     unit: readText(node, "unit") ?? "",
-    price: readAmount(node, "price"),
+    price: readDecimal(node, "price"),
     stock: stock?.id,
     available: readAmount(stock, "available"),
   };
@@ -114,8 +114,8 @@ export function findProducts(reader: TreeReader, ids: readonly string[]): Produc
   });
 }
 
-/** Returns false while the replica is empty. */
-export function isStockDeleted(reader: TreeReader, stock: NodeId): boolean {
+/** Returns whether `stock` was deleted or merged, and false while the replica is empty. */
+export function isStockEnded(reader: TreeReader, stock: NodeId): boolean {
   const container = reader.findNode("/sales/stock");
   return container !== undefined && reader.findNode(stock)?.parent !== container.id;
 }

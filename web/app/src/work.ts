@@ -3,6 +3,7 @@ import {
   Decimal,
   findCreatedNode,
   type Device,
+  type Insert,
   type NodeId,
   type Operation,
   type Refusal,
@@ -97,13 +98,22 @@ export function describeShortages({ lines, isOnHold }: Order): string[] {
   ];
 }
 
+/** Returns undefined unless `transaction` inserts `node`. */
+export function findInsertedFields(
+  transaction: Transaction,
+  node: NodeId,
+): Insert["fields"] | undefined {
+  const insert = transaction.operations.find(
+    (operation, index) => findCreatedNode(transaction.id, index, operation) === node,
+  );
+  return insert?.op === "insert" ? insert.fields : undefined;
+}
+
 /** Describes the hold and the backorders that `order` wrote, directly or at `fallbackIndexes`. */
 export function describeFallbacks(order: Transaction, fallbackIndexes: readonly number[]): string {
   const findTitle = (line: NodeId) => {
-    const insert = order.operations.find(
-      (operation, index) => findCreatedNode(order.id, index, operation) === line,
-    );
-    return insert?.op === "insert" ? toText(insert.fields.title) : "A product";
+    const fields = findInsertedFields(order, line);
+    return fields ? toText(fields.title) : "A product";
   };
   return order.operations
     .flatMap((operation, index) => {

@@ -1142,3 +1142,63 @@ test("an order of a merged account names the removed stock record as its cause",
   await ana.openOutbox();
   await expect.poll(() => ana.findCard(number).innerText()).toContain("stock record was removed");
 });
+
+test.for([
+  { cause: "account", isRepointed: true },
+  { cause: "account", isRepointed: false },
+  { cause: "stock", isRepointed: true },
+])(
+  "a retry after a deleted $cause takes merged stock (repointed: $isRepointed)",
+  async ({ cause, isRepointed }) => {
+    const title = `Merged stock ${cause} ${isRepointed}`;
+    const [other, merged, survivor] = [`${title} A`, `${title} B`, `${title} C`];
+    await createAccount(title);
+    for (const product of [merged, other]) {
+      await createProduct(product, 100);
+      onTestFinished(() =>
+        commitInOffice((tx) => tx.delete(tx.resolve(`/sales/products/${product}`))),
+      );
+    }
+    const ana = await openRepAtAccount("ana", title);
+    await ana.setOnline(false);
+    const number = await ana.placeOrder({ [merged]: 5, [other]: 1 });
+    await commitInOffice((tx) => {
+      const stock = tx.insert(tx.resolve("/sales/stock"), survivor, { available: 100 });
+      if (isRepointed) {
+        tx.set(tx.resolve(`/sales/products/${merged}`), "stock", createLiveReference(stock));
+      }
+      tx.merge(tx.resolve(`/sales/stock/${merged}`), stock);
+      tx.delete(
+        tx.resolve(cause === "stock" ? `/sales/stock/${other}` : `/sales/accounts/${title}`),
+      );
+      tx.insert(tx.resolve("/sales/accounts"), survivor, { credit: 100 });
+    });
+
+    await ana.setOnline(true);
+    await ana.openOutbox();
+    if (cause === "account") {
+      await ana.findCard(number).getByRole("combobox").selectOption({ label: survivor });
+    }
+    await ana.pressButton("Send again");
+    await ana.waitForTopBar("All committed");
+
+    await office.sync({ timeoutMillis: Infinity });
+    const stock = office.read((reader) => reader.getNode(`/sales/stock/${survivor}`));
+    expect(stock.getDecimal("available")?.toString()).toBe("95");
+  },
+);
+
+test("a product without a price cannot be ordered", async () => {
+  await createAccount("No price");
+  await commitInOffice((tx) => tx.insert(tx.resolve("/sales/products"), "Unpriced"));
+  onTestFinished(() => commitInOffice((tx) => tx.delete(tx.resolve("/sales/products/Unpriced"))));
+  const ana = await openRepAtAccount("ana", "No price");
+
+  await ana.main.getByRole("link", { name: "New order" }).click();
+  await ana.page.getByLabel("Search products").fill("Unpriced");
+  await ana.getQuantityField("Unpriced").fill("1");
+  await ana.pressButton("Place order");
+
+  await expect.poll(() => ana.main.innerText()).toMatch(/Nothing was saved|1 × Unpriced/);
+  expect(await ana.main.innerText()).toContain("the price of Unpriced is not a number");
+});

@@ -1,5 +1,6 @@
 /** Says in plain words why work was refused, and offers the matching way to send it again. */
 import {
+  isReference,
   type Add,
   type Amendments,
   type FieldWrite,
@@ -15,8 +16,8 @@ import { useState } from "preact/hooks";
 import { readText } from "../fields.js";
 import { formatTime } from "../format.js";
 import { useInputDelay, useSave, useSession } from "../hooks.js";
-import { DETAIL_LABELS, isStockDeleted, type Account } from "../sales.js";
-import { describeWork, saveEdit, toText, type Work } from "../work.js";
+import { DETAIL_LABELS, findProducts, isStockEnded, type Account } from "../sales.js";
+import { describeWork, findInsertedFields, saveEdit, toText, type Work } from "../work.js";
 import { AccountSelect, ErrorMessage, Form } from "./controls.js";
 
 interface CardProps {
@@ -75,9 +76,9 @@ function explainPermanentFailure({ transaction, verdict }: Refusal): string | un
     : "This was not applied, and this tablet cannot read its content.";
 }
 
-function explainFailure({ transaction, verdict }: Refusal, cause: string): string {
-  const failed = transaction.operations[verdict.operationIndex];
-  if (verdict.guardFailure === "NODE_ENDED" && isStockChange(failed)) {
+function explainFailure(failure: Refusal, cause: string): string {
+  const { verdict } = failure;
+  if (isDeletedStockRefusal(failure)) {
     return `A product's stock record was removed ${cause}. You can send the order with that product on backorder.`;
   }
   if (verdict.status === "refused") {
@@ -94,13 +95,31 @@ function isStockChange(operation: Operation | undefined): operation is Add {
   return operation?.op === "add" && operation.field === "available";
 }
 
-/** A verdict names only the first deleted stock node, so the replica supplies the others. */
-function listBackorderReplacements({ transaction, verdict }: Refusal, reader: TreeReader) {
-  const isDeleted = (stock: NodeId, index: number) =>
-    (verdict.guardFailure === "NODE_ENDED" && index === verdict.operationIndex) ||
-    isStockDeleted(reader, stock);
+function isDeletedStockRefusal({ transaction, verdict }: Refusal): boolean {
+  const failed = transaction.operations[verdict.operationIndex];
+  return verdict.guardFailure === "NODE_ENDED" && isStockChange(failed);
+}
+
+/**
+ * Only a verdict distinguishes a deleted stock node from a merged one, whose `add` the server
+ * forwards. It names only the first, so later lines follow if their product has no stock node.
+ */
+function listBackorderReplacements(failure: Refusal, reader: TreeReader) {
+  if (!isDeletedStockRefusal(failure)) {
+    return [];
+  }
+  const { transaction, verdict } = failure;
+  const hasStockNode = ({ node, otherwise: [fallback] }: Add) => {
+    const product = fallback && findInsertedFields(transaction, fallback.node)?.product;
+    return (
+      !isStockEnded(reader, node) ||
+      (isReference(product) && findProducts(reader, [product.ref]).some(({ stock }) => stock))
+    );
+  };
   return transaction.operations.flatMap((operation, index) =>
-    isStockChange(operation) && isDeleted(operation.node, index)
+    isStockChange(operation) &&
+    (index === verdict.operationIndex ||
+      (index > verdict.operationIndex && !hasStockNode(operation)))
       ? [[index, markBackorder(operation.otherwise)] as const]
       : [],
   );
