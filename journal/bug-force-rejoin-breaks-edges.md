@@ -33,4 +33,4 @@ Up to two copies of the header for each move across partitions, and a second sca
 ## Test
 
 `ForcedRejoinScriptTest.keepsAnInsertedSubtreeWhoseEdgeWasLost`, `freesTheNameOfADeletedNodeWhoseEdgeHasSurvived` and the six cases of
-`completesMovesThatHaveLostAPart` failed before the fix. `keepsASubtreeWhoseParentIsLostAndResent` is expected to fail.
+`completesMovesThatHaveLostAPart` failed before the fix. `keepsASubtreeWhoseParentNeverReturns` is expected to fail.

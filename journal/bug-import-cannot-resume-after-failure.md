@@ -8,8 +8,8 @@ K55. Found by reading.
 
 **Fix.** A failure of an earlier run is followed by a retry, which keeps the node IDs and resolves the first
 attempt. The IDs of the retries derive from their index, so each run walks the same sequence and adds one
-attempt. Two cases stay open. A part whose `path` keys select other nodes has another plan, and nothing stores
-the old one. A transaction that the inbox has dismissed cannot be retried.
+attempt. A part whose `path` keys select other nodes has [its own entry](bug-part-cannot-resume-after-path-change.md).
+One case stays open: a transaction that the inbox has dismissed cannot be retried.
 
 **Cost.** A run resends each failed attempt. Not measured.
 

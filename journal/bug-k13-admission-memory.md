@@ -17,7 +17,8 @@ valid transaction with the most objects would come close to never being admitted
 
 ## What remains
 
-A leader reserves nothing for uploads that other nodes forward. More than three accepting nodes were not tried.
+A leader reserved nothing for uploads that other nodes forward, until [a later fix](bug-concurrent-evaluations-exhaust-heap.md).
+More than three accepting nodes were not tried.
 
 ## Cost
 

@@ -13,8 +13,9 @@ The inbox's trial did not forward. It knew no forwarding tombstones, and checked
 
 ## Fix
 
-`DraftForwarding` follows merges and forwarded ensures for all retries of a request, and the trial checks the guards at the target. It still leaves
+`DraftForwarding` follows merges and forwarded ensures for all retries of a request, and the trial checks the guards at the target. It left
 two cases to the commit: a name that no live child has under the target, and a merge that the request itself makes.
+Both were [fixed later](bug-retry-trial-differs.md).
 
 ## Cost
 
