@@ -10,7 +10,9 @@ import io.nomadtree.client.Device;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.Retry;
+import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
@@ -219,6 +221,42 @@ class RulesTest extends OfficeTestBase {
     assertThat(rep.getRefusals())
         .extracting(refusal -> refusal.getVerdict().getError().getCode())
         .containsExactly(ErrorCode.RULE_VIOLATED, ErrorCode.RULE_VIOLATED);
+  }
+
+  @Test
+  void orderWithARenamedFieldAndAPartlyEvaluatedMergeGetsAVerdict() {
+    Device rep = openDevice(west);
+    rep.transact(
+        tx -> {
+          NodeId territory = tx.resolve(topPath + "/west");
+          tx.insert(territory, "survivor", Map.of(), Placement.INHERIT);
+          NodeId duplicate = tx.insert(territory, "duplicate", Map.of(), Placement.INHERIT);
+          tx.insert(tx.ensure(duplicate, "orders"), "1", Map.of(), Placement.INHERIT);
+        });
+    assertThat(rep.sync(SYNC_TIMEOUT).isComplete()).isTrue();
+    rep.transact(
+        tx -> {
+          NodeId survivor = tx.resolve(topPath + "/west/survivor");
+          tx.add(survivor, "sales", 1);
+          tx.mergeWithChildren(tx.resolve(topPath + "/west/duplicate"), survivor);
+          tx.insert(tx.resolve(topPath + "/west/survivor/orders/1"), "line", Map.of());
+        });
+    // The merge ends the duplicate before it finds that the survivor is too deep for a child.
+    int parentDepth = Limits.MAX_DEPTH - 2;
+    for (int depth = 0; depth < parentDepth; depth++) {
+      admin.commit(
+          "{'op':'insert','parent':'~/west%s','name':'d','placement':'inherit'}"
+              .formatted("/d".repeat(depth)));
+    }
+    admin.commit(
+        "{'op':'move','node':'~/west/survivor','parent':'~/west%s'}"
+            .formatted("/d".repeat(parentDepth)));
+    setRules("{'path':'~/west/**','fields':{'sales':{'renamedTo':'revenue'}}}");
+
+    assertThat(rep.sync(SYNC_TIMEOUT).isComplete()).isTrue();
+    assertThat(rep.getRefusals())
+        .extracting(refusal -> refusal.getVerdict().getError().getCode())
+        .containsExactly(ErrorCode.RULE_VIOLATED);
   }
 
   @Test

@@ -359,8 +359,9 @@ final class Evaluator {
       try {
         enforcer.collectRenamedFields(
             fields, () -> evaluateOperation(operation, writer, /* isIncomplete= */ true));
-      } catch (MissingFact | Failure _) {
-        // The verdict is decided, and a missing fact causes another round.
+      } catch (MissingFact | Failure | IllegalStateException _) {
+        // The verdict is decided, and a missing fact causes another round. The tree is inconsistent
+        // after a merge that has failed halfway, and can be so after a forced rejoin.
       }
     } while (!fields.isEmpty()
         && fields.size() < MAX_RENAMED_FIELDS
