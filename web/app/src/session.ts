@@ -82,8 +82,14 @@ export async function signOut(session: Session): Promise<void> {
 export async function completeSignOut(): Promise<void> {
   for (const repName of listRepNames().filter((each) => findToken(each) === null)) {
     const device = await openDevice(repName);
-    await device.resetCache().finally(() => device.close());
-    // The rep can have signed in again in another tab.
+    try {
+      // During each wait, the rep can have signed in again in another tab.
+      if (findToken(repName) === null) {
+        await device.resetCache();
+      }
+    } finally {
+      await device.close();
+    }
     if (findToken(repName) === null) {
       writeItem(getTokenKey(repName), null);
     }
