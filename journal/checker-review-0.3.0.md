@@ -111,6 +111,20 @@ That model had written none of these commits. Its forgeries are in `ForgedRetryT
 6904d81e speaks of failed work that was to *insert* the pinned node. So the automatic retry of a pending order commits a pin of a node that its store's failed work was to *ensure*, as real
 processes showed. The contract permits that, and the order is whole. An ensured ID does not name its creator, so the server would have to search the outbox, or hold back each pin of a lost ensured node.
 
+## The changed test of an unreadable table
+
+A model that had not written 76f7fcfe or 1c251fb2 checked "opens with the writes of the log if a table cannot be read". It is as strict for the stored file:
+the fixture and the assertion are the same, and each read of the table fails, now also by page and under any name.
+
+| Variant | Result |
+|---|---|
+| With the repairs before 76f7fcfe | Fails with the I/O error |
+| Without the call of `replaceIfUnreadable` | Fails with the I/O error |
+| With the former mock | Fails, because that mock also fails a newly written file with the table's name. A bad sector does not |
+
+The table has one page, as before. A larger one that is wholly unreadable still blocks the store, so the known issue was removed too early.
+It is [listed again](bug-bad-sector-blocks-store.md) for that case.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.

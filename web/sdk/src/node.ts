@@ -123,6 +123,8 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     await this.#reopening?.catch(() => undefined);
     this.#needsReopening = false;
     await this.#discardFailedBatch().catch(() => undefined);
+    // A repeated call must not truncate the log of the directory's next owner.
+    this.#failedBatch = undefined;
     await this.#database.close();
     this.lock.release();
   }

@@ -152,6 +152,24 @@ test.fails("discards a failed write if the outage outlasts the storage", async (
   expect(await storage.read("d").finally(() => storage.close())).toBeUndefined();
 });
 
+test("a repeated close keeps the equal write of the next storage", async () => {
+  const directory = await createDirectory();
+  const earlier = await createStorage(directory);
+  vi.spyOn(ClassicLevel.prototype, "batch").mockRejectedValueOnce(new Error("failed write"));
+  failReads(".log", () => true);
+  await expect(writeValue(earlier, "d", "repeated")).rejects.toThrow(/failed write/);
+  await earlier.close();
+  vi.mocked(readFile).mockReset();
+  const next = await DirectoryStorage.open(directory);
+  await writeValue(next, "d", "repeated");
+
+  await earlier.close();
+
+  await next.close();
+  const storage = await DirectoryStorage.open(directory);
+  expect(await storage.read("d").finally(() => storage.close())).toBeDefined();
+});
+
 test("keeps a write that is equal to a later, failed one", async () => {
   const storage = await createStorage(await createDirectory());
   vi.spyOn(ClassicLevel.prototype, "batch").mockRejectedValueOnce(new Error("failed write"));
@@ -259,6 +277,21 @@ test("keeps the records of a table that follow a bad sector", async () => {
   const intactIndexes = (await readTexts(storage)).map((text) => texts.indexOf(text));
   expect([...texts.keys()].filter((index) => !intactIndexes.includes(index))).toEqual([2, 3, 4]);
   await storage.close();
+});
+
+// The failure can be temporary, and a copy would then lose the table's records.
+test.fails("opens with the writes of the log if a small table has two bad sectors", async () => {
+  const directory = await createDirectory();
+  const earlier = await DirectoryStorage.open(directory);
+  await writeValue(earlier, "a", "long".repeat(5000));
+  await earlier.eraseDeleted();
+  await writeValue(earlier, "b", "intact");
+  await earlier.close();
+  await failPages(getTablePath(directory), (pageIndex) => pageIndex === 1 || pageIndex === 2);
+
+  const storage = await DirectoryStorage.open(directory);
+
+  expect(await readTexts(storage).finally(() => storage.close())).toContain("intact");
 });
 
 test.each([
