@@ -104,8 +104,10 @@ export async function openSession(): Promise<Session | undefined> {
   }
   sessionStorage.setItem(REP_KEY, repName);
   // A sign-out in another tab ends this session too.
-  addEventListener("storage", () => {
+  addEventListener("storage", function reloadIfSignedOut() {
     if (findToken(repName) === null) {
+      // A sign-out causes several events, and Chromium has crashed during overlapping reloads.
+      removeEventListener("storage", reloadIfSignedOut);
       location.reload();
     }
   });
