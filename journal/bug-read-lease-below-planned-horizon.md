@@ -18,3 +18,4 @@ Refusing all leases below the plan's bound was rejected, because another shard's
 **Cost.** One more call for each page of a read that is older than the retention period. The peer protocol has three more fields.
 
 **Test.** `ReadLeaseScriptTest.keepsALeaseThatBeginsWhileAHorizonIsPlanned`, which failed without the fix.
+`keepsALeaseThatBeginsWhileTheRootShardIsUnreachable` shows what remains, and is expected to fail.

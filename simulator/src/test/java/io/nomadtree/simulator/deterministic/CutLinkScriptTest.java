@@ -3,13 +3,17 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.runtime.Transport.Channel;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Cuts the link between the nodes 1 and 2, which lead the shards 1 and 2. Durations are virtual.
@@ -103,6 +107,38 @@ class CutLinkScriptTest extends ScriptedTestBase {
     simulation.getNetwork().heal();
     simulation.runFor(5000);
     assertThat(countRelayMessagesInTenSeconds()).isLessThan(healthyCount + 20);
+  }
+
+  /** A TCP connection that loses a large packet delivers no later message, as a blocked link. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void relaysAroundTwoLinksThatFailInOppositeDirections() {
+    simulation.getNetwork().block(1, 3);
+    simulation.getNetwork().block(3, 2);
+
+    assertThat(readThroughThirdNode()).isCompleted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3", "3,2"})
+  void relaysAroundEitherLinkOfTheThirdNode(int senderNodeId, int targetNodeId) {
+    simulation.getNetwork().block(senderNodeId, targetNodeId);
+
+    assertThat(readThroughThirdNode()).isCompleted();
+  }
+
+  /** Gives the routes and then the read 20 s each, and heals the network. */
+  private CompletableFuture<?> readThroughThirdNode() {
+    simulation.runFor(20_000);
+    CompletableFuture<?> response =
+        cluster
+            .findNode(cluster.getUrls().get(2))
+            .read(
+                Principal.createAdministrator("office"),
+                ReadRequest.newBuilder().setPath("/").setMaxNodeCount(1).build());
+    simulation.runFor(20_000);
+    simulation.getNetwork().heal();
+    return response;
   }
 
   private long measureCommitMillis() {

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReplicaStatus;
@@ -9,14 +10,20 @@ import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.storage.Messages;
 import java.time.Duration;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page keeps the history for the next one, also across a change of leader. */
 class ReadLeaseScriptTest extends ScriptedTestBase {
@@ -88,22 +95,59 @@ class ReadLeaseScriptTest extends ScriptedTestBase {
     simulation.runFor(400);
     long oldest =
         cluster.getReplicas().stream().mapToLong(ReplicaStatus::getHorizon).max().orElseThrow();
-    ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setFrom(oldest).setTo(oldest);
-    ShardRequest.Builder request =
-        ShardRequest.newBuilder()
-            .setInspection(InspectionRequest.newBuilder().setComparison(query));
 
-    cluster.call(
-        (node, _) -> node.getReadServices().router().callOwner(createKey(shardId), request));
+    readComparison(shardId, oldest);
     cluster.setRaftFilter((_, _) -> true);
     simulation.runFor(3000);
 
     assertLeased(oldest);
   }
 
+  /** The root's shard becomes unreachable before its new horizon has reached shard 2. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsALeaseThatBeginsWhileTheRootShardIsUnreachable() {
+    simulation.runFor(10_000);
+    dropRpcMessages(message -> message.getRequest().hasSetHorizon());
+    simulation.runFor(1000);
+    dropRpcMessages(message -> message.getRequest().hasSetHorizon() || message.getShardId() == 1);
+    long oldest =
+        cluster.getReplicas().stream()
+            .filter(replica -> replica.getShardId() == 2)
+            .mapToLong(ReplicaStatus::getHorizon)
+            .max()
+            .orElseThrow();
+
+    readComparison(2, oldest);
+    dropRpcMessages(_ -> false);
+    simulation.runFor(30_000);
+
+    assertThatCode(() -> readComparison(2, oldest)).doesNotThrowAnyException();
+  }
+
   @Override
   RetentionPolicy getRetention() {
     return new RetentionPolicy(Duration.ofSeconds(2), Duration.ofSeconds(2));
+  }
+
+  private void dropRpcMessages(Predicate<RpcMessage> filter) {
+    Set<Transport.Channel> rpcChannels = Set.of(Transport.Channel.BULK, Transport.Channel.COMMIT);
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, message) ->
+                rpcChannels.contains(channel)
+                    && filter.test(Messages.parse(RpcMessage.parser(), message)));
+  }
+
+  private void readComparison(int shardId, long timestamp) {
+    ComparisonQuery.Builder query =
+        ComparisonQuery.newBuilder().setFrom(timestamp).setTo(timestamp);
+    ShardRequest.Builder request =
+        ShardRequest.newBuilder()
+            .setInspection(InspectionRequest.newBuilder().setComparison(query));
+    cluster.call(
+        (node, _) -> node.getReadServices().router().callOwner(createKey(shardId), request));
   }
 
   private void callShard(ShardRequest.Builder request) {
