@@ -125,6 +125,18 @@ the fixture and the assertion are the same, and each read of the table fails, no
 The table has one page, as before. A larger one that is wholly unreadable still blocks the store, so the known issue was removed too early.
 It is [listed again](bug-bad-sector-blocks-store.md) for that case.
 
+## Changed tests of overrides
+
+A model that had written none of these changes read them.
+
+| Commit | Change | Result |
+|---|---|---|
+| 0d70b4fe | `appliesNoResendThatAnotherShardHasKept` expects `committed` | As strict. The workload and the exact stock are the same, and all 1,500 verdicts must be the one that the new contract names |
+| 0d70b4fe | `keepsASubtreeWhoseParentIsLostAndResent` waits 2 simulated seconds | Stricter: it was expected to fail, and has the same assertion. The contract says "seconds after" the resend |
+| 6649a4c7 | `HistoryChecker.forgetLeader` | As strict. Two new tests call it, each for the one term that a second override reuses. The checks of entries are unchanged |
+
+`ApiServerTest.isNotReadyIfItRunsNoneOfItsReplicas` fails without the fix of 6339c7c9.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.

@@ -399,7 +399,11 @@ public final class LossRecovery {
   }
 
   private void finishRecovery() {
-    LossRecord recovered = record.toBuilder().setIsRecovered(true).build();
+    LossRecord recovered =
+        record.toBuilder()
+            .setIsRecovered(true)
+            .setRecoveryEpoch(state.getEpochs().getCurrent())
+            .build();
     // Reads can have been served up to a ceiling that is lost too.
     ShardCounters.Builder counters =
         ShardCounters.newBuilder().setClock(leadership.issueTimestamp());

@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Receipt;
@@ -43,7 +44,11 @@ final class Completions {
         part.getOverrideCount() != loss.getOverrideCount()
             || context.transactions().loadResolution(id) != null
             || context.request().getFailedNoncesList().contains(id.getNonce());
+    // The recovery of another shard reports only the lost parts of commits.
+    boolean canHaveLostPart =
+        context.epochs().getSharedThrough(loss.getRecoveryEpoch()) < part.getTimestamp();
     return canBeEnteredAgain
+            || canHaveLostPart
             || resend.getEnvelope().hasFirstAttempt()
             || awaitsOtherResends(resend.receipt())
             || !SurvivingParts.matchesOperations(part, resend.operations())
@@ -66,16 +71,37 @@ final class Completions {
     return receipt != null && receipt.getEndedNodesCount() + receipt.getFormerNodesCount() > 0;
   }
 
-  /** Compares only the names of the fields, because a merge can forward an expect. */
+  /**
+   * Returns whether a write of {@code part} can change the outcome of an expect, or of an earlier
+   * add that has run its fallback. Compares only the names of the fields, because a merge can
+   * forward either.
+   */
   private static boolean canReadOwnWrite(SurvivingPart part, List<DecodedOperation> operations) {
     Set<String> writtenFields = new HashSet<>();
     Set<String> expectedFields = new HashSet<>();
+    Set<String> fieldsWithMin = new HashSet<>();
+    Set<String> fieldsWithMax = new HashSet<>();
     for (int index = 0; index < operations.size(); index++) {
       if (operations.get(index) instanceof DecodedOperation.FieldAccess access) {
+        String field = access.field();
         if (part.containsWriteHashes(index)) {
-          writtenFields.add(access.field());
+          writtenFields.add(field);
+          // A broken min stays broken after a debit, and a broken max after a credit.
+          int sign =
+              access.kind() == OperationKind.ADD ? Values.toNumber(access.operand()).signum() : 0;
+          if ((sign >= 0 && fieldsWithMin.contains(field))
+              || (sign <= 0 && fieldsWithMax.contains(field))) {
+            return true;
+          }
         } else if (access.kind() == OperationKind.EXPECT) {
-          expectedFields.add(access.field());
+          expectedFields.add(field);
+        } else if (!access.otherwise().isEmpty()) {
+          if (access.min() != null) {
+            fieldsWithMin.add(field);
+          }
+          if (access.max() != null) {
+            fieldsWithMax.add(field);
+          }
         }
       }
     }

@@ -8,6 +8,7 @@ import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Transaction;
@@ -110,6 +111,33 @@ final class CompletionScriptTest extends ForcedRejoinTestBase {
     loseMajorityAndOverride();
 
     assertInvalid(id, ErrorCode.PARTLY_LOST);
+  }
+
+  @Test
+  void completesNoTransactionWhoseBoundWouldReadItsOwnLaterCredit() {
+    assertInvalid(loseBackorderAndAdd(5), ErrorCode.PARTLY_LOST);
+    assertThat(getNumber("/nails", "available")).isEqualTo(105);
+  }
+
+  @Test
+  void completesABackorderThatPrecedesADebit() {
+    assertCommitted(loseBackorderAndAdd(-5));
+    assertThat(getNumber("/nails", "available")).isEqualTo(95);
+    assertThat(getNumber("/orders/order", "nails")).isZero();
+  }
+
+  private TransactionId loseBackorderAndAdd(int delta) {
+    stopReplication();
+    TransactionId id =
+        commit(
+            rep,
+            tx -> {
+              NodeId order = tx.insert(orders, "order", Map.of("nails", 101));
+              tx.add(nails, "available", -101, Bounds.atLeast(0), new Fallback(order, "nails", 0));
+              tx.add(nails, "available", delta);
+            });
+    loseMajorityAndOverride();
+    return id;
   }
 
   /** The merge is lost, so a resend would debit the merged node, whose target has the debit. */
@@ -219,6 +247,32 @@ final class CompletionScriptTest extends ForcedRejoinTestBase {
     assertThat(listTransactions(/* isUnresolvedOnly= */ true))
         .extracting(record -> record.getVerdict().getError().getCode())
         .containsExactly(ErrorCode.PARTLY_LOST);
+  }
+
+  /** It begins an epoch as the recovery of shard 3 would, from before or after the debit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesAnOrderUnlessALaterOverrideCanHaveLostItsDebit(boolean canLackDebit) {
+    TransactionId id = loseOrder();
+    long commitTimestamp = rep.getDevice().findVerdict(id).getTimestamp();
+    List<EpochOrigin> origins = callHome(id, LossRequest.newBuilder()).getOriginsList();
+    LossRequest.Builder request =
+        LossRequest.newBuilder()
+            .addAllOrigins(origins)
+            .addOrigins(
+                origins.getLast().toBuilder()
+                    .setParentEpoch(origins.getLast().getEpoch())
+                    .setEpoch(2)
+                    .setTimestamp(canLackDebit ? commitTimestamp - 1 : commitTimestamp));
+    ShardRequest.Builder wrapped = ShardRequest.newBuilder().setLoss(request);
+
+    cluster.call((node, _) -> node.getReadServices().router().callAll(wrapped));
+
+    if (canLackDebit) {
+      assertInvalid(id, ErrorCode.PARTLY_LOST);
+    } else {
+      assertCommitted(id);
+    }
   }
 
   private LossResponse callHome(TransactionId id, LossRequest.Builder request) {
