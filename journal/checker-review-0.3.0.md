@@ -80,6 +80,20 @@ Four failures are the product's or the scenario's, and were open at the end of t
 | The corrected `failed_backup_advances_horizon` | By reading, as strict: it keeps the original kill, and adds a backup that must fail, with orders of its own to lose. The first correction could pass without any failed backup |
 | The other tests | Signatures, version numbers, texts, moved bodies and removed marks of known issues |
 
+## Another model's review of the rules for successors
+
+That model had written none of these commits. Its forgeries are in `ForgedSuccessorTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| 25ccd661 | An edit that passes own waiting work, or waits without reason; an order that follows a seen merge of an ensured node, or waits behind another merge; an `ensure` that is wrongly superseded, or not; a grant through a seen merge, an unproven base or a resent rename | All reported |
+| 25ccd661 | An ordinary refusal with an empty receipt, with or without a restore, and an edit that depends on it; a waiting edit without a receipt | Accepted. Both are now reported |
+| a130696f | A resent `max` that commits behind a successor's `add`; one that fails behind other pending work; an `add` that fails behind an `add` | All reported |
+| fbb9d5c4 | A pending base for work that was made after the restore. Its checks of ended namesakes and former nodes were only read | Reported |
+
+The stricter checker passes 1,500 `conflict`, 300 `reorder`, 200 `resend` and 100 `restore` seeds, each from 91000000. It still accepts a needless receipt in the failure of
+a retry or of work from another epoch. A history does not tell an empty presented receipt from none.
+
 ## A second model's review of three later commits
 
 That model had written none of them. Its forgeries are in `ForgedRetryTest`.
@@ -140,6 +154,6 @@ A model that had written none of these changes read them.
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.
-  It also trusts `predicts_fallback`, and does not require the receipt of a dependent's first failure.
+  It also trusts `predicts_fallback`.
 - The contract does not say clearly which base a retry has after a second restore. The server keeps the first in a pinned receipt, and otherwise takes the higher.
 - No `full` or `small` seeds, fault tests or web tests ran, and the corrected script was not run. The three other corrected scripts were not reviewed.

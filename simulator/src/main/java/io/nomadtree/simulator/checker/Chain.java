@@ -302,12 +302,21 @@ final class Chain {
   /** Returns the newest pending write of {@code fact} that its device retries automatically. */
   @Nullable OwnOperation findWaitingWriter(Fact fact) {
     return findFailedOperation(
-        own -> {
-          Verdict verdict = own.entry().getVerdict();
-          return (verdict.hasReceipt() || verdict.getError().getCode() == ErrorCode.BASE_LOST)
-              && verdict.getGuardFailure() != GuardFailure.ALREADY_RESOLVED
-              && own.namesAny(Set.of(fact));
-        });
+        own ->
+            isWaiting(own.entry())
+                && own.entry().getVerdict().getGuardFailure() != GuardFailure.ALREADY_RESOLVED
+                && own.namesAny(Set.of(fact)));
+  }
+
+  /** Returns whether a pending predecessor with a matching ID is retried automatically. */
+  boolean hasWaitingPredecessor(Predicate<TransactionId> condition) {
+    return failedPredecessors.stream()
+        .anyMatch(predecessor -> isWaiting(predecessor) && condition.test(predecessor.getId()));
+  }
+
+  private static boolean isWaiting(TransactionEntry failed) {
+    Verdict verdict = failed.getVerdict();
+    return verdict.hasReceipt() || verdict.getError().getCode() == ErrorCode.BASE_LOST;
   }
 
   boolean hasInsert() {

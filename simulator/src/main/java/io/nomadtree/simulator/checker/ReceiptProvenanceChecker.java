@@ -14,6 +14,7 @@ record ReceiptProvenanceChecker(HistoryIndex history, Findings findings) {
     if (receipt == null) {
       checkPresentedBases(entry);
       checkPendingBase(chain);
+      checkWaiting(chain);
       Receipt pending = entry.getVerdict().getReceipt();
       if (pending.getPinnedBase() != 0 && !hasPinnedBase(pending, entry)) {
         report(entry, "has a receipt whose pinned_base is the base of no attempt of its work");
@@ -36,6 +37,30 @@ record ReceiptProvenanceChecker(HistoryIndex history, Findings findings) {
       if (base != 0 && !history.getIssuedReceipts().hasIssuedPendingBase(base, entry)) {
         report(entry, "presents pending_base " + base + ", which no attempt of its work got");
       }
+    }
+  }
+
+  /** A receipt causes automatic retries of failed work, and makes later edits depend on it. */
+  private void checkWaiting(Chain chain) {
+    TransactionEntry entry = chain.getEntry();
+    Verdict verdict = entry.getVerdict();
+    ErrorCode code = verdict.getError().getCode();
+    if (entry.isCommitted() || code == ErrorCode.PARTLY_LOST) {
+      return;
+    }
+    boolean isDependent = chain.hasWaitingPredecessor(verdict.getDependsOn()::equals);
+    // The history does not distinguish a retry with an empty receipt from one without a receipt.
+    boolean canWait =
+        isDependent
+            || chain.isFromOtherEpoch()
+            || chain.getTransaction().hasFirstAttempt()
+            || code == ErrorCode.BASE_LOST
+            || code == ErrorCode.FAILED_BEFORE_RESTORE
+            || (code == ErrorCode.HISTORY_PRUNED && chain.hasWaitingPredecessor(_ -> true));
+    if (isDependent && !verdict.hasReceipt()) {
+      report(entry, "depends on waiting work, but has no receipt");
+    } else if (!canWait && verdict.hasReceipt()) {
+      report(entry, "has a receipt, but no restore caused its failure");
     }
   }
 

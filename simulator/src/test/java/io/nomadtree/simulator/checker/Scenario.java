@@ -448,10 +448,10 @@ final class Scenario {
     }
 
     Upload failWith(GuardFailure failure, Upload predecessor) {
-      verdict
-          .setGuardFailure(failure)
-          .setDependsOn(predecessor.transaction.getId())
-          .setConflict(predecessor.verdict.getConflict());
+      verdict.setGuardFailure(failure).setDependsOn(predecessor.transaction.getId());
+      if (predecessor.verdict.hasConflict()) {
+        verdict.setConflict(predecessor.verdict.getConflict());
+      }
       return deliver(predecessor.verdict.getStatus());
     }
 
