@@ -167,6 +167,26 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void retryIntervalElapsesInAnIdleCluster() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> account = tx.insert(acme, "branch", Map.of()));
+    queue(tx -> tx.insert(account, "4711", Map.of()));
+    commit(office, tx -> tx.mergeWithChildren(account, bolt));
+    restoreBackup(backup);
+    for (int syncCount = 0; syncCount < 8; syncCount++) {
+      simulation.runFor(2000);
+      sync(rep);
+    }
+    sync(office);
+
+    simulation.runFor(60_000);
+    List.of(rep, rep).forEach(this::sync);
+
+    assertThat(findId("/east/bolt/4711")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void pendingEnsureSurvivesAResentDelete() {
     NodeId orders = shareEnsured(acme, "orders");
     BackupOperator.Backup backup = createBackup();

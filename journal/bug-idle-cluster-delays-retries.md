@@ -1,0 +1,12 @@
+# The interval of an automatic retry does not elapse in an idle cluster
+
+Found by a model's testing of the restore fixes, on separate processes with both SDKs. db25fc4d has it too.
+
+**How it showed.** Nine syncs in about 7 s failed an order whose account had not returned. The account then returned and was merged away. The device did not commit the order in 70 s of syncs.
+With an unrelated commit every 2 s, the order committed after 7 s.
+
+**Cause.** By reading: the SDKs measure the interval with the replica's watermark, which in these runs advanced only with commits.
+
+**Open.** No fix was attempted.
+
+**Test.** `PendingWorkGapScriptTest.retryIntervalElapsesInAnIdleCluster`, which is expected to fail.
