@@ -17,6 +17,8 @@ Estimates of 24 MiB or more have their own pool, so that no order waits behind t
 
 **Cost.** With the default heap, a node evaluates about 250,000 operations of large transactions at a time. Past about eight times that, further ones get `OVERLOADED`.
 The peer protocol has one more field. Throughput was not measured.
+A small transaction that reads over about 384 kB counts as large. Behind 12 of those uploads, with a heap of 1.5 GB and two pauses of the leader,
+a `max` on a text of 600 kB waited 32 s. Plain additions took at most 4.5 s, which was one pause.
 
 **What remains.** These are not counted, and were not seen to end a node: the locks that a shard holds for other nodes' evaluations,
 the encoded answers of a round before their size is known, and evaluations below 1 MiB.
