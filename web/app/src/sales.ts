@@ -114,12 +114,6 @@ export function findProducts(reader: TreeReader, ids: readonly string[]): Produc
   });
 }
 
-/** Returns whether `stock` was deleted or merged, and false while the replica is empty. */
-export function isStockEnded(reader: TreeReader, stock: NodeId): boolean {
-  const container = reader.findNode("/sales/stock");
-  return container !== undefined && reader.findNode(stock)?.parent !== container.id;
-}
-
 export function toOrder(reader: TreeReader, node: TreeNode) {
   return {
     ...toEntry(node),

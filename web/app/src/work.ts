@@ -99,10 +99,7 @@ export function describeShortages({ lines, isOnHold }: Order): string[] {
 }
 
 /** Returns undefined unless `transaction` inserts `node`. */
-export function findInsertedFields(
-  transaction: Transaction,
-  node: NodeId,
-): Insert["fields"] | undefined {
+function findInsertedFields(transaction: Transaction, node: NodeId): Insert["fields"] | undefined {
   const insert = transaction.operations.find(
     (operation, index) => findCreatedNode(transaction.id, index, operation) === node,
   );

@@ -500,7 +500,7 @@ test("products whose stock nodes are deleted go on backorder, in a retry and a n
   await createProduct("Rhubarb", 5);
   const ana = await openRepAtAccount("ana", "No stock");
   await ana.setOnline(false);
-  await ana.placeOrder({ Quince: 1, Rhubarb: 2 });
+  const businessKey = await ana.placeOrder({ Quince: 1, Rhubarb: 2 });
   await commitInOffice((tx) => {
     tx.delete(tx.resolve("/sales/stock/Quince"));
     tx.delete(tx.resolve("/sales/stock/Rhubarb"));
@@ -508,6 +508,13 @@ test("products whose stock nodes are deleted go on backorder, in a retry and a n
   });
   await ana.setOnline(true);
   await ana.openOutbox();
+  await ana.pressButton("Send again");
+  // Each verdict names one deleted stock node.
+  const isRetryRefused = async () =>
+    (await office.server.findRefusals({ businessKey })).some(
+      ({ transaction }) => transaction.operations[0]?.op === "resolve",
+    );
+  await expect.poll(isRetryRefused).toBe(true);
   await ana.pressButton("Send again");
   await ana.waitForTopBar("All committed");
 
@@ -1147,6 +1154,7 @@ test.for([
   { cause: "account", isRepointed: true },
   { cause: "account", isRepointed: false },
   { cause: "stock", isRepointed: true },
+  { cause: "stock", isRepointed: false },
 ])(
   "a retry after a deleted $cause takes merged stock (repointed: $isRepointed)",
   async ({ cause, isRepointed }) => {

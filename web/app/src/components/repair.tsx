@@ -1,6 +1,5 @@
 /** Says in plain words why work was refused, and offers the matching way to send it again. */
 import {
-  isReference,
   type Add,
   type Amendments,
   type FieldWrite,
@@ -9,15 +8,14 @@ import {
   type Refusal,
   type RetryConflict,
   type TransactionBuilder,
-  type TreeReader,
 } from "@nomadtree/sdk";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { readText } from "../fields.js";
 import { formatTime } from "../format.js";
 import { useInputDelay, useSave, useSession } from "../hooks.js";
-import { DETAIL_LABELS, findProducts, isStockEnded, type Account } from "../sales.js";
-import { describeWork, findInsertedFields, saveEdit, toText, type Work } from "../work.js";
+import { DETAIL_LABELS, type Account } from "../sales.js";
+import { describeWork, saveEdit, toText, type Work } from "../work.js";
 import { AccountSelect, ErrorMessage, Form } from "./controls.js";
 
 interface CardProps {
@@ -102,27 +100,14 @@ function isDeletedStockRefusal({ transaction, verdict }: Refusal): boolean {
 
 /**
  * Only a verdict distinguishes a deleted stock node from a merged one, whose `add` the server
- * forwards. It names only the first, so later lines follow if their product has no stock node.
+ * forwards. So a retry replaces only the stock change that the verdict names.
  */
-function listBackorderReplacements(failure: Refusal, reader: TreeReader) {
-  if (!isDeletedStockRefusal(failure)) {
-    return [];
-  }
-  const { transaction, verdict } = failure;
-  const hasStockNode = ({ node, otherwise: [fallback] }: Add) => {
-    const product = fallback && findInsertedFields(transaction, fallback.node)?.product;
-    return (
-      !isStockEnded(reader, node) ||
-      (isReference(product) && findProducts(reader, [product.ref]).some(({ stock }) => stock))
-    );
-  };
-  return transaction.operations.flatMap((operation, index) =>
-    isStockChange(operation) &&
-    (index === verdict.operationIndex ||
-      (index > verdict.operationIndex && !hasStockNode(operation)))
-      ? [[index, markBackorder(operation.otherwise)] as const]
-      : [],
-  );
+function listBackorderReplacements(failure: Refusal) {
+  const index = failure.verdict.operationIndex;
+  const failed = failure.transaction.operations[index];
+  return isDeletedStockRefusal(failure) && isStockChange(failed)
+    ? [[index, markBackorder(failed.otherwise)] as const]
+    : [];
 }
 
 function markBackorder(fallbacks: readonly FieldWrite[]) {
@@ -207,7 +192,7 @@ function RepairForm(
   const { device } = useSession();
   const { save, error } = useSave();
   const replacements = new Map([
-    ...device.read((reader) => listBackorderReplacements(failure, reader)),
+    ...listBackorderReplacements(failure),
     ...(amendments?.replacements ?? []),
   ]);
   const changes = { ...amendments, replacements };
