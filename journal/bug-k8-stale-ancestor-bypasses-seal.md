@@ -13,6 +13,7 @@ Rules took ancestors from a cache that only had to be as new as the base and the
 ## Fix
 
 Rules read every ancestor under a shared lock on its partition. The cache only predicts the path, so that one round locks all of it.
+That also ends the access area's lead that a read at the rules' timestamp could wait for its own attempt: the current path is no longer read there.
 
 We rejected a read at the commit timestamp without locks. It would wait for every writer of the partition, and two uploads could wait for each other.
 

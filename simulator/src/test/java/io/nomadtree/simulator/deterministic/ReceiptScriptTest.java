@@ -8,6 +8,7 @@ import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resend waits only for the work that it needs. */
 class ReceiptScriptTest extends ScriptedTestBase {
@@ -104,6 +105,37 @@ class ReceiptScriptTest extends ScriptedTestBase {
     List.of(office, rep).forEach(this::sync);
 
     assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendCommitsOnceItsMissingNodeHasArrivedAndEnded() {
+    resendEditOfShortLivedNode(/* delayMillis= */ 0);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void resendCommitsAfterItsIntervalIfItsMissingNodeHasArrivedAndEnded() {
+    resendEditOfShortLivedNode(/* delayMillis= */ 60_000);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  private void resendEditOfShortLivedNode(int delayMillis) {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.insert(east, "draft", Map.of()));
+    commit(rep, tx -> tx.set(tx.resolve("/east/draft"), "status", "open"));
+    sync(office);
+    commit(office, tx -> tx.set(tx.resolve("/east/draft"), "status", "void"));
+    commit(office, tx -> tx.delete(tx.resolve("/east/draft")));
+    restoreBackup(backup);
+    exhaustUndelayedAttempts();
+    sync(office);
+    simulation.runFor(delayMillis);
+    // Intervals are measured by watermarks, which only commits advance.
+    commit(office, tx -> tx.add(bolt, "visits", 1));
+    sync(rep);
   }
 
   private void exhaustUndelayedAttempts() {
