@@ -29,6 +29,10 @@ stopped does not wait, and so takes no part in the override. It also depended on
 
 The copy is local, so some node must have replicas of both shards.
 
+`ForcedRejoinScriptTest.servesAfterAnOverrideThatLostASplitWhoseShardsShareNoNode` is expected to fail. On nine nodes, the new shard moves to
+three others, which all lose their disks. It then waits for a copy of its data, although the old shard's survivor has its keys, and the other overridden
+shards wait for its leader. A fix needs a transfer of one group's store to another group's node. That changes the peer protocol, and was not attempted.
+
 ## Cost
 
 One checkpoint for each lost split, and a field in `GroupPlacement`. Speed was not measured.

@@ -10,6 +10,9 @@
 If the refusal is lost too, it stores a failed verdict without operations, so that no resend commits.
 
 **What remains.** Of a transaction that resolves several others by hand, only the first stays resolved. A lost dismissal returns to the inbox.
+`ForcedRejoinScriptTest.appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` is expected to fail: a second repair of the second refusal
+commits, and leaves a stock of 81 instead of 88. It passes if the transaction resolves only that refusal. A fix is possible, and was not attempted.
+Each record would have to carry all resolutions, so a commit would grow with the product of its partitions and its resolutions.
 
 **Cost.** One resolution in each record of a retry.
 

@@ -28,3 +28,9 @@ Two fields of the relay's messages have changed, and a probe can have 9 KiB.
 On three real processes, a proxy between two nodes stalled each connection from its first read above 1,400 bytes, for 40 s of 5 kB transactions.
 0.2.0 failed none, because a stalled stream loses its acks too. But it kept returning to the link: each node switched to a relay 6 times, and
 9 of 313 transactions took over 0.5 s. With the fix, each switched once, and 2 of 514 did. That is one run each, on a busy machine.
+
+## A disk that is slow only for reads
+
+This part remains: `LogLatencyMeter` measures only log writes, so such a leader keeps its shards.
+`SlowReadScriptTest.avoidsALeaderWhoseDiskIsSlowOnlyForReads` is expected to fail. The simulated disk has no latency, so it delays the leader's scans by 1 s.
+A minute later, a read still takes 1,004 ms. The test passes if a follower has the delay instead. No fix was attempted.

@@ -32,3 +32,19 @@ is this bug. Its second device now syncs once that commit is decided, before the
 On three real processes, the shard's leader was killed five times, with three commits after each. In 0.2.0, 6 of the 15 were dated after their
 acknowledgement, by up to 0.53 s; with the fix none was. No read at an instant missed its commit in either run. The first acknowledgement
 came 0.35 to 0.79 s after the kill in 0.2.0, and 0.82 to 1.02 s with the fix. That is one run each, on a busy machine.
+
+## What remains
+
+Two tests in `ClockScriptTest` are expected to fail. In both, a read at an instant succeeds with the wrong snapshot.
+
+**A long offset** (`readsNoOldValueAfterAnOffsetThatLastedLongerThanItsSize`). All clocks are 20 s ahead for over a minute. The correction marks only the
+last 20 s as undated, so a read just after an earlier commit lacks it. The test passes without that minute.
+
+No general fix exists. Let all nodes stop and restart. In one history they were down for an hour, and their clocks are right until they jump an hour ahead
+during a second, short outage. In the other, the first outage is short and has the jump, and the second lasts an hour. All clocks show the same values in both, up to
+and including their repair. Yet the commits between the outages have true dates that differ by an hour. A correction would have to refuse every earlier instant to be right in both.
+A step that running nodes see, as in the test, could be logged. That was not attempted.
+
+**A step back** (`restoresDatesIfTheLeaderChangesWhileAllClocksAreInThePast`). All clocks go back a day, each node restarts, and the clocks return. A read at an instant before the step
+then includes later commits. `CorrectionPlanner` holds the timeline from before the step only in memory, so the next leader cannot withdraw the correction.
+The test passes without the restarts. Logging that timeline may fix it, and was not attempted.

@@ -28,6 +28,14 @@ Two IDs in one range prove that the logs have diverged, and the majority decides
 
 If only one log of each remains, and the clocks are wrong, nothing orders them. The two orders of the overrides leave the same bytes on those two nodes. The shard then waits.
 
+`RejoinTest.continuesFromTheLaterOverrideIfOnlyOneLogOfEachRemains` shows the wait with right clocks, and is expected to fail.
+
+No safe fix exists. Let override A use the nodes 1 and 2, and override B the nodes 2 and 3. Node 2 is replaced by an empty machine before each and after
+both, and the nodes 1 and 3 exchange no message meanwhile. In one history, A precedes B, and the clocks are right. In the other, B precedes A, and wrong
+clocks show each override the same values as in the first. The nodes 1 and 3 get the same inputs in both, so the cluster ends in the same state. The first history
+must keep the commits of B, and the second those of A. Any automatic choice therefore loses acknowledged commits in one of them.
+`waitsIfOnlyOneLogOfEachOverrideRemains` covers the operator's repair.
+
 ## Cost
 
 One confirmation for each query about an attempt of a higher term. After an override, each append has a few more bytes. With one log of each override, the shard waits

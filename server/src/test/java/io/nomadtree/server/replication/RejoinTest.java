@@ -644,6 +644,20 @@ class RejoinTest {
     assertAllHave(15);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void continuesFromTheLaterOverrideIfOnlyOneLogOfEachRemains() {
+    overrideTwice(0, () -> List.of(1, 2).forEach(this::forceRejoin));
+    simulation.runFor(1000);
+    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
+    simulation.getNetwork().heal();
+    simulation.getNode(2).start();
+    simulation.runFor(OBSERVATION_MILLIS);
+
+    assertThat(cluster.getReplica(2).getStatus().waitingFor()).isEmpty();
+    assertAllHave(15);
+  }
+
   /** The first override has a second election, and the second override is one minute later. */
   @Test
   void discardsTheEntriesOfAnOverrideWhoseLastTermTheNextOneReuses() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentedLogTest {
   private static final int SEGMENT_BYTES = 1000;
@@ -138,6 +139,22 @@ class SegmentedLogTest {
     assertThat(listFiles(".damaged").getFirst()).hasBinaryContent(content);
     commitValue(0, 100);
     assertThat(log.hasLostCommits()).isFalse();
+  }
+
+  /** After a reboot no sync marker exists, so only the log can report the loss. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsOrReportsACompletedCommitWhoseRecordIsTheLastAndIsDamaged() throws IOException {
+    commitValue(1, 1);
+    byte[] value = commitValue(2, 500);
+    log.close();
+    DiskFaults.corruptFile(DiskFaults.trimLastSegment(directory));
+
+    openLog();
+
+    assertThat(log.hasLostCommits() || Arrays.equals(log.get(new byte[] {2}), value))
+        .as("the last commit is readable or reported as lost")
+        .isTrue();
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks. Node {@code i} is the preferred leader of shard {@code i}. */
 class ClockScriptTest extends ScriptedTestBase {
@@ -185,6 +186,45 @@ class ClockScriptTest extends ScriptedTestBase {
     setClockOffsets(0);
     commitStock();
     assertAllDated(commits);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void readsNoOldValueAfterAnOffsetThatLastedLongerThanItsSize() {
+    setClockOffsets(20_000);
+    Commit misdated = commitStock();
+    simulation.runFor(60_000);
+    commitStock();
+    setClockOffsets(0);
+    commitStock();
+
+    long instantMillis = misdated.endMillis + DATE_TOLERANCE_MILLIS;
+    assertThat(instantMillis)
+        .satisfiesAnyOf(
+            millis -> assertReadFails(2, millis, ErrorCode.HISTORY_PRUNED),
+            millis ->
+                assertThat(readAt(2, millis).getTimestamp())
+                    .isGreaterThanOrEqualTo(misdated.timestamp));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void restoresDatesIfTheLeaderChangesWhileAllClocksAreInThePast() {
+    Commit earlier = commitStock();
+    setClockOffsets(-DAY_MILLIS);
+    commitStock();
+    for (SimulatedNode node : simulation.getNodes()) {
+      node.kill();
+      node.start();
+      simulation.runFor(10_000);
+    }
+    setClockOffsets(0);
+    commitStock();
+
+    assertThat(readAt(2, earlier.startMillis - 100).getTimestamp())
+        .as("the snapshot of an instant before the commit")
+        .isLessThan(earlier.timestamp);
+    assertDated(2, earlier);
   }
 
   @Test

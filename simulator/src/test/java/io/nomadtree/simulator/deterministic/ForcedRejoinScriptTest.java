@@ -30,6 +30,7 @@ import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.topology.ClusterMaps;
@@ -447,6 +448,42 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork() {
+    NodeId stock = insertNamed(1, "stock");
+    share(tx -> tx.set(stock, "available", 100));
+    rep = addSeller();
+    SimulatedDevice clerk = addSeller();
+    TransactionId firstId = queueRefused(tx -> tx.add(stock, "available", -5));
+    sync(rep);
+    commit(office, tx -> tx.set(west, "owner", "nobody"));
+    sync(rep);
+    TransactionId secondId = queueRefused(tx -> tx.add(stock, "available", -7));
+    sync(rep);
+    stopReplication();
+    Consumer<TransactionBuilder> repairSecond =
+        tx -> {
+          tx.append(Resolutions.createResolve(secondId, false));
+          tx.add(stock, "available", -7);
+        };
+    commit(
+        clerk,
+        tx -> {
+          tx.append(Resolutions.createResolve(firstId, false));
+          tx.add(stock, "available", -5);
+          repairSecond.accept(tx);
+        });
+
+    loseMajorityAndOverride();
+
+    SimulatedDevice otherClerk = addSeller(3);
+    otherClerk.getDevice().transact(repairSecond);
+    sync(otherClerk);
+    sync(rep);
+    assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
+  }
+
+  @Test
   void retriesACommitOfASurvivingHomeThatHasLostAllEffects() {
     NodeId stock = insertNamed(LOST_SHARD_ID, "stock");
     share(tx -> tx.set(stock, "available", 100));
@@ -601,6 +638,50 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     assertThat(List.of("/lower", "/middle", "/upper"))
         .extracting(path -> getNumber(path, "count"))
         .containsExactly(11, 11, 111);
+  }
+
+  /** Only the new shard completes its move to the added nodes, so node 1 keeps all others. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void servesAfterAnOverrideThatLostASplitWhoseShardsShareNoNode() {
+    int oldShardId = 3;
+    int newShardId = cluster.getMap().getShardsCount();
+    simulation.runFor(1000);
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            targetNodeId == 1
+                ? message.getGroupId() != oldShardId
+                : targetNodeId <= 3 || message.getGroupId() == newShardId);
+    List.of(oldShardId, 1, 2).forEach(shardId -> splitShard(shardId, createKey(shardId)));
+    for (int nodeId = 4; nodeId <= 9; nodeId++) {
+      cluster.change(SimulatedCluster.createAddition(nodeId));
+    }
+    for (int nodeId = 4; nodeId <= 9; nodeId++) {
+      cluster.addMachine();
+    }
+    simulation.runUntil(
+        "the move of the new shard",
+        120_000,
+        () -> listHosts(newShardId).stream().noneMatch(listHosts(oldShardId)::contains));
+
+    for (int nodeId : listHosts(newShardId)) {
+      simulation.getNode(nodeId).replaceDisk(new MemoryStorageEngine());
+    }
+    simulation.getNodes().forEach(SimulatedNode::start);
+    loseMajority();
+    for (int round = 0; round < 3; round++) {
+      simulation.getNodes().forEach(node -> cluster.forceRejoin(node.getNodeId()));
+      simulation.runFor(20_000);
+    }
+    fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
+
+    isStuck =
+        cluster.getReplicas().stream().anyMatch(replica -> !replica.getWaitingFor().isEmpty());
+    assertThat(isStuck).as(() -> cluster.getReplicas().toString()).isFalse();
+  }
+
+  private List<Integer> listHosts(int shardId) {
+    return cluster.getMap().getShards(shardId).getHostNodeIdsList();
   }
 
   @Test
