@@ -58,6 +58,21 @@ class DelayedRequestTest extends OfficeTestBase {
     assertThatCode(() -> replacement.getId("~/west")).doesNotThrowAnyException();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void lateCopyOfReinstateDoesNotUndoALaterRevocation() throws IOException {
+    String body = admin.expand("{'subject':'%swest','action':'REINSTATE'}".formatted(testName));
+    delayRequest(
+        "/v1/devices/update",
+        body,
+        () -> {
+          admin.post("/v1/devices/update", body);
+          admin.post("/v1/devices/update", body.replace("REINSTATE", "REVOKE"));
+        });
+
+    assertFails(() -> west.getId("~/west"), "DEVICE_REVOKED");
+  }
+
   /** Runs a command through a proxy, and returns the body of its last request. */
   private String recordLastRequest(Path directory, Object... command) throws IOException {
     AtomicReference<String> lastBody = new AtomicReference<>();
@@ -92,18 +107,28 @@ class DelayedRequestTest extends OfficeTestBase {
         admin.expand(
             "{'idempotencyKey':'~','base':'%s','operations':[{'op':'insert','parent':'~/west/cole','name':'4711'}]}"
                 .formatted(base));
+    delayRequest(
+        "/v1/transact",
+        body,
+        () -> {
+          assertFails(() -> admin.post("/v1/transact", body), "NOT_FOUND");
+          admin.commit("{'op':'rename','node':'~/west/acme','name':'cole'}");
+        });
+
+    assertThat(admin.get("/v1/tree?node=~/west/cole").at("/node/children")).isEmpty();
+  }
+
+  /** Runs {@code laterRequests} between the headers and the body of a request. */
+  private void delayRequest(String path, String body, Runnable laterRequests) throws IOException {
     String head =
-        "POST /v1/transact HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-            .formatted(admin.token(), body.length());
+        "POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(path, admin.token(), body.length());
     URI url = URI.create(admin.url());
     try (Socket firstCopy = new Socket(url.getHost(), url.getPort())) {
       firstCopy.getOutputStream().write(head.getBytes(UTF_8));
-      assertFails(() -> admin.post("/v1/transact", body), "NOT_FOUND");
-      admin.commit("{'op':'rename','node':'~/west/acme','name':'cole'}");
+      laterRequests.run();
       firstCopy.getOutputStream().write(body.getBytes(UTF_8));
       firstCopy.getInputStream().readAllBytes();
     }
-
-    assertThat(admin.get("/v1/tree?node=~/west/cole").at("/node/children")).isEmpty();
   }
 }
