@@ -2,6 +2,7 @@ package io.nomadtree.cli.office;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import java.nio.file.Path;
@@ -55,6 +56,27 @@ class AdvancingHorizonTest {
 
       assertThat(admin.get("/v1/history?node=~&field=0&to=%s", nextTo).get("horizon").asText())
           .isLessThanOrEqualTo(nextTo);
+    }
+  }
+
+  @Test
+  void diffFromTimestampZeroKeepsItsNextPage(@TempDir Path directory) throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.createDefault().withNodeCount(1).withRetention(Duration.ofSeconds(5));
+    try (LocalCluster cluster = LocalCluster.start(directory, options)) {
+      ApiCaller admin = new ApiCaller(cluster.getUrl(1), cluster.getAdministratorToken(), "/stock");
+      admin.commit("{'op':'insert','parent':'/','name':'stock'}", "{'op':'insert','parent':'~'}");
+      String request = "/v1/diff?path=~&from=0000000000000000&limit=1";
+      JsonNode first = admin.get(request);
+
+      Thread.sleep(8000);
+
+      JsonNode second =
+          admin.get(
+              request + "&to=%s&after=%s",
+              first.get("to").asText(),
+              first.get("nextAfter").asText());
+      assertThat(second.get("changes")).hasSize(1);
     }
   }
 

@@ -19,6 +19,7 @@ import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.proto.ChildQuery;
+import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.ShardRequest;
@@ -133,6 +134,14 @@ record ClusterAccess(
 
   long checkPast(long timestamp) {
     return await(reads.clock().requirePast(timestamp));
+  }
+
+  /** Keeps the history above {@code timestamp} for a next page, by a lease on the node's shard. */
+  void leaseTimestamp(NodeId node, long timestamp) {
+    // An empty comparison leases its start.
+    ComparisonQuery.Builder query =
+        ComparisonQuery.newBuilder().setFrom(timestamp).setTo(timestamp);
+    callOwner(node.placementKey(), InspectionRequest.newBuilder().setComparison(query));
   }
 
   void checkAdministrator() {

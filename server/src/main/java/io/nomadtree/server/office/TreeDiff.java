@@ -73,6 +73,10 @@ final class TreeDiff {
   }
 
   private ObjectNode compareCandidates() {
+    if (from == 0) {
+      // The comparisons lease their start, and timestamp 0 holds no history.
+      cluster.leaseTimestamp(NodeId.ROOT, to);
+    }
     ClusterAccess.await(
         ChangedNodeScan.run(
             cluster.reads(),

@@ -141,7 +141,8 @@ final class TreeRequests {
       if (pathCharCount >= MAX_HISTORY_PATH_CHARS
           || byteCount >= MAX_TREE_BYTES
           || versions.size() == maxCount) {
-        leaseTimestamp(cluster, node, earlier);
+        // The shard leases only what follows its own page.
+        cluster.leaseTimestamp(node, earlier);
         return reply.put("nextTo", Timestamps.format(earlier));
       }
       earlier = listed.getWriter().getTimestamp() - 1;
@@ -171,13 +172,6 @@ final class TreeRequests {
       }
     }
     return history.getHasMore() ? reply.put("nextTo", Timestamps.format(earlier)) : reply;
-  }
-
-  /** The shard leases only what follows its own page. An empty comparison leases its start. */
-  private static void leaseTimestamp(ClusterAccess cluster, NodeId node, long timestamp) {
-    ComparisonQuery.Builder query =
-        ComparisonQuery.newBuilder().setFrom(timestamp).setTo(timestamp);
-    cluster.callOwner(node.placementKey(), InspectionRequest.newBuilder().setComparison(query));
   }
 
   /** A path must not confirm a name that its node had only outside the grants. */
