@@ -21,7 +21,7 @@ of one whole small file would then cost its orders. "opens with the writes of th
 **Failed attempt.** Copying only after an `EIO` of `readFile` passed for first pages, and showed the short read.
 
 **Cost.** An open reads each table and log once more. No time was measured. The copy needs free space. A single page that fails throughout
-one open counts as bad, even if it recovers later.
+one open counts as bad, even if it recovers later. "keeps a write whose page is unreadable during one open only" is expected to fail.
 
 **Test.** The tests of `log-recovery.test.ts` that call `failPages`. The former expected failure failed every file with a table's name,
 even a new copy. It now fails the table's inode, with the same assertion.

@@ -10,6 +10,8 @@ K55. Found by reading.
 attempt. The IDs of the retries derive from their index, so each run walks the same sequence and adds one
 attempt. A part whose `path` keys select other nodes has [its own entry](bug-part-cannot-resume-after-path-change.md).
 One case stays open: a transaction that the inbox has dismissed cannot be retried.
+`ImportCompletenessTest.resumesAfterARefusedTransactionIsDismissed` is expected to fail: the rerun exits with 1 and names a missing node.
+A run with `--update` then exited with 0.
 
 **Cost.** A run resends each failed attempt. Not measured.
 

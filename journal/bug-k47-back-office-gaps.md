@@ -23,3 +23,4 @@ What an earlier release has pruned stays without `nodes`.
 ## Test
 
 `InboxRetryTest.showsResolutionOnFailedRetriesOfStoresOnOtherShards`, `PrunedResendTest`, and `ChangeFeedTest.reportsAnOperationUnderPathThatIsTooDeepToShow`.
+`ChangeFeedTest.reportsThePathOfAnOperationAtAnyDepth` is expected to fail, for the null path.

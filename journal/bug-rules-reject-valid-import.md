@@ -13,4 +13,5 @@ cycle.
 
 **Cost.** See those files.
 
-**Test.** `ImportOrderTest.importsRowsThatSatisfyARule`.
+**Test.** `ImportOrderTest.importsRowsThatSatisfyARule`. `importsLongChainOfRequiredReferences`, with 70 references, is
+expected to fail: an insert lacks the required field. With 60 references the import succeeds.

@@ -294,6 +294,20 @@ test.fails("opens with the writes of the log if a small table has two bad sector
   expect(await readTexts(storage).finally(() => storage.close())).toContain("intact");
 });
 
+// During that open, the page is indistinguishable from a bad sector.
+test.fails("keeps a write whose page is unreadable during one open only", async () => {
+  const directory = await createDirectory();
+  await (await createStorage(directory)).close();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+  await (await DirectoryStorage.open(directory).catch(() => undefined))?.close();
+  vi.mocked(readFile).mockReset();
+  vi.mocked(open).mockReset();
+
+  const storage = await DirectoryStorage.open(directory);
+
+  expect(await storage.read("c").finally(() => storage.close())).toBeDefined();
+});
+
 test.each([
   ["all pages fail", () => true, /10 of the 10 pages/],
   ["a page fails once", vi.fn(() => false).mockReturnValueOnce(true), /intermittently/],

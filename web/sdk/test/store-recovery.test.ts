@@ -2,9 +2,10 @@
 import { spawnSync } from "node:child_process";
 import { appendFile, readFile, rm, statfs, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { expect, onTestFinished, test, type TestContext } from "vitest";
+import { expect, onTestFinished, test, vi, type TestContext } from "vitest";
 import { DirectoryStorage } from "../src/node.js";
 import { ignoreStoreFailure } from "../src/store/device-store.js";
+import { DirectoryCache } from "../src/store/directory-cache.js";
 import {
   commitTransaction,
   createTree,
@@ -117,6 +118,21 @@ test.fails("saves orders while another program keeps taking all free space", asy
     await disk.fill();
     await expect(rep.transact((tx) => insertRandomNodes(tx, acme, 1, 750))).resolves.toBeDefined();
   }
+});
+
+test.fails("keeps a replica whose read fails during one open only", async () => {
+  const { office, openRep, acme } = await createTree();
+  await commitTransaction(office, (tx) => tx.set(acme, "terms", "net 30"));
+  const directory = await createDirectory();
+  await (await openRep({}, await DirectoryStorage.open(directory))).close();
+  const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
+  const spy = vi
+    .spyOn(DirectoryCache.prototype, "readRange")
+    .mockRejectedValue(Object.assign(new Error("i/o error"), { code: "EIO" }));
+  await (await reopenDevice().catch(() => undefined))?.close();
+  spy.mockRestore();
+
+  expect(readField(await reopenDevice(), acme, "terms")).toBe("net 30");
 });
 
 test("downloads the replica again if one of its bytes has changed", async () => {

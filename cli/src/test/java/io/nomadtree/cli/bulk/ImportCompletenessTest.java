@@ -2,6 +2,7 @@ package io.nomadtree.cli.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nomadtree.core.NodeId;
 import java.io.ByteArrayOutputStream;
@@ -19,12 +20,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import exits with 0 only if every row is in the tree once, and it overwrites no edit. */
 class ImportCompletenessTest extends BulkTestBase {
@@ -116,6 +119,28 @@ class ImportCompletenessTest extends BulkTestBase {
     assertThat(describeSubtree(items))
         .hasSize(2503)
         .contains("./last {next=live ./item2400}", "./item1 {next='edited'}");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resumesAfterARefusedTransactionIsDismissed() throws IOException {
+    writeFile("items.csv", "id,next\n" + createLines(2500, "item#,"));
+    Throwable refusal =
+        catchThrowable(
+            () -> runImportWithEdit(3, tx -> tx.insert(tx.resolve(items), "item2400", Map.of())));
+    String transactionId =
+        Pattern.compile("(\\w{32}) was refused with NAME_TAKEN")
+            .matcher(refusal.toString())
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1);
+    assertExitCode(runOnCluster("transactions", "dismiss", transactionId), 0);
+    commitEdit(tx -> tx.delete(tx.resolve(items + "/item2400")));
+
+    assertExitCode(runImport(), 0);
+
+    assertThat(readSubtree(items)).hasSize(2501);
   }
 
   /** Upload 2 claims the name of the part, and upload 3 has its rows. */

@@ -14,6 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of the rows decides neither what a pinned reference shows nor whether rules hold. */
 class ImportOrderTest extends BulkTestBase {
@@ -56,6 +57,43 @@ class ImportOrderTest extends BulkTestBase {
     assertExitCode(runImport(), 0);
 
     assertThat(readSubtree(target + "/orders")).hasSize(3001);
+  }
+
+  @Test
+  void importsShortChainOfRequiredReferences() throws IOException {
+    assertChainIsImported(60);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void importsLongChainOfRequiredReferences() throws IOException {
+    assertChainIsImported(70);
+  }
+
+  /** Each row refers to the next one. The rule does not apply to the last row. */
+  private void assertChainIsImported(int referenceCount) throws IOException {
+    String rules =
+        """
+        {"rules": [{"path": "%s/chain/*", "fields": {"next": {"type": "reference", "required": true}}}]}
+        """
+            .formatted(target);
+    assertExitCode(runOnCluster("rules", "set", writeFile("rules.json", rules)), 0);
+    writeFile(
+        "mapping.json",
+        """
+        {"tables": [{"file": "rows.csv", "columns": {"group": "text", "id": "text", "next": "text"},
+          "nodes": [{"type": "row", "path": ["{group}"], "name": "{id}",
+                     "references": {"next": {"type": "row", "key": "{next}"}}}]}]}
+        """);
+    StringBuilder rows = new StringBuilder("group,id,next\n");
+    for (int index = 0; index < referenceCount; index++) {
+      rows.append("chain,row%d,row%d\n".formatted(index, index + 1));
+    }
+    writeFile("rows.csv", rows + "end,row" + referenceCount + ",\n");
+
+    assertExitCode(runImport(), 0);
+
+    assertThat(readSubtree(target + "/chain")).hasSize(1 + referenceCount);
   }
 
   /** The references form cycles, also with ancestors and descendants, and chains of any length. */

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest extends OfficeTestBase {
   private static final String[] EFFECT = {
@@ -81,6 +82,22 @@ class ChangeFeedTest extends OfficeTestBase {
 
   @Test
   void reportsAnOperationUnderPathThatIsTooDeepToShow() {
+    JsonNode effects = commitEffectsOnLongPaths();
+
+    assertThat(west.summarize(effects, "/op", "/path", "/field"))
+        .hasSize(2)
+        .startsWith("set null a");
+    assertThat(effects.at("/1/path").asText()).endsWith("0269");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsThePathOfAnOperationAtAnyDepth() {
+    assertThat(commitEffectsOnLongPaths().requiredAt("/0/path").asText()).endsWith("0299");
+  }
+
+  /** Returns two effects from the feed. Only the first one's path has over 65,536 characters. */
+  private JsonNode commitEffectsOnLongPaths() {
     Device rep = openDevice(west);
     List<NodeId> nodes = new ArrayList<>();
     rep.transact(
@@ -97,12 +114,7 @@ class ChangeFeedTest extends OfficeTestBase {
         formatSet(nodes.getLast().toString(), "a", 1),
         formatSet(nodes.get(269).toString(), "b", 1));
 
-    JsonNode effects = west.get("/v1/feed?from=%s&path=~/west", movedAt).at("/events/0/effects");
-
-    assertThat(west.summarize(effects, "/op", "/path", "/field"))
-        .hasSize(2)
-        .startsWith("set null a");
-    assertThat(effects.at("/1/path").asText()).endsWith("0269");
+    return west.get("/v1/feed?from=%s&path=~/west", movedAt).at("/events/0/effects");
   }
 
   @Test

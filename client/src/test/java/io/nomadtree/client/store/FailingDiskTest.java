@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Transaction;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another process uses a store, while strace fails its system calls from some call on. */
 class FailingDiskTest {
@@ -58,6 +63,30 @@ class FailingDiskTest {
       assertThat(store.readState().getSubject()).isEqualTo("ana");
     }
     assertThat(output).contains("failed");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsAReplicaWhoseReadsFailDuringOneOpen() throws Exception {
+    DeviceState synced = STATE.toBuilder().setCursor(ByteString.copyFromUtf8("cursor")).build();
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      store.applyDownload(synced, List.of(), /* clearsReplica= */ true);
+    }
+    // An open without failures must keep the file, or next() throws.
+    SqliteStore.open(directory).close();
+    Path replicaFile;
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, ReplicaFiles.PREFIX + "*.sqlite")) {
+      replicaFile = files.iterator().next();
+    }
+
+    // Only a failure that begins with the fourth read is treated as damage.
+    runSaver(0, replicaFile.getFileName().toString(), "--inject=pread64:error=EIO:when=4+");
+
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(replicaFile).exists();
+      assertThat(store.readState().getCursor()).isEqualTo(synced.getCursor());
+    }
   }
 
   @ParameterizedTest
