@@ -1,8 +1,14 @@
 # What the corrections of 0.3.0 cost the morning sync
 
-`saturation.json` ran alternately at 6cee6fea and 8cc8b31a, three times each, on an idle machine of 32 cores.
-[Performance](../docs/performance.md#release-030) has the runs: the median fell from 813 to 655 syncs/s, and the servers' CPU for each
-sync rose from 12.9 to 15.9 ms. The slowest run of 0.2.0 was as slow as the fastest of 0.3.0.
+`saturation.json` ran alternately at 6cee6fea and a later commit, three times each, on a machine of 32 cores. No run had a violation.
+
+| Commit | Syncs/s at 6cee6fea | Syncs/s | By the medians |
+|---|---|---|---|
+| 8cc8b31a | 695, 813, 828 | 655, 639, 699 | -19% |
+| 1a9028ad, on a noisy host | 372, 496, 696 | 340, 404, 480 | -19% |
+| 444f3b66, the figures in [Performance](../docs/performance.md#release-030) | 801, 787, 784 | 695, 648, 706 | -12%, and 17% more server CPU |
+
+No speed work lies between these commits, so the differences between the rows are probably noise.
 
 The corrections were not timed one by one. By reading, the largest share should be the round that confirms the ancestors of an upload.
 
