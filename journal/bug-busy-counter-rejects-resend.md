@@ -13,6 +13,8 @@ Sets, expectations and seals use the same summary.
 
 **Limit.** A resent `set` that later additions have preceded still loads all versions since the backup, if all are resends, to apply those in order.
 By reading, it reaches the limit at about 2 million.
+`LargeResendTest.setCommitsBehindMoreResentAdditionsThanACommitCanLoad` gets `LIMIT_EXCEEDED` with 450,000 additions by a subject of 250 characters, and is expected to fail.
+It spreads them over 250 fields. With one field, each resend of 10,000 additions took about 5 s on a loaded machine.
 
 **Test.** `RestoreTest.resendCommitsBehindMoreAdditionsThanACommitCanLoad`, which fails without the fix.
 `RestoreScriptTest.expectationFailsBehindNewWorkThatManyResendsHaveFollowed` checks that the summary keeps an old writer.

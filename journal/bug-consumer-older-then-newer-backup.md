@@ -39,3 +39,5 @@ After a restore or a forced rejoin, a cursor has up to 103 characters instead of
 ## Test
 
 `FeedRestoreTest`. Two tests failed without the fix, and `repeatsTheOrderToAConsumerThatKeepsNoCursor` is expected to fail.
+
+`followsACursorThroughFourAbandonedEpochs` is expected to fail too: the error names `from` 0.

@@ -16,3 +16,5 @@ omits the former nodes of that shard, and keeps the others. The leader's list of
 resent first, that insert can wait in the inbox.
 
 **Test.** `DeadShardScriptTest.receiptOmitsOnlyTheFormerNodeOnTheDeadShard`.
+
+**Open.** `RestoreGapScriptTest.insertCommitsBehindAReuseOfItsNameDuringAnOutageOfItsShard` shows the waiting insert, and is expected to fail. It passes without the outage.

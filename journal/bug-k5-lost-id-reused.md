@@ -13,3 +13,5 @@ cannot tell them from the random IDs of earlier SDKs. Commits without a signed r
 **Cost.** A backup of a restored cluster reads one more key for each transaction. Speed was not measured.
 
 **Test.** `StoreOwnershipScriptTest.cannotTakeTheIdOfALostCommit`.
+
+**Open.** `cannotTakeTheIdOfALostCommitWithoutAReceipt` is expected to fail: the resend gets `ID_REUSED`.

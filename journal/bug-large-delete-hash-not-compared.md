@@ -33,3 +33,5 @@ A hash that differs is computed up to three times, not twice. Speed was not meas
 
 `LargeFactsTest.deleteOfOver32MibOfTextsIsJudgedByItsHash`, `web/sdk/test/large-delete.test.ts`, and two vectors in `conformance/hashes.json`, whose hashes
 were computed from the contract without the SDKs. Both tests and the abbreviated vector fail if the SDKs do not abbreviate.
+
+`hashOfWholeTextsIsComparedAbove32Mib` is expected to fail: with 35 photos the delete is refused with `UNSEEN_CHANGE`. Its control has 10 photos, and passes.

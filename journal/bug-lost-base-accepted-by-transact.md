@@ -15,3 +15,5 @@ not recognized.
 **Cost.** A new field of `EpochOrigin`. Speed was not measured.
 
 **Test.** `RestoreTest.lostTimestampIsNoBaseAndFirstIdempotencyKeyKeepsItsId`.
+
+**Open.** `RestoreGapScriptTest.rejectsALostTimestampAboveTheDateOfTheRestore` is expected to fail: once the new clocks have passed the lost timestamp, a read at it succeeds.

@@ -21,3 +21,6 @@ None known; speed was not measured.
 ## Test
 
 `InboxRetryTest.feedReportsFirstAttemptOfARetryThatOnlyResolvesIt`.
+
+`historyReportsFirstAttemptOfARetryThatOnlyResolvesIt` is expected to fail. The listing of a pruned commit has no test.
+A history reads `TransactionLocation.first_attempt`, which uploads also read, so it was not changed without a review.

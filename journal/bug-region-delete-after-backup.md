@@ -11,3 +11,5 @@ Scripts: `region_delete_after_backup` and `photo_deletes_rejected`. Found by a m
 **Cost.** The receipt of such a transaction has no hash, as was already so above 32 MiB. If a restore loses it and its author did not carry all that it discarded, the resend can need a retry from the inbox. Speed was not measured.
 
 **Test.** `LargeDeleteTest`.
+
+**Open.** `LargeResendTest.deleteOfOver16MibOfUncarriedPhotosCommitsAgain` is expected to fail: with 20 photos the resend is `BASE_LOST`. It passes with 10.

@@ -20,3 +20,6 @@ history, which would have kept the loss for the delete of a region.
 ## Test
 
 `ResendOrderScriptTest.deleteWaitsForTheMoveOfAChildThatItsDeviceDoesNotCarry`
+
+`RestoreGapScriptTest.deleteCommitsWithoutALostChildThatItHadDiscarded` is expected to fail: the resend is `BASE_LOST`, although it would discard
+only a part of what its author saw. It passes without the lost insert. For a large subtree, see [the large delete](bug-region-delete-after-backup.md).

@@ -12,3 +12,5 @@
   A dependency through a field or an ensured node still counts only if the verdict reports it, because such work can also commit alone.
 - **Tests:** `RetryRedirectTest.retryInheritsRedirectOfADependencyThatItsVerdictOmits` and `dependentOfTwoRetriesGetsTheRedirectsOfBoth`, and
   "a dependent of two retries" in `retry-redirects.test.ts`.
+- **Open:** `retryInheritsRedirectOfAnUnreportedDependencyThroughAnEnsuredNode` is expected to fail: other work ensures the node again, and the refund credits the old account.
+  The dependency through a field has no test.

@@ -67,6 +67,19 @@ class FeedRestoreTest extends RestoreTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void followsACursorThroughFourAbandonedEpochs() throws Exception {
+    for (int index = 0; index < 3; index++) {
+      restoreCluster(createBackup("of-abandoned-epoch-" + index), LAYOUT);
+    }
+    JsonNode page = readFeed("from", "earliest");
+    restoreCluster(newerBackup, LAYOUT);
+
+    assertThatThrownBy(() -> readFeed("cursor", page.get("cursor").asText()))
+        .hasMessageContaining("\"from\": \"" + olderTimestamp + "\"");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void repeatsTheOrderToAConsumerThatKeepsNoCursor() throws Exception {
     acknowledgePage(readFeed("consumer", "erp"));
     restoreCluster(newerBackup, LAYOUT);

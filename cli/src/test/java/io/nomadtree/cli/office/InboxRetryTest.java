@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which work the office's retry includes, and whose grants and rules judge it. */
 class InboxRetryTest extends OfficeTestBase {
@@ -251,6 +252,27 @@ class InboxRetryTest extends OfficeTestBase {
 
   @Test
   void feedReportsFirstAttemptOfARetryThatOnlyResolvesIt() {
+    String order = commitRetryWithoutFirstAttempt();
+
+    assertThat(
+            admin.summarize(
+                west.get("/v1/feed?from=%s&path=~/west", start).get("events"),
+                "/status",
+                "/firstAttempt"))
+        .endsWith("committed " + order);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void historyReportsFirstAttemptOfARetryThatOnlyResolvesIt() {
+    String order = commitRetryWithoutFirstAttempt();
+
+    assertThat(admin.get("/v1/history?node=~/west/acme/order").findValuesAsText("firstAttempt"))
+        .containsExactly(order);
+  }
+
+  /** Retries a refused order as SDK 0.1.0 does, and returns the ID of the refused attempt. */
+  private String commitRetryWithoutFirstAttempt() {
     String order = queueOrder();
     refuseOrderAndRestock();
 
@@ -260,13 +282,7 @@ class InboxRetryTest extends OfficeTestBase {
           tx.insert(acme, "order", Map.of());
         });
     rep.sync(SYNC_TIMEOUT);
-
-    assertThat(
-            admin.summarize(
-                west.get("/v1/feed?from=%s&path=~/west", start).get("events"),
-                "/status",
-                "/firstAttempt"))
-        .endsWith("committed " + order);
+    return order;
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which nodes a retry uses after redirects and skipped inserts. */
 class RetryRedirectTest extends OfficeTestBase {
@@ -155,6 +157,33 @@ class RetryRedirectTest extends OfficeTestBase {
     retryWork(isOfficeRetry, refund, Map.of());
 
     assertThat(readField("cole", "refund")).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retryInheritsRedirectOfAnUnreportedDependencyThroughAnEnsuredNode() {
+    TransactionId order =
+        queueTransaction(
+            tx -> {
+              tx.ensure(acme, "order");
+              tx.add(acme, "stock", -5, Bounds.atLeast(0));
+            });
+    TransactionId refund =
+        queueTransaction(
+            tx -> {
+              tx.set(cole, "note", "rep");
+              tx.set(tx.resolve(topPath + "/west/acme/order"), "status", "void");
+              tx.add(acme, "refund", 7);
+            });
+    admin.commit(formatSet("~/west/cole", "note", 1));
+    refuseOrderAndRefund();
+    retryWork(false, order, Map.of(acme, cole));
+    queueTransaction(tx -> tx.ensure(acme, "order"));
+
+    retryWork(false, refund, Map.of());
+
+    assertThat(List.of(readField("acme", "refund"), readField("cole", "refund")))
+        .containsExactly(0, 7);
   }
 
   /** The refund's verdict names the order, so only the order's retry replays it. */

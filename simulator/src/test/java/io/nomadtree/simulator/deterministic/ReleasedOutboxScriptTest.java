@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
+import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.TransactionId;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,30 @@ class ReleasedOutboxScriptTest extends ScriptedTestBase {
     List.of(office, rep, rep).forEach(this::sync);
 
     assertThat(getNode("/west/acme").fields()).containsKey("note");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = NomadtreeException.class)
+  void overwriteBehindAFallbackCommitsWithConsent() {
+    TransactionId edit =
+        queue(
+            tx -> {
+              NodeId order = tx.insert(acme, "4711", Map.of());
+              tx.set(acme, "stock", 20);
+              tx.add(acme, "stock", -1, Bounds.atLeast(0), Fallback.set(order, "hold", true));
+            });
+    // Only SDK 0.1.0 accepts the set behind the addition.
+    rep.rewriteUnsentTransactions(
+        queued ->
+            queued.toBuilder().removeOperations(1).addOperations(queued.getOperations(1)).build());
+    rep.removeUnsentObservations();
+    share(tx -> tx.set(acme, "stock", 3));
+    share(tx -> tx.set(acme, "stock", 4));
+    Retry retry = createRetry(edit);
+
+    retry.consent(rep.getDevice().previewRetry(retry).getFirst());
+
+    assertCommitted(queueRetry(retry));
   }
 
   private void assertDeleteCommits() {

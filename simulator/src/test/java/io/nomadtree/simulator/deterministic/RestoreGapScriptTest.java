@@ -3,8 +3,12 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
@@ -91,6 +95,63 @@ class RestoreGapScriptTest extends ScriptedTestBase {
     restoreAndSync(backup);
 
     assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  /** The clocks of the restored cluster start a minute behind the lost commit. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsALostTimestampAboveTheDateOfTheRestore() {
+    BackupOperator.Backup backup = createBackup();
+    simulation.runFor(60_000);
+    long lostTimestamp = getVerdict(queue(tx -> tx.add(acme, "stock", 5))).getTimestamp();
+    ReadRequest request = ReadRequest.newBuilder().setPath("/").setTimestamp(lostTimestamp).build();
+
+    restoreBackup(backup);
+    simulation.runFor(120_000);
+
+    assertThatThrownBy(() -> cluster.call((node, operator) -> node.read(operator, request)))
+        .hasMessageContaining("a restore has lost");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deleteCommitsWithoutALostChildThatItHadDiscarded() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.insert(acme, "4711", Map.of()));
+    commit(rep, tx -> tx.delete(acme));
+
+    restoreAndSyncInOrder(backup, rep);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void insertCommitsBehindAReuseOfItsNameDuringAnOutageOfItsShard() {
+    NodeId account = insertOnShard(2, NodeId.ROOT);
+    rep = addDeviceOnShard(2);
+    rep.getDevice().subscribe("/");
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> insertDraft(tx, account, 3));
+    NodeId draft = office.getDevice().read(view -> view.getChildren(account).getFirst().id());
+    share(tx -> tx.rename(draft, "4711"));
+    cluster.setRaftFilter((_, message) -> message.getGroupId() != 3);
+    TransactionId reuse = queue(tx -> insertDraft(tx, account, 2));
+    IntStream.range(0, 3).forEach(_ -> upload(rep));
+    assertThat(rep.getDevice().findVerdict(reuse).hasReceipt()).isTrue();
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertThat(office.getDevice().getRefusals()).isEmpty();
+  }
+
+  private void insertDraft(TransactionBuilder tx, NodeId parent, int shardId) {
+    Insert.Builder insert =
+        Insert.newBuilder()
+            .setParent(parent.toBytes())
+            .setName("draft")
+            .setPlacementKey(createKey(shardId));
+    tx.append(Operation.newBuilder().setInsert(insert).build());
   }
 
   private void restoreAndSync(BackupOperator.Backup backup) {

@@ -16,6 +16,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.shard.Epochs;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a token subject can do with the home key and the transaction IDs of another's store. */
 class StoreOwnershipScriptTest extends ScriptedTestBase {
@@ -159,6 +161,23 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
     restoreBackup(createBackup());
     assertCommitted(victim);
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(9);
+  }
+
+  /** An SDK before 0.3.0 resends without a receipt. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void cannotTakeTheIdOfALostCommitWithoutAReceipt() {
+    BackupOperator.Backup backup = createBackup();
+    Transaction victim = rep.getDevice().transact(tx -> tx.add(acme, "stock", -1)).transaction();
+    sync(rep);
+    restoreBackup(backup);
+    upload(INTRUDER, Transaction.newBuilder().setId(victim.getId()).build());
+
+    Verdict verdict = upload(rep.getPrincipal(), victim);
+    // This discards the two uploads, which are not part of the checked history.
+    restoreBackup(backup);
+
+    assertThat(verdict.getStatus()).as("%s", verdict).isEqualTo(VerdictStatus.COMMITTED);
   }
 
   @Test
