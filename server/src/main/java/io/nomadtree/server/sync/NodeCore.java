@@ -247,9 +247,7 @@ public final class NodeCore implements NodeService {
                 "subject \"%s\" is that of your own token, and revoking it would lock you out"
                     .formatted(principal.subject()));
           }
-          return router
-              .callAll(ShardRequest.newBuilder().setUpdateDevice(request))
-              .thenApply(_ -> UpdateDeviceResponse.getDefaultInstance());
+          return new DeviceUpdater(router, request).updateShards();
         });
   }
 
