@@ -14,7 +14,9 @@ A shard looked for the resolution only in its own store. Pruning removed the ope
 
 `RetryResolutions` asks the first attempt's shard. Pruning keeps the created IDs of a transaction of `/v1/transact`. The bound is now 65,536 characters,
 which 256 levels could already have. A longer path is still null: without a bound, the event of one deep chain would take quadratic space.
-What an earlier release has pruned stays without `nodes`.
+What an earlier release has pruned stays without `nodes`. That is a known issue: an ID needs the placement key of the parent that the
+request's path selected at its base, and both that snapshot and the operations are gone.
+`ReleasedFormatsTest.resendReturnsTheNodesOfATransactionThatTheSecondReleaseHasPruned` shows it on a backup that 0.2.0 wrote.
 
 ## Cost
 

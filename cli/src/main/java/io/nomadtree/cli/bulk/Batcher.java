@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,16 +32,17 @@ final class Batcher {
   /** The heaviest subtree that stays in one transaction. */
   static final int MAX_UNIT_WEIGHT = 2 * MAX_BATCH_BYTES;
 
-  private final byte[] seed;
+  private final ImportTarget target;
   private final PlanStore store;
   private final Report report;
   private final SequencedMap<Integer, Batch> openBatchesByWave = new LinkedHashMap<>();
   private @Nullable Batch lastBatch;
+  private byte[] seed = new byte[0];
   private long batchCount;
   private int waveCount;
 
-  Batcher(byte[] seed, PlanStore store, Report report) {
-    this.seed = seed;
+  Batcher(ImportTarget target, PlanStore store, Report report) {
+    this.target = target;
     this.store = store;
     this.report = report;
   }
@@ -74,6 +76,9 @@ final class Batcher {
         openBatchesByWave.firstEntry().getValue().close();
       }
       long homeShardKey = dependencies.getFirst().id().placementKey();
+      if (batchCount == 0) {
+        seed = target.selectSeed(wave, homeShardKey);
+      }
       batch = new Batch(batchCount++, wave, homeShardKey);
       openBatchesByWave.put(wave, batch);
       waveCount = Math.max(waveCount, wave + 1);
@@ -94,6 +99,16 @@ final class Batcher {
     return waveCount;
   }
 
+  static TransactionId deriveTransactionId(byte[] seed, long batchIndex, long homeShardKey) {
+    long homeKey = Placement.NEAR.createKey(homeShardKey, deriveBits(seed, batchIndex, "home key"));
+    // Neither part of a transaction ID can be 0.
+    return TransactionIds.create(homeKey | 1, deriveBits(seed, batchIndex, "nonce") | 1);
+  }
+
+  private static long deriveBits(byte[] seed, long batchIndex, String purpose) {
+    return new Hasher().addBytes(seed).addLong(batchIndex).addText(purpose).computeLong();
+  }
+
   /** One transaction. It has its own home key, so that none waits for another. */
   final class Batch {
     private final long index;
@@ -106,15 +121,13 @@ final class Batcher {
     private Batch(long index, int wave, long homeShardKey) {
       this.index = index;
       this.wave = wave;
-      long homeKey = Placement.NEAR.createKey(homeShardKey, deriveBits("home key"));
-      // Neither part of a transaction ID can be 0.
-      transaction.setId(TransactionIds.create(homeKey | 1, deriveBits("nonce") | 1));
+      transaction.setId(deriveTransactionId(seed, index, homeShardKey));
     }
 
     ScheduledNode addInsert(ScheduledNode parent, Insert.Builder builder, Placement placement) {
       int operationIndex = transaction.getOperationsCount();
       if (placement != Placement.INHERIT) {
-        long bits = deriveBits("placement " + operationIndex);
+        long bits = deriveBits(seed, index, "placement " + operationIndex);
         builder.setPlacementKey(placement.createKey(parent.id().placementKey(), bits));
       }
       Insert insert = builder.setParent(parent.id().toBytes()).build();
@@ -163,10 +176,6 @@ final class Batcher {
     private void close() {
       openBatchesByWave.remove(wave);
       store.addBatch(wave, index, new PlanStore.StoredBatch(location, transaction.build()));
-    }
-
-    private long deriveBits(String purpose) {
-      return new Hasher().addBytes(seed).addLong(index).addText(purpose).computeLong();
     }
   }
 }

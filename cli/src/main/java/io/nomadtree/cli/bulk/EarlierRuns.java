@@ -8,7 +8,10 @@ import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.VerdictStatus;
+import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 
 /**
  * Looks up the transactions that earlier runs of a part have uploaded. The search needs the
@@ -47,12 +50,42 @@ record EarlierRuns(ServerClient server) {
     return false;
   }
 
+  /**
+   * Returns the first odd key, in a sequence derived from {@code inputHash}, whose transaction has
+   * no verdict. A run that repeats one that a restore has lost thus gets the key of that run.
+   * Without the administrator role the key is random.
+   *
+   * <p>If two runs select one key, their bases differ unless they have the same snapshot. So a
+   * later run gets {@code ID_REUSED}, and never the verdict of an earlier one.
+   *
+   * @param firstTransactionId maps a key to the ID of the first transaction that the run uploads
+   */
+  long selectUnusedKey(long inputHash, LongFunction<TransactionId> firstTransactionId) {
+    for (long index = 0; ; index++) {
+      long key = new Hasher().addLong(inputHash).addLong(index).computeLong() | 1;
+      Optional<FindTransactionsResponse> page =
+          findPageIfAuthorized(
+              FindTransactionsRequest.newBuilder().setTransaction(firstTransactionId.apply(key)));
+      if (page.isEmpty()) {
+        return new SecureRandom().nextLong() | 1;
+      }
+      if (page.get().getRecordsCount() == 0) {
+        return key;
+      }
+    }
+  }
+
   private FindTransactionsResponse findPage(FindTransactionsRequest.Builder request) {
+    return findPageIfAuthorized(request).orElse(FindTransactionsResponse.getDefaultInstance());
+  }
+
+  private Optional<FindTransactionsResponse> findPageIfAuthorized(
+      FindTransactionsRequest.Builder request) {
     try {
-      return server.findTransactionPage(request.build());
+      return Optional.of(server.findTransactionPage(request.build()));
     } catch (NomadtreeException e) {
       if (e.getCode() == ErrorCode.NOT_AUTHORIZED) {
-        return FindTransactionsResponse.getDefaultInstance();
+        return Optional.empty();
       }
       throw e;
     }

@@ -149,7 +149,7 @@ public final class ImportCommand implements Callable<Integer> {
   private InputImporter.TargetOpener selectTarget(
       ServerClient server, Uploader.Settings settings, Report report) throws IOException {
     if (isUpdate) {
-      return _ -> new UpdateTarget(server, targetPath, deletesMissing);
+      return fingerprint -> new UpdateTarget(server, targetPath, fingerprint, deletesMissing);
     }
     if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
       return fingerprint ->

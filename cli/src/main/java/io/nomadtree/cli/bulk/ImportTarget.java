@@ -1,6 +1,7 @@
 package io.nomadtree.cli.bulk;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.ReadResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,12 @@ interface ImportTarget {
   /** Returns this run's first read of the node, whose timestamp covers the earlier runs. */
   ReadResponse getSnapshot();
 
-  /** Returns the bytes from which the transaction IDs derive. A run that resumes has the same. */
-  byte[] getSeed();
+  /**
+   * Returns the bytes from which the transaction IDs derive. A run that resumes has the same.
+   *
+   * <p>It is called once, with the {@code wave} and the {@code homeShardKey} of batch 0.
+   */
+  byte[] selectSeed(int wave, long homeShardKey);
 
   /** Returns the node that was at the path {@code names} before this run, or else a bad row. */
   NodeId resolveExistingNode(List<String> names);
@@ -35,6 +40,16 @@ interface ImportTarget {
    * @return the base of the first wave
    */
   long begin(Uploader uploader) throws InterruptedException;
+
+  /** Receives each node that the plan creates. */
+  default void recordDraft(PlannedNode parent, String name, List<Field> fields) {}
+
+  /**
+   * Receives each reference by key from a node that the plan creates.
+   *
+   * @param targetIndex 0 if the target exists
+   */
+  default void recordLink(long sourceIndex, Field field, long targetIndex) {}
 
   /** Throws if the commit at {@code timestamp} can have gone to another node than was planned. */
   default void checkCommit(Uploader uploader, long timestamp) throws InterruptedException {}

@@ -79,7 +79,7 @@ record InputImporter(
     long fingerprint = computeFingerprint(input);
     ImportTarget target = opener.openTarget(fingerprint);
     try (PlanStore store = new PlanStore(maxBufferedNodeCount)) {
-      Batcher batcher = new Batcher(target.getSeed(), store, report);
+      Batcher batcher = new Batcher(target, store, report);
       Planner planner = new Planner(target, store, batcher, report);
       readInput(input, planner, report);
       if (computeFingerprint(input) != fingerprint) {

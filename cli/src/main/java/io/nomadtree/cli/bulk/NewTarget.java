@@ -10,15 +10,16 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
-import java.security.SecureRandom;
 import java.util.List;
 
 /**
  * The node that an import creates and fills. Its ID is the only state of the import: the placement
- * key is random, and the nonce is a hash of that key and the input's fingerprint. A later run
- * therefore recognizes whether the node belongs to its input, and derives the same transaction IDs.
+ * key comes from {@link EarlierRuns#selectUnusedKey}, and the nonce is a hash of that key and the
+ * input's fingerprint. A later run therefore recognizes whether the node belongs to its input, and
+ * derives the same transaction IDs.
  */
 final class NewTarget implements ImportTarget {
   private final ServerClient server;
@@ -37,7 +38,13 @@ final class NewTarget implements ImportTarget {
     existing = readNode(server, names);
     if (existing.getNodesCount() == 0) {
       readParent(server, names);
-      id = deriveId(new SecureRandom().nextLong() | 1, fingerprint);
+      Hasher inputHasher = new Hasher().addLong(fingerprint);
+      names.forEach(name -> inputHasher.addText(NodeNames.normalize(name)));
+      long placementKey =
+          new EarlierRuns(server)
+              .selectUnusedKey(
+                  inputHasher.computeLong(), key -> getCreationId(deriveId(key, fingerprint)));
+      id = deriveId(placementKey, fingerprint);
       creationTimestamp = 0;
       return;
     }
@@ -60,7 +67,7 @@ final class NewTarget implements ImportTarget {
   }
 
   @Override
-  public byte[] getSeed() {
+  public byte[] selectSeed(int wave, long homeShardKey) {
     return id.toByteArray();
   }
 
@@ -84,7 +91,7 @@ final class NewTarget implements ImportTarget {
             .setPlacementKey(id.placementKey());
     Transaction transaction =
         Transaction.newBuilder()
-            .setId(TransactionIds.create(id.placementKey(), id.group()))
+            .setId(getCreationId(id))
             .addOperations(Operation.newBuilder().setInsert(insert))
             .build();
     return commitCreation(uploader, names, transaction, parent.getTimestamp());
@@ -123,6 +130,10 @@ final class NewTarget implements ImportTarget {
   static ReadResponse readNode(ServerClient server, List<String> path) {
     return server.readPage(
         ReadRequest.newBuilder().setPath(TreePaths.format(path)).setDepth(0).build());
+  }
+
+  private static TransactionId getCreationId(NodeId node) {
+    return TransactionIds.create(node.placementKey(), node.group());
   }
 
   private static NodeId deriveId(long placementKey, long fingerprint) {

@@ -165,6 +165,7 @@ final class Planner {
   private PlannedNode addDraft(
       PlannedNode parent, String name, @Nullable Placement placement, NodeContent content) {
     long index = drafts.addDraft(parent, name, placement, content, report.getLocation());
+    importTarget.recordDraft(parent, name, content.fields());
     int depth = placement == null || placement == Placement.INHERIT ? parent.depth() + 1 : 1;
     PlannedNode node = new PlannedNode(parent.existingId(), index, depth, 0);
     if (!name.isEmpty()) {
@@ -197,12 +198,13 @@ final class Planner {
                   ? externalResolver.apply(reference)
                   : reference.resolve(target.existingId()).getValue();
           if (value != null) {
+            Field field = NodeContent.createField(reference.field(), value);
+            long targetIndex = target == null ? 0 : target.index();
+            if (!deferred.source().isExisting()) {
+              importTarget.recordLink(deferred.source().index(), field, targetIndex);
+            }
             drafts.addLink(
-                deferred.source(),
-                NodeContent.createField(reference.field(), value),
-                target == null ? 0 : target.index(),
-                deferred.location(),
-                deferred.isLate());
+                deferred.source(), field, targetIndex, deferred.location(), deferred.isLate());
           } else {
             report.reportError(
                 deferred.location(),
@@ -239,10 +241,15 @@ final class Planner {
   }
 
   private void setField(PlannedNode existing, Field field) {
-    addSet(
-        ScheduledNode.ofExisting(existing.existingId()),
-        field,
-        Batcher.listPinnedTargets(List.of(field)));
+    if (updater == null) {
+      addSet(
+          ScheduledNode.ofExisting(existing.existingId()),
+          field,
+          Batcher.listPinnedTargets(List.of(field)));
+    } else if (updater.detectChange(existing.existingId(), field)) {
+      // It follows the inserts, so that their IDs do not depend on which fields differ.
+      drafts.addLink(existing, field, 0, report.getLocation(), /* isLate= */ true);
+    }
   }
 
   private void addSet(ScheduledNode node, Field field, List<ScheduledNode> targets) {

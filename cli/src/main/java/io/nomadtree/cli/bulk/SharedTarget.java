@@ -205,7 +205,7 @@ final class SharedTarget {
     }
 
     @Override
-    public byte[] getSeed() {
+    public byte[] selectSeed(int wave, long homeShardKey) {
       return deriveSeed(getValidFrom());
     }
 
@@ -302,7 +302,8 @@ final class SharedTarget {
     }
 
     private Transaction createSnapshotRecord() {
-      return createClaim(new Hasher().addBytes(getSeed()).addLong(fingerprint), NO_PLAN_HASH);
+      return createClaim(
+          new Hasher().addBytes(deriveSeed(getValidFrom())).addLong(fingerprint), NO_PLAN_HASH);
     }
 
     private Transaction createClaim(Hasher idHasher, long planHash) {

@@ -3,6 +3,7 @@ package io.nomadtree.cli.bulk;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TreePaths;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.ReadResponse;
 import java.security.SecureRandom;
 import java.util.List;
@@ -10,15 +11,20 @@ import java.util.List;
 /**
  * An existing node that an input updates, and the snapshot that the input is compared with. It
  * keeps no state in the cluster: each run computes what is left to change.
+ *
+ * <p>The ID of an inserted node consists of the seed's bits and the index of its operation. So the
+ * seed covers all that determines the order of the inserts. Otherwise a run after a restore could
+ * give the ID of one row to another, and resent work would commit under the wrong node.
  */
 final class UpdateTarget implements ImportTarget {
   private final ServerClient server;
   private final ReadResponse snapshot;
   private final PathResolver paths;
   private final boolean deletesMissing;
-  private final byte[] seed = new byte[16];
+  private final Hasher insertHasher = new Hasher();
+  private boolean hasDrafts;
 
-  UpdateTarget(ServerClient server, String path, boolean deletesMissing) {
+  UpdateTarget(ServerClient server, String path, long fingerprint, boolean deletesMissing) {
     this.server = server;
     this.deletesMissing = deletesMissing;
     snapshot = NewTarget.readNode(server, TreePaths.parse(path));
@@ -27,7 +33,7 @@ final class UpdateTarget implements ImportTarget {
           "--into " + path + " does not exist; import it without --update first");
     }
     paths = new PathResolver(server, snapshot.getTimestamp());
-    new SecureRandom().nextBytes(seed);
+    insertHasher.addLong(fingerprint);
   }
 
   @Override
@@ -41,8 +47,42 @@ final class UpdateTarget implements ImportTarget {
   }
 
   @Override
-  public byte[] getSeed() {
-    return seed;
+  public void recordDraft(PlannedNode parent, String name, List<Field> fields) {
+    hasDrafts = true;
+    insertHasher
+        .addText("draft")
+        .addBytes(parent.existingId().toByteArray())
+        .addLong(parent.index())
+        .addText(name)
+        .addLong(fields.size());
+    fields.forEach(field -> insertHasher.addBytes(field.toByteArray()));
+  }
+
+  @Override
+  public void recordLink(long sourceIndex, Field field, long targetIndex) {
+    insertHasher
+        .addText("link")
+        .addLong(sourceIndex)
+        .addBytes(field.toByteArray())
+        .addLong(targetIndex);
+  }
+
+  /** The planner opens the first batch of an update after its last draft and link. */
+  @Override
+  public byte[] selectSeed(int wave, long homeShardKey) {
+    // In a later wave, batch 0 has no verdict after a run that has used the IDs of other batches.
+    if (!hasDrafts || wave > 0) {
+      return deriveSeed(new SecureRandom().nextLong());
+    }
+    return deriveSeed(
+        new EarlierRuns(server)
+            .selectUnusedKey(
+                insertHasher.computeLong(),
+                key -> Batcher.deriveTransactionId(deriveSeed(key), 0, homeShardKey)));
+  }
+
+  private static byte[] deriveSeed(long key) {
+    return new Hasher().addLong(key).computeBytes();
   }
 
   @Override

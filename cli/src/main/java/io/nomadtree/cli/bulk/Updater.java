@@ -58,6 +58,16 @@ final class Updater {
     return child == null ? null : PlannedNode.ofExistingChild(parent, child);
   }
 
+  /** Returns whether {@code field} differs in the matched {@code node}, and records a removal. */
+  boolean detectChange(NodeId node, Field field) {
+    boolean isChanged =
+        !Values.areEqual(snapshot.getValue(node, field.getName()), field.getValue());
+    if (isChanged && field.getValue().equals(Values.ABSENT)) {
+      removedFields.add(field.getName());
+    }
+    return isChanged;
+  }
+
   /** Writes {@code field} to the first of {@code dependencies}, a matched node, if it differs. */
   void updateField(List<ScheduledNode> dependencies, Field field) {
     NodeId node = dependencies.getFirst().id();
@@ -66,9 +76,6 @@ final class Updater {
       return;
     }
     changedFieldCount++;
-    if (field.getValue().equals(Values.ABSENT)) {
-      removedFields.add(field.getName());
-    }
     batcher.selectBatch(dependencies).addSet(node, field, current);
   }
 

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportTest extends BulkTestBase {
   private final String copy = target + "-copy";
@@ -42,6 +43,20 @@ class ExportTest extends BulkTestBase {
                   assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                       .isEqualTo("rw-------"));
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void importsSumThatIsLongerThanAnOperand() throws IOException {
+    BigDecimal operand = new BigDecimal("9".repeat(Limits.MAX_DECIMAL_LENGTH));
+    commitEdit(tx -> tx.add(tx.ensure(NodeId.ROOT, target.substring(1)), "total", operand));
+    commitEdit(tx -> tx.add(tx.resolve(target), "total", operand));
+    Path file = directory.resolve("tree.jsonl");
+    assertExitCode(runOnCluster("export", target, file), 0);
+
+    assertExitCode(runOnCluster("import", file, "--into", copy), 0);
+
+    assertThat(describeSubtree(copy)).isEqualTo(describeSubtree(target));
   }
 
   @Test

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Today's code reads every {@linkplain FormatFixtures released format}, with the same content. */
 class ReleasedFormatsTest {
@@ -102,6 +103,24 @@ class ReleasedFormatsTest {
         assertThat(rep.getChildNames("/acme")).containsExactly("pending", "synced");
         assertThat(rep.getField("/acme", "total")).isEqualTo("11.50");
       }
+    }
+  }
+
+  /** Commit 6cee6fea decided the JSON request, pruned its operations, and wrote this backup. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendReturnsTheNodesOfATransactionThatTheSecondReleaseHasPruned() throws Exception {
+    Path files = FormatFixtures.extract("release-2-pruned", directory.resolve("files"));
+    Path clusterDirectory = directory.resolve("cluster");
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            clusterDirectory, RestoreTestBase.createLayout(1, 1), new ClusterOrigin(true, null))) {
+      CommandResult.runCommand("restore", files.resolve("backup"), "--cluster", clusterDirectory)
+          .assertSuccess();
+
+      JsonNode request = JsonDevice.parse(Files.readString(files.resolve("request.json")));
+      assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
+          .isEqualTo(JsonDevice.parse(Files.readString(files.resolve("verdict.json"))));
     }
   }
 

@@ -1,0 +1,154 @@
+package io.nomadtree.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.cli.CommandResult;
+import io.nomadtree.client.ServerClient;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The node IDs of an import that is repeated after a restore or a delete. */
+class RepeatedImportTest extends RestoreTestBase {
+  private static final LocalClusterOptions LAYOUT = createLayout(1, 2).withReplicaCount(1);
+  private static final String ORDER = "{'op':'insert','parent':'/sales/bolt','name':'order'}";
+
+  private Path mapping;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    mapping =
+        Files.writeString(
+            directory.resolve("mapping.json"),
+            """
+            {"tables": [{"file": "rows.csv", "columns": {"id": "text", "city": "text"},
+                         "nodes": [{"name": "{id}", "placement": "spread", "fields": {"city": "city"}}]}]}
+            """);
+  }
+
+  @Test
+  void commitsOrderAfterTheLostImportIsRepeated() throws IOException {
+    Path backup = createBackup("backup");
+    importRows("bolt,B");
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+
+    importRows("bolt,B");
+    rep.sync();
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  void commitsOrderAfterTheLostUpdateIsRepeatedWithOtherChangedFields() throws IOException {
+    importRows("acme,A");
+    Path backup = createBackup("backup");
+    openDevice("office").commit("{'op':'set','node':'/sales/acme','field':'city','value':'C'}");
+    importRows("acme,A\nbolt,B", "--update");
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+    rep.sync();
+
+    importRows("acme,A\nbolt,B", "--update");
+    runOnCluster(List.of("transactions", "retry-base-lost"));
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  void importsDeletedRowsAgainUnderNewIds() throws IOException {
+    JsonDevice office = openDevice("office");
+    List<NodeId> ids = new ArrayList<>();
+    for (int importIndex = 0; importIndex < 3; importIndex++) {
+      importRows("acme,A");
+      ids.addAll(listNodeIds("/sales"));
+      for (int updateIndex = 0; updateIndex < 3; updateIndex++) {
+        importRows("bolt,B", "--update");
+        ids.addAll(listNodeIds("/sales/bolt"));
+        importRows("acme,A", "--update", "--delete-missing");
+      }
+      office.sync();
+      office.commit("{'op':'delete','node':'/sales'}");
+    }
+
+    assertThat(ids).hasSize(3 * (2 + 3)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void reusesNoIdIfTheRepeatedUpdateInsertsOtherRows() throws IOException {
+    importRows("acme,A");
+    Path backup = createBackup("backup");
+    importRows("cole,C", "--update");
+    importRows("cole,C\nbolt,B", "--update");
+    NodeId lostId = listNodeIds("/sales/bolt").getFirst();
+    JsonDevice rep = openDevice("rep");
+    String order = rep.commit(ORDER).get("transaction").asText();
+    restoreCluster(backup, LAYOUT);
+
+    importRows("cole,C\nbolt,B", "--update");
+    rep.sync();
+
+    assertThat(listNodeIds("/sales")).hasSize(4).doesNotContain(lostId);
+    String redirect = lostId + "=" + listNodeIds("/sales/bolt").getFirst();
+    runOnCluster(List.of("transactions", "retry", order, "--redirect", redirect));
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void commitsOrderAfterTheLostImportIsRepeatedWithoutTheAdministratorRole() throws IOException {
+    Principal writer = new Principal("erp", false, List.of("/"), List.of("/"), List.of());
+    Path tokenFile =
+        Files.writeString(
+            directory.resolve("token"),
+            cluster.getTokenIssuer().issueToken(writer, Duration.ofHours(1)));
+    Path backup = createBackup("backup");
+    importRows("bolt,B", "--token-file", tokenFile);
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+
+    importRows("bolt,B", "--token-file", tokenFile);
+    rep.sync();
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  private JsonDevice commitOrder() {
+    JsonDevice rep = openDevice("rep");
+    rep.commit(ORDER);
+    return rep;
+  }
+
+  private void importRows(String rows, Object... options) throws IOException {
+    Files.writeString(directory.resolve("rows.csv"), "id,city\n" + rows + "\n");
+    runOnCluster(List.of("import", directory, "--mapping", mapping, "--into", "/sales"), options);
+  }
+
+  private void runOnCluster(List<Object> command, Object... options) {
+    List<Object> arguments = new ArrayList<>(command);
+    arguments.addAll(List.of(options));
+    arguments.addAll(List.of("--cluster", clusterDirectory));
+    CommandResult result = CommandResult.runCommand(arguments.toArray());
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  private List<NodeId> listNodeIds(String path) {
+    try (ServerClient server = createServerClient()) {
+      return server.readSubtree(ReadRequest.newBuilder().setPath(path).build()).stream()
+          .map(node -> NodeId.of(node.getId()))
+          .toList();
+    }
+  }
+}
