@@ -41,6 +41,11 @@ interface ImportTarget {
    */
   long begin(Uploader uploader) throws InterruptedException;
 
+  /** Returns whether batch 0 must have its verdict before another batch is uploaded. */
+  default boolean needsFirstVerdict() {
+    return false;
+  }
+
   /** Receives each node that the plan creates. */
   default void recordDraft(PlannedNode parent, String name, List<Field> fields) {}
 

@@ -81,6 +81,12 @@ final class UpdateTarget implements ImportTarget {
                 key -> Batcher.deriveTransactionId(deriveSeed(key), 0, homeShardKey)));
   }
 
+  /** A later run detects a used seed only by the verdict of batch 0. */
+  @Override
+  public boolean needsFirstVerdict() {
+    return hasDrafts;
+  }
+
   private static byte[] deriveSeed(long key) {
     return new Hasher().addLong(key).computeBytes();
   }

@@ -80,8 +80,14 @@ final class Uploader {
     try (ExecutorService executor = Executors.newFixedThreadPool(settings.parallelism())) {
       for (int i = 0; i < batcher.getWaveCount(); i++) {
         Wave wave = new Wave(i, highestTimestamp, batcher.getBatchCount(), target, verifier);
+        if (i == 0 && target.needsFirstVerdict()) {
+          Future<Long> firstBatch =
+              executor.submit(() -> uploadBatches(store, wave, urlIndexes.getFirst(), 1));
+          highestTimestamp = Math.max(highestTimestamp, firstBatch.get());
+        }
         List<Callable<Long>> workers = new ArrayList<>();
-        urlIndexes.forEach(urlIndex -> workers.add(() -> uploadBatches(store, wave, urlIndex)));
+        urlIndexes.forEach(
+            urlIndex -> workers.add(() -> uploadBatches(store, wave, urlIndex, Long.MAX_VALUE)));
         for (Future<Long> worker : executor.invokeAll(workers)) {
           highestTimestamp = Math.max(highestTimestamp, worker.get());
         }
@@ -96,7 +102,8 @@ final class Uploader {
   }
 
   /** Returns the highest commit timestamp, or 0 if other workers took every batch. */
-  private long uploadBatches(PlanStore store, Wave wave, AtomicInteger urlIndex)
+  private long uploadBatches(
+      PlanStore store, Wave wave, AtomicInteger urlIndex, long maxCommittedCount)
       throws IOException, InterruptedException {
     long timestamp = 0;
     int heldPermitCount = 0;
@@ -114,6 +121,9 @@ final class Uploader {
         long count = committedCount.incrementAndGet();
         report.reportProgress(
             () -> "committed " + count + " of " + wave.planBatchCount() + " transactions");
+        if (count == maxCommittedCount) {
+          break;
+        }
       }
       return timestamp;
     } catch (IOException | RuntimeException e) {

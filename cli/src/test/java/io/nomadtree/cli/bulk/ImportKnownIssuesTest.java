@@ -127,6 +127,34 @@ class ImportKnownIssuesTest extends BulkTestBase {
     assertThat(laterUpload).isNotDone();
   }
 
+  /** A rerun detects used transaction IDs only by the verdict of the first transaction. */
+  @Test
+  void uploadsNoFurtherTransactionOfAnUpdateUntilItsFirstInsertsHaveAVerdict() throws Exception {
+    writeInput("'name': '{id}'", createLines(2500, "item#,"));
+    assertExitCode(runImport(), 0);
+    writeInput("'name': '{id}'", createLines(2501, "item#,1"));
+    CompletableFuture<Boolean> laterUpload = new CompletableFuture<>();
+
+    assertThatThrownBy(
+            () ->
+                InterceptedImport.runImport(
+                    createClientOptions(),
+                    Stream.concat(getImportArguments(), Stream.of("--update")),
+                    /* parallelism= */ 2,
+                    uploadNumber -> {
+                      if (uploadNumber == 1) {
+                        laterUpload.completeOnTimeout(false, 2, TimeUnit.SECONDS).join();
+                        throw new IllegalStateException("the first upload fails");
+                      }
+                      laterUpload.complete(true);
+                    }))
+        .hasMessageContaining("the first upload fails");
+
+    assertThat(laterUpload).isCompletedWithValue(false);
+    assertExitCode(runImport("--update"), 0);
+    assertThat(readSubtree(target)).hasSize(2502);
+  }
+
   /** Prepares an update whose transactions each have over half of the guards allowed in flight. */
   private void prepareUpdateWithManyGuards() throws IOException {
     int listedCount = Updater.MAX_GUARD_COUNT / 2 + 1;
