@@ -23,7 +23,7 @@ could then use IDs that the probe does not see, and every rerun would fail. The 
 which differs if the restore lost that node. `docs/import.md` lists the cases, and a retry with a redirect commits the work.
 
 **Cost.** One lookup for each earlier import of the same input, plus one. The changed fields of an update pass through the temporary
-file once more. Not measured. By reading: if `force-rejoin` loses `--into` but not all its batches, the repeated import fails with
-`ID_REUSED` until `--into` is deleted once.
+file once more. Not measured. An import whose `--into` a `force-rejoin` has lost can now
+[fail on its surviving nodes](bug-import-after-force-rejoin.md).
 
 **Test.** `RepeatedImportTest`. Its case without the administrator role is expected to fail.
