@@ -16,7 +16,7 @@ Only another override of the home ended the validity of a surviving part. The re
 The `LossRecord` has the epoch in which its recovery ended. A part counts only while the history of that epoch is the current one up to the part's timestamp.
 Shards that are overridden together wait for each other's epochs, so their orders are still completed.
 
-By reading, one window remains: a completion that commits after the other shard has asked this home, and before its epoch arrives. It was not reproduced.
+One window remained: a completion that begins after the other shard has asked this home, and before its epoch arrives. [A later fix](bug-completion-overlaps-recovery.md) covers it.
 
 ## Cost
 

@@ -275,6 +275,64 @@ final class CompletionScriptTest extends ForcedRejoinTestBase {
     }
   }
 
+  /**
+   * The resend arrives after shard 3 has asked the home for its commits, and before its epoch. With
+   * {@code isPrepareDelayed}, that attempt reaches shard 3 only after the recovery.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesNoOrderThatIsResentDuringTheRecoveryOfItsDebit(boolean isPrepareDelayed) {
+    TransactionId id = loseOrderAndKeepOldReplica();
+    dropCalls(
+        call ->
+            call.getRequest().getLoss().getOriginsCount() > 0
+                || (isPrepareDelayed && call.getShardId() == 3 && call.getRequest().hasPrepare()));
+    simulation.runFor(60_000);
+    replaceDiskAndOverride(Map.of(3, 1), List.of(3));
+
+    rep.startSync(0);
+    simulation.runFor(200);
+    dropCalls(call -> isPrepareDelayed && call.getShardId() == 3 && call.getRequest().hasPrepare());
+    simulation.runFor(15_000);
+    dropCalls(_ -> false);
+    simulation.runFor(20_000);
+    fleet.awaitSyncs(List.of(rep));
+    sync(rep);
+
+    assertThat(getNumber("/screws", "available")).isEqualTo(100);
+    assertInvalid(id, ErrorCode.PARTLY_LOST);
+    assertThat(listTransactions(/* isUnresolvedOnly= */ true))
+        .extracting(record -> record.getTransaction().getId())
+        .containsExactly(id);
+  }
+
+  /** As {@link #loseOrder}, but the replica of shard 3 on node 3 lacks the debit. */
+  private TransactionId loseOrderAndKeepOldReplica() {
+    simulation.runFor(1000);
+    isolateReplicas(Map.of(LOST_SHARD_ID, 1, 3, 3));
+    TransactionId id = commit(rep, tx -> addOrder(tx, "order"));
+    simulation.runFor(3000);
+    replaceDiskAndOverride(Map.of(LOST_SHARD_ID, 3, 3, 3), List.of(LOST_SHARD_ID, 3));
+    fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
+    return id;
+  }
+
+  private void replaceDiskAndOverride(
+      Map<Integer, Integer> isolatedNodeIdsByShardId, List<Integer> shardIds) {
+    isolateReplicas(isolatedNodeIdsByShardId);
+    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
+    simulation.getNode(2).start();
+    simulation.runFor(20_000);
+    shardIds.forEach(shardId -> cluster.forceRejoin(2, shardId));
+    simulation.runFor(20_000);
+  }
+
+  private void isolateReplicas(Map<Integer, Integer> nodeIdsByShardId) {
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            !targetNodeId.equals(nodeIdsByShardId.get(message.getGroupId())));
+  }
+
   private LossResponse callHome(TransactionId id, LossRequest.Builder request) {
     ShardRequest.Builder wrapped = ShardRequest.newBuilder().setLoss(request);
     return cluster
