@@ -9,11 +9,16 @@
 **Fix.** Each record of a commit carries the commit's first resolution, which for a retry is that of its first attempt. The recovery stores it again.
 If the refusal is lost too, it stores a failed verdict without operations, so that no resend commits.
 
-**What remains.** Of a transaction that resolves several others by hand, only the first stays resolved. A lost dismissal returns to the inbox.
-`ForcedRejoinScriptTest.appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` is expected to fail: a second repair of the second refusal
-commits, and leaves a stock of 81 instead of 88. It passes if the transaction resolves only that refusal. A fix is possible, and was not attempted.
-Each record would have to carry all resolutions, so a commit would grow with the product of its partitions and its resolutions.
+That left a transaction that resolves several others by hand: only the first stayed resolved, so a second repair of the second refusal
+committed, and left a stock of 81 instead of 88. Now, on each shard, the commit's first record that changes the tree carries all resolutions.
+A shard keeps or loses its records of a commit together. Copying all resolutions into each record was rejected without a trial: a commit would
+grow with the product of its partitions and its resolutions. Field 12 of `PartitionWrite` became repeated, which encodes one resolution as before.
 
-**Cost.** One resolution in each record of a retry.
+**What remains.** A lost dismissal returns to the inbox. From reading the code, not reproduced: if a shard splits after such a commit, and the
+half with that record then loses it, the other half has only the first resolution.
 
-**Test.** The three cases of `ForcedRejoinScriptTest.keepsWorkResolvedIfItsRetryHasKeptEffects` failed before the fix.
+**Cost.** One resolution in each record of a retry. A transaction with several resolutions stores the others once more on each shard whose tree
+it changes, and these copies count towards the 47 MiB of its log entry.
+
+**Test.** The three cases of `ForcedRejoinScriptTest.keepsWorkResolvedIfItsRetryHasKeptEffects` failed before the first fix, and
+`appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second.

@@ -27,6 +27,7 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
 import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,9 +101,19 @@ final class DecisionEncoder {
   }
 
   private void addEffects(Evaluator.Outcome outcome) {
-    // The concatenation of two serialized messages is their merge.
-    ByteString suffix = encodeFirstResolution(outcome);
+    Set<Resolution> resolutions = outcome.verdictTimestampsByResolution().keySet();
+    ByteString first = encodeResolutions(resolutions, 1);
+    ByteString all =
+        resolutions.size() > 1 ? encodeResolutions(resolutions, resolutions.size()) : first;
+    Set<Integer> coveredShardIds = new HashSet<>();
     for (EffectWriter.Part part : outcome.effects()) {
+      // A shard keeps or loses its records of a commit together, so one copy per shard suffices.
+      boolean carriesAll =
+          resolutions.size() > 1
+              && new EncodedWrite(part.serialized()).changesTree()
+              && coveredShardIds.add(shardMap.getShardId(part.placementKey()));
+      // The concatenation of two serialized messages is their merge.
+      ByteString suffix = carriesAll ? all : first;
       getWrites(part.placementKey())
           .addPartitionWrites(
               suffix.isEmpty()
@@ -127,12 +138,11 @@ final class DecisionEncoder {
     }
   }
 
-  private static ByteString encodeFirstResolution(Evaluator.Outcome outcome) {
-    Set<Resolution> resolutions = outcome.verdictTimestampsByResolution().keySet();
+  private static ByteString encodeResolutions(Set<Resolution> resolutions, int maxCount) {
     return resolutions.isEmpty()
         ? ByteString.EMPTY
         : PartitionWrite.newBuilder()
-            .setResolution(resolutions.iterator().next())
+            .addAllResolutions(resolutions.stream().limit(maxCount).toList())
             .build()
             .toByteString();
   }

@@ -65,7 +65,7 @@ public final class WriterScanner {
       page.addRecordsBuilder().setWriter(writer).setPart(SurvivingParts.createPart(record));
     }
     WireReader item = record.openItems();
-    if (record.changesTree() && item.findField(PartitionWrite.RESOLUTION_FIELD_NUMBER)) {
+    while (record.changesTree() && item.findField(PartitionWrite.RESOLUTIONS_FIELD_NUMBER)) {
       Resolution resolution = Messages.parse(Resolution.parser(), item.getBytes());
       if (isInRange(resolution.getTransaction().getHomeKey(), query)) {
         page.addResolutionsBuilder().setResolution(resolution).setAuthor(writer.getAuthor());

@@ -448,7 +448,6 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork() {
     NodeId stock = insertNamed(1, "stock");
     share(tx -> tx.set(stock, "available", 100));
