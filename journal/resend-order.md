@@ -73,3 +73,6 @@ fallback, and 2,749 needed a person. Only the first group's trees are compared w
 | `UNSEEN_CHANGE` | 381 |
 | `NAME_TAKEN` | 65 |
 | Others | 34 |
+
+At ecced2c0, the fresh seeds 83,000,001 to 83,100,000 again had no silent difference and no violation. In 97,021 the tree was rebuilt, 137 reported a new fallback, and 2,842 needed a
+person: 1,413 for `VALUE_CHANGED`, 909 for `NODE_ENDED`, 420 for `UNSEEN_CHANGE`, 71 for `NAME_TAKEN` and 29 for others. The scenario has no rules, and all its devices are administrators.
