@@ -20,18 +20,22 @@ import io.nomadtree.server.proto.LossRequest;
 import io.nomadtree.server.proto.LossResponse;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.WriterQuery;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rep's home shard loses orders, and the shards of the products keep their debits. */
 final class CompletionScriptTest extends ForcedRejoinTestBase {
@@ -282,13 +286,13 @@ final class CompletionScriptTest extends ForcedRejoinTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void completesNoOrderThatIsResentDuringTheRecoveryOfItsDebit(boolean isPrepareDelayed) {
-    TransactionId id = loseOrderAndKeepOldReplica();
+    TransactionId id = loseOrderAndKeepOldReplica(Map.of(LOST_SHARD_ID, 3, 3, 3));
     dropCalls(
         call ->
             call.getRequest().getLoss().getOriginsCount() > 0
                 || (isPrepareDelayed && call.getShardId() == 3 && call.getRequest().hasPrepare()));
     simulation.runFor(60_000);
-    replaceDiskAndOverride(Map.of(3, 1), List.of(3));
+    replaceDiskAndOverride(Map.of(3, 1));
 
     rep.startSync(0);
     simulation.runFor(200);
@@ -306,24 +310,48 @@ final class CompletionScriptTest extends ForcedRejoinTestBase {
         .containsExactly(id);
   }
 
+  /** The home has scanned the debit, and repeats its scan only after the override of shard 3. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void completesNoOrderWhoseDebitIsLostDuringTheRecoveryOfItsHome() {
+    Set<WriterQuery> queries = new HashSet<>();
+    dropCalls(
+        call -> {
+          WriterQuery query = call.getRequest().getLoss().getWriterQuery();
+          return query.getShardId() == LOST_SHARD_ID && !queries.add(query);
+        });
+    // Node 1 leads the home and must not lead shard 1, because a local call cannot be dropped.
+    TransactionId id = loseOrderAndKeepOldReplica(Map.of(1, 1, LOST_SHARD_ID, 3, 3, 3));
+    simulation.runFor(60_000);
+    replaceDiskAndOverride(Map.of(3, 1));
+
+    dropCalls(_ -> false);
+    simulation.runFor(60_000);
+    sync(rep);
+
+    assertThat(getNumber("/screws", "available")).isEqualTo(100);
+    assertInvalid(id, ErrorCode.PARTLY_LOST);
+  }
+
   /** As {@link #loseOrder}, but the replica of shard 3 on node 3 lacks the debit. */
-  private TransactionId loseOrderAndKeepOldReplica() {
+  private TransactionId loseOrderAndKeepOldReplica(Map<Integer, Integer> isolatedNodeIdsByShardId) {
     simulation.runFor(1000);
     isolateReplicas(Map.of(LOST_SHARD_ID, 1, 3, 3));
     TransactionId id = commit(rep, tx -> addOrder(tx, "order"));
     simulation.runFor(3000);
-    replaceDiskAndOverride(Map.of(LOST_SHARD_ID, 3, 3, 3), List.of(LOST_SHARD_ID, 3));
+    replaceDiskAndOverride(isolatedNodeIdsByShardId);
     fleet.getDevices().forEach(device -> device.getMonitor().allowRestore());
     return id;
   }
 
-  private void replaceDiskAndOverride(
-      Map<Integer, Integer> isolatedNodeIdsByShardId, List<Integer> shardIds) {
+  private void replaceDiskAndOverride(Map<Integer, Integer> isolatedNodeIdsByShardId) {
     isolateReplicas(isolatedNodeIdsByShardId);
     simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
     simulation.getNode(2).start();
     simulation.runFor(20_000);
-    shardIds.forEach(shardId -> cluster.forceRejoin(2, shardId));
+    isolatedNodeIdsByShardId.keySet().stream()
+        .sorted()
+        .forEach(shardId -> cluster.forceRejoin(2, shardId));
     simulation.runFor(20_000);
   }
 
