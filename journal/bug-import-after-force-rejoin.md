@@ -10,4 +10,4 @@ needed a surviving `--into`. With derived IDs, it also happens if `--into` is lo
 
 **Possible fix.** The importer would have to complete a partly lost transaction, as a device's resend does for fields. Not attempted.
 
-**Test.** None yet.
+**Test.** `ImportAfterForceRejoinTest`, which is expected to fail. It uses eight paths as `--into`, because the rerun succeeds for some paths.
