@@ -4,6 +4,7 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.network.CertificateAuthority;
+import io.nomadtree.server.network.ListenException;
 import io.nomadtree.server.network.TlsFiles;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.SystemEnvironment;
@@ -25,25 +26,46 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScratchCluster implements AutoCloseable {
   private static final int NODE_COUNT = 3;
+  private static final int MAX_START_COUNT = 5;
   private static final String HOST = "127.0.0.1";
   private static final NodeTuning TUNING = new NodeTuning(null, null, 64, 64, null);
 
   private final Path directory;
   private final ClusterKey key = ClusterKey.generate();
   private final @Nullable Path caFile;
-  private final ClusterLayout layout;
+  private ClusterLayout layout;
   private final List<Node> nodes = new ArrayList<>();
 
   /** Only {@link #startNodes} writes to {@code directory}. */
   ScratchCluster(Path directory, boolean usesTls) throws IOException {
     this.directory = directory;
     caFile = usesTls ? directory.resolve("ca.pem") : null;
-    layout =
-        new ClusterLayout(UUID.randomUUID().toString(), NODE_COUNT, NODE_COUNT, createMembers());
+    layout = createLayout();
+  }
+
+  ClusterLayout getLayout() {
+    return layout;
   }
 
   /** {@code failureHandler} gets the failures that would halt the process of a real node. */
   void startNodes(Consumer<Throwable> failureHandler) throws IOException {
+    for (int startCount = 1; ; startCount++) {
+      try {
+        startLayout(failureHandler);
+        return;
+      } catch (ListenException e) {
+        // Any socket on this machine can take an ephemeral port before its node listens on it.
+        if (startCount == MAX_START_COUNT) {
+          throw e;
+        }
+        close();
+        DurableFiles.deleteRecursively(directory);
+        layout = createLayout();
+      }
+    }
+  }
+
+  private void startLayout(Consumer<Throwable> failureHandler) throws IOException {
     DurableFiles.createPrivateDirectory(directory);
     Path keyFile = directory.resolve("cluster.key");
     key.write(keyFile);
@@ -103,6 +125,11 @@ final class ScratchCluster implements AutoCloseable {
   @Override
   public void close() {
     nodes.forEach(Node::close);
+    nodes.clear();
+  }
+
+  private static ClusterLayout createLayout() throws IOException {
+    return new ClusterLayout(UUID.randomUUID().toString(), NODE_COUNT, NODE_COUNT, createMembers());
   }
 
   private static List<ClusterLayout.Member> createMembers() throws IOException {

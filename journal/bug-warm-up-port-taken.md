@@ -1,0 +1,7 @@
+# The warm-up failed if another socket took one of its ports
+
+- **Found by:** a run of all tests on a busy machine, in which `WarmUpTest` failed with "Address already in use".
+- **Cause:** the scratch cluster selects six ephemeral ports and releases them before its nodes listen. A real node would have started without a warm-up.
+- **Fix:** it starts again on new ports, up to five times in all.
+- **Cost:** none without a collision.
+- **Test:** `ScratchClusterTest`, whose two cases fail with one attempt.
