@@ -198,6 +198,8 @@ public final class LiveSync implements AutoCloseable {
             if (frame.hasError()) {
               throw new NomadtreeException(frame.getError());
             }
+            // The next stream again gets the shortest timeout for its first frame.
+            failover.setTimeoutCount(0);
             failover.recordProgress();
             if (frame.hasChanged()) {
               long timestamp = frame.getChanged().getTimestamp();
