@@ -124,6 +124,26 @@ test("uploads the intact orders of a table that has lost a block and its index",
   expect(device.getRefusals()).toHaveLength(lostIndexes.length + 1);
 });
 
+// Zeros in a value can look like the restart points at the end of a block.
+test("finds the blocks after a lost one in a table of zeros without an index", async () => {
+  const directory = await createDirectory();
+  const earlier = await DirectoryStorage.open(directory);
+  const names = Array.from({ length: ORDER_COUNT }, (_, index) => formatName(index));
+  await earlier.write(new Map(names.map((name) => [name, new Uint8Array(1500)])));
+  await earlier.eraseDeleted();
+  await earlier.close();
+  const path = join(
+    directory,
+    (await readdir(directory)).find((each) => each.endsWith(".ldb")) ?? "",
+  );
+  await writeFile(path, (await readFile(path)).fill(0, 0, 100).subarray(0, -20));
+
+  const storage = await DirectoryStorage.open(directory);
+
+  const values = await storage.readRange("a", "z").finally(() => storage.close());
+  expect(values.length).toBe(ORDER_COUNT - 1);
+});
+
 test("keeps the subscriptions if the state and the identity are both lost", async () => {
   const { device, lostIndexes } = await openDamagedStore(".ldb", (table) => {
     const offset = table.indexOf("identity");

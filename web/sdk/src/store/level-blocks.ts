@@ -57,7 +57,7 @@ export function scanDataBlocks(table: Buffer): { handles: BlockHandle[]; isCompl
     }
     handles.push(...(handle ? [handle] : []));
     hasGap ||= !handle;
-    start = (handle?.end ?? guessBlockEnd(table, start)) + TRAILER_BYTES;
+    start = (handle?.end ?? findDamageEnd(table, start)) + TRAILER_BYTES;
   }
   return { handles, isComplete: false };
 }
@@ -138,12 +138,20 @@ function isDataBlock(table: Buffer, handle: BlockHandle): boolean {
   }
 }
 
-/** An uncompressed block ends with its restart points, of which the first is 0, and their count. */
-function guessBlockEnd(table: Buffer, start: number): number {
+/**
+ * An uncompressed block ends with its restart points, of which the first is 0, and their count.
+ * Other bytes can look like those, so an intact block must follow.
+ */
+function findDamageEnd(table: Buffer, start: number): number {
   for (let end = start + 8; end < table.length; end++) {
     const count = table[end] === UNCOMPRESSED ? table.readUInt32LE(end - 4) : 0;
     const restartsStart = end - 4 * (1 + count);
-    if (count > 0 && restartsStart >= start && table.readUInt32LE(restartsStart) === 0) {
+    if (
+      count > 0 &&
+      restartsStart >= start &&
+      table.readUInt32LE(restartsStart) === 0 &&
+      findChecksumOffset(table, end + TRAILER_BYTES) !== undefined
+    ) {
       return end;
     }
   }
