@@ -14,14 +14,14 @@ treat the copy. The original keeps a second name. A temporary failure must not c
 written, synced and read the copy. As in Java, the open fails if over a quarter of the pages fail, unless that is one page.
 All 76 runs now open, lose at most five orders, and report a loss.
 
-**Open.** Java counts the quarter in one database file, but here it is counted in each file. A third model's test (`two_bad_pages`) failed two adjacent
+**What remained.** Java counts the quarter in one database file, but here it is counted in each file. A third model's test (`two_bad_pages`) failed two adjacent
 pages in 76 runs. The four runs that had both in the log of five pages did not open. Counting over all files was not coded: a temporary failure
-of one whole small file would then cost its orders. "opens with the writes of the log if a small table has two bad sectors" is expected to fail.
+of one whole small file would then cost its orders. [A later fix](bug-unreadable-page-loses-orders.md) opens such a store.
 
 **Failed attempt.** Copying only after an `EIO` of `readFile` passed for first pages, and showed the short read.
 
 **Cost.** An open reads each table and log once more. No time was measured. The copy needs free space. A single page that fails throughout
-one open counts as bad, even if it recovers later. "keeps a write whose page is unreadable during one open only" is expected to fail.
+one open counts as bad. The later fix returns its orders if it recovers.
 
 **Test.** The tests of `log-recovery.test.ts` that call `failPages`. The former expected failure failed every file with a table's name,
 even a new copy. It now fails the table's inode, with the same assertion.

@@ -16,18 +16,23 @@ The upgrade added no checksums. Format 1 has no reserve, and its upgrade adds ta
 Java adds checksums to the outbox when it opens a store, and to the replica in the first sync after that. On a full
 disk it leaves that to a later open.
 
-Three cases remain. A byte that changed before Java added the checksum has nothing to be compared with; downloading
-each replica again would cover the nodes, and was rejected for its load. TypeScript does not rewrite its
-transactions, because each rewrite takes the record's space again, which on a full disk is the reserve. Opening
+TypeScript rewrites its entries with checksums when it opens a store, from the newest on, 256 in each write. It stops
+once the outbox needs the reserve, and a later open continues.
+
+Two cases remain. No fix is possible for a byte of an unsent transaction that changed before the upgrade. The tests change the
+delta 100 to 000, and the key `ana-order` to `Ana-order`. The store has one copy of each and no checksum, and the server has none.
+The result is a valid store, such as the earlier SDK writes for another input, so code that rejects it also rejects intact orders.
+Downloading each replica again would cover the nodes, and was rejected for its load. Opening
 format 1 without any write, and uploading without storing verdicts, was not tried. That store opens once there is space.
 
 ## Cost
 
-One rewrite of the Java outbox and replica, and a scan for values without checksums at each open and first sync.
+One rewrite of each outbox and of the Java replica, and a scan for values without checksums at each open and first sync.
 The time was not measured.
 
 ## Test
 
-`StoreUpgradeTest`. Expected to fail: its `noticesAChangeToATransactionBeforeTheUpgrade`,
+`StoreUpgradeTest`, and "notices a change to a transaction of format 2 after the upgrade" in `store.test.ts`.
+Expected to fail: `StoreUpgradeTest.noticesAChangeToATransactionBeforeTheUpgrade`,
 `StoreRecoveryTest.opensStoreOfFormat1OnFullDisk`, and "notices a changed byte in a transaction of format 2" in
 `store.test.ts`.

@@ -17,7 +17,4 @@ Otherwise the call fails, and no row changes. A temporary failure of a few pages
 A model's test of the fix failed 1, 2, 3, 6 or all further system calls from each call of an open and three saves on, also during the upgrade
 from 0.2.0. None of 8,511 runs lost an order. In both SDKs, failed reads of the replica during an open drop it until the next sync.
 
-**Open.** `FailingDiskTest.keepsAReplicaWhoseReadsFailDuringOneOpen` and "keeps a replica whose read fails during one open only" of
-`store-recovery.test.ts` are expected to fail. Java deleted the file if its reads failed from the fourth on, and kept it for the other six of the first seven.
-The temporary failure of a few outbox pages, and the store that does not open, have expected failures [only in TypeScript](bug-bad-sector-blocks-store.md):
-strace cannot select reads by their offset.
+Later fixes keep [that replica](bug-read-error-drops-replica.md), and cover [a few failing pages and the store that does not open](bug-unreadable-page-loses-orders.md).

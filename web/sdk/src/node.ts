@@ -3,7 +3,6 @@ import { mkdir } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { describeError, NomadtreeError } from "./model/errors.js";
-import { deleteReplacedFiles } from "./store/bad-sectors.js";
 import { DirectoryCache } from "./store/directory-cache.js";
 import {
   areEqualBatches,
@@ -17,8 +16,16 @@ import { repairDatabase } from "./store/level-repair.js";
 import { deleteUnfinishedTables } from "./store/level-tables.js";
 import { LocalLocks } from "./store/local-locks.js";
 import { ProcessLock } from "./store/process-lock.js";
+import { eraseReplacedChunks, readReplacedRecords } from "./store/replaced-files.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
-import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
+import type {
+  Batch,
+  Cache,
+  Precondition,
+  Storage,
+  StoredRecord,
+  WriteOptions,
+} from "./store/storage.js";
 
 /** Opening a database copies up to this much of its log, which the reserve must allow. */
 const WRITE_BUFFER_BYTES = 64 << 10;
@@ -114,9 +121,13 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     return (await this.#copies.readRange(name, `${name}\0`))[0];
   }
 
+  readReplacedRecords(): Promise<StoredRecord[]> {
+    return readReplacedRecords(this.directory);
+  }
+
   async eraseDeleted(): Promise<void> {
     await this.#callDatabase(() => this.#database.compactRange("", "~"));
-    await deleteReplacedFiles(this.directory);
+    await eraseReplacedChunks(this.directory);
   }
 
   async close(): Promise<void> {

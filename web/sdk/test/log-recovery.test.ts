@@ -1,10 +1,19 @@
 /** LevelDB deletes a log that it cannot open. The storage must still have each of its writes. */
-import { readdirSync, readFileSync, rmSync, statSync, symlinkSync } from "node:fs";
+import {
+  cpSync,
+  readdirSync,
+  readFileSync,
+  rmSync,
+  statSync,
+  symlinkSync,
+  utimesSync,
+} from "node:fs";
 import { link, open, readFile, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { afterEach, expect, test, vi } from "vitest";
 import { DirectoryStorage } from "../src/node.js";
+import { createTree, listNodes, openDevice, readField, syncDevice } from "./fixtures.js";
 import { createDirectory } from "./store-files.js";
 
 vi.mock("node:fs", { spy: true });
@@ -258,7 +267,20 @@ test.each([false, true])("loses only the write in a bad sector (last: %s)", asyn
   expect(await readTexts(storage)).toEqual(isLast ? ["new"] : ["new", "later"]);
   expect(storage.hasLostLastWrite).toBe(isLast);
   expect(readFileSync(`${log}.unreadable`).equals(original)).toBe(true);
+  await storage.close();
+});
+
+test("erases a replaced file that has the downloaded data of format 1", async () => {
+  const directory = await createDirectory();
+  const earlier = await createStorage(directory);
+  await writeValue(earlier, "chunk/0000000000000000", "downloaded");
+  await earlier.close();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+  const storage = await DirectoryStorage.open(directory);
+  expect(readdirSync(directory).join()).toContain("unreadable");
+
   await storage.eraseDeleted();
+
   expect(readdirSync(directory).join()).not.toContain("unreadable");
   await storage.close();
 });
@@ -279,8 +301,7 @@ test("keeps the records of a table that follow a bad sector", async () => {
   await storage.close();
 });
 
-// The failure can be temporary, and a copy would then lose the table's records.
-test.fails("opens with the writes of the log if a small table has two bad sectors", async () => {
+test("opens with the writes of the log if a small table has two bad sectors", async () => {
   const directory = await createDirectory();
   const earlier = await DirectoryStorage.open(directory);
   await writeValue(earlier, "a", "long".repeat(5000));
@@ -294,19 +315,92 @@ test.fails("opens with the writes of the log if a small table has two bad sector
   expect(await readTexts(storage).finally(() => storage.close())).toContain("intact");
 });
 
-// During that open, the page is indistinguishable from a bad sector.
-test.fails("keeps a write whose page is unreadable during one open only", async () => {
+test("opens once most pages of a log have failed for over ten minutes", async () => {
   const directory = await createDirectory();
   await (await createStorage(directory)).close();
-  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
-  await (await DirectoryStorage.open(directory).catch(() => undefined))?.close();
-  vi.mocked(readFile).mockReset();
-  vi.mocked(open).mockReset();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex > 0);
+  for (let attempt = 0; attempt < 2; attempt++) {
+    await expect(DirectoryStorage.open(directory)).rejects.toThrow(/9 of the 10 pages/);
+  }
+  const outageStart = new Date(Date.now() - 11 * 60_000);
+  utimesSync(join(directory, "read-outage"), outageStart, outageStart);
 
   const storage = await DirectoryStorage.open(directory);
 
-  expect(await storage.read("c").finally(() => storage.close())).toBeDefined();
+  expect(await readTexts(storage).finally(() => storage.close())).toEqual(["new"]);
+  expect(readdirSync(directory)).not.toContain("read-outage");
 });
+
+// At the end of the log, the state is lost too, and the next save takes a lost sequence number.
+test.for([
+  { location: "log", syncTime: "never" },
+  { location: "log", syncTime: "during" },
+  { location: "table", syncTime: "during" },
+  { location: "end of the log", syncTime: "never" },
+  { location: "end of the log", syncTime: "during" },
+  { location: "end of the log", syncTime: "before" },
+])(
+  "recovers the orders of pages that fail during one open ($location, sync: $syncTime)",
+  async ({ location, syncTime }) => {
+    const { openRep, acme } = await createTree();
+    const directory = await createDirectory();
+    const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
+    let rep = await openRep({}, await DirectoryStorage.open(directory));
+    const saveOrder = (name: string) =>
+      rep.transact((tx) => {
+        tx.insert(tx.insert(acme, name), "line", { note: "x".repeat(600) });
+        tx.add(acme, "total", 1);
+      });
+    for (let index = 0; index < 20; index++) {
+      await saveOrder(`order-${index}`);
+    }
+    await rep.close();
+    if (syncTime === "before") {
+      // The store lacks the verdicts, as after a lost reply.
+      const copy = await createDirectory();
+      cpSync(directory, copy, { recursive: true });
+      await syncDevice(await openDevice({}, await DirectoryStorage.open(copy)));
+    }
+    if (location === "table") {
+      await (await DirectoryStorage.open(directory)).close();
+    }
+    const path = location === "table" ? getTablePath(directory) : (listLogs(directory)[0] ?? "");
+    const pageCount = Math.ceil(statSync(path).size / 4096);
+    await failPages(path, (index) =>
+      location === "end of the log" ? index >= pageCount - 2 : index === 1,
+    );
+    rep = await reopenDevice();
+    expect(Number(readField(rep, acme, "total"))).toBeLessThan(19);
+    await saveOrder("later");
+    if (syncTime === "during") {
+      await syncDevice(rep);
+      await rep.resetCache();
+    }
+    await rep.close();
+    vi.mocked(readFile).mockReset();
+    vi.mocked(open).mockReset();
+
+    // The retries follow a restart, and the last round must recover nothing again.
+    for (const retries of [false, true, true]) {
+      rep = await reopenDevice();
+      await syncDevice(rep);
+      for (const { transaction } of retries ? rep.getRefusals() : []) {
+        if (transaction.operations.length > 0) {
+          await rep.retry(transaction.id);
+        }
+      }
+      expect(await syncDevice(rep)).not.toContain("refused");
+      await rep.close();
+    }
+
+    rep = await reopenDevice();
+    await saveOrder("last");
+    expect(await syncDevice(rep)).toEqual(["committed"]);
+    expect(readField(rep, acme, "total")).toBe("22");
+    expect(listNodes(rep, acme)).toHaveLength(1 + 2 * 22);
+    expect(rep.getRefusals().flatMap(({ transaction }) => transaction.operations)).toEqual([]);
+  },
+);
 
 test.each([
   ["all pages fail", () => true, /10 of the 10 pages/],

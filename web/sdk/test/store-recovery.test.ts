@@ -10,6 +10,7 @@ import {
   commitTransaction,
   createTree,
   insertRandomNodes,
+  listNodes,
   openDevice,
   readField,
   syncDevice,
@@ -120,20 +121,33 @@ test.fails("saves orders while another program keeps taking all free space", asy
   }
 });
 
-test.fails("keeps a replica whose read fails during one open only", async () => {
-  const { office, openRep, acme } = await createTree();
-  await commitTransaction(office, (tx) => tx.set(acme, "terms", "net 30"));
-  const directory = await createDirectory();
-  await (await openRep({}, await DirectoryStorage.open(directory))).close();
-  const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
-  const spy = vi
-    .spyOn(DirectoryCache.prototype, "readRange")
-    .mockRejectedValue(Object.assign(new Error("i/o error"), { code: "EIO" }));
-  await (await reopenDevice().catch(() => undefined))?.close();
-  spy.mockRestore();
+test.each(["save", "sync"])(
+  "keeps a replica whose read fails during one open (%s)",
+  async (action) => {
+    const { office, openRep, acme, top } = await createTree();
+    await commitTransaction(office, (tx) => tx.set(acme, "terms", "net 30"));
+    const directory = await createDirectory();
+    await (await openRep({}, await DirectoryStorage.open(directory))).close();
+    const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
+    const spy = vi
+      .spyOn(DirectoryCache.prototype, "readRange")
+      .mockRejectedValue(Object.assign(new Error("i/o error"), { code: "EIO" }));
+    const rep = await reopenDevice();
+    await rep.transact((tx) => tx.add(acme, "total", 5));
+    if (action === "sync") {
+      expect(await syncDevice(rep)).toEqual(["committed"]);
+      expect(listNodes(rep, top)).toHaveLength(3);
+    }
+    await rep.close();
+    spy.mockRestore();
 
-  expect(readField(await reopenDevice(), acme, "terms")).toBe("net 30");
-});
+    const restarted = await reopenDevice();
+
+    expect(readField(restarted, acme, "terms")).toBe("net 30");
+    expect(readField(restarted, acme, "total")).toBe("5");
+    expect(listNodes(restarted, top)).toHaveLength(3);
+  },
+);
 
 test("downloads the replica again if one of its bytes has changed", async () => {
   const { office, openRep, acme } = await createTree();

@@ -269,20 +269,33 @@ test("opens a store of format 2, with the work of each subject", async () => {
   }
 });
 
-// Format 2 has no checksum for a transaction.
-test.fails("notices a changed byte in a transaction of format 2", async () => {
-  const records = decodeRecords(((await readFixture(2)) as { records: EncodedRecords }).records);
+async function expectChangeIsNoticed(upgradesFirst: boolean): Promise<void> {
+  const token = `.${btoa(JSON.stringify({ sub: "ana" }))}.`;
+  const storage = new MemoryStorage(
+    decodeRecords(((await readFixture(2)) as { records: EncodedRecords }).records),
+  );
+  if (upgradesFirst) {
+    await (await openDevice({ token }, storage)).close();
+  }
+  const records = new Map([...storage.records].map(([key, value]) => [key, Buffer.from(value)]));
   for (const record of records.values()) {
     if (record.includes("ana-order")) {
       record.write("A", record.indexOf("ana-order"));
     }
   }
 
-  const token = `.${btoa(JSON.stringify({ sub: "ana" }))}.`;
   const device = await openDevice({ token }, new MemoryStorage(records));
 
   expect(device.getPendingTransactions()).toMatchObject([{ metadata: { label: "damaged" } }]);
-});
+}
+
+test("notices a change to a transaction of format 2 after the upgrade", () =>
+  expectChangeIsNoticed(true));
+
+// Format 2 has no checksum, and would have stored these bytes for the key "Ana-order".
+test.fails("notices a changed byte in a transaction of format 2", () =>
+  expectChangeIsNoticed(false),
+);
 
 test.each(["0.2.0", "0.3.0"])(
   "opens and extends the files that release %s wrote",

@@ -3,9 +3,9 @@ import { toTimestamp, type NodeId } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
 import type { SubjectSelection } from "../model/token-subject.js";
 import type { Commit, ResolvedRefusal, Verdict } from "../model/transaction.js";
-import { DeviceStore } from "../store/device-store.js";
+import { DeviceStore, ignoreStoreFailure } from "../store/device-store.js";
 import { LocalLocks } from "../store/local-locks.js";
-import { clearLog, replayChunks } from "../store/replica-log.js";
+import { clearLog, discardStagedChunks, replayChunks } from "../store/replica-log.js";
 import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
 import type { Storage } from "../store/storage.js";
 import { readIndexes, replayLog, writeIndexes } from "../store/stored-indexes.js";
@@ -14,6 +14,7 @@ import { LocalView } from "../view/local-view.js";
 import { OverlayReader } from "../view/tree-reader.js";
 import { Listeners, type Dispatcher } from "./listeners.js";
 import { LiveQueries, type Query } from "./live-queries.js";
+import { canRecoverEntries, recoverEntries } from "./outbox-recovery.js";
 import { loadRepairedOutbox } from "./outbox-repair.js";
 import { Outbox } from "./outbox.js";
 
@@ -59,6 +60,9 @@ export class LocalState {
   /** The subject of the last token that had one, or empty. */
   #subject = "";
   #tokenNumber = 0;
+  /** The stores whose replaced files have been read. A bad sector can take seconds to fail. */
+  readonly #recoveredStoreNames = new Set<string>();
+  #unreadableGeneration: bigint | undefined;
   #isLoaded = false;
   #isCatchUpQueued = false;
   #isIndexWriteQueued = false;
@@ -68,6 +72,11 @@ export class LocalState {
     this.store = new DeviceStore(storage);
     this.outbox = new Outbox(this.store);
     storage.setWriteListener?.(() => this.#queueCatchUp());
+  }
+
+  /** Whether `replica` is empty although the store has chunks and a scope. */
+  get isReplicaUnreadable(): boolean {
+    return this.store.chunkLog.generation === this.#unreadableGeneration;
   }
 
   getView(): LocalView {
@@ -125,6 +134,29 @@ export class LocalState {
     this.publishRebuild("cacheReset", "all");
   }
 
+  /**
+   * Looks for lost transactions, once for each store, and returns whether it has queued any. After a
+   * failure of the store, the next call looks again.
+   */
+  async queueRecoveredEntries(): Promise<boolean> {
+    const isDue = () =>
+      !this.#recoveredStoreNames.has(this.store.name) && canRecoverEntries(this.outbox);
+    if (!isDue()) {
+      return false;
+    }
+    return this.runExclusive(async () => {
+      if (!isDue()) {
+        return false;
+      }
+      await recoverEntries(this.store, this.outbox).then(
+        () => this.#recoveredStoreNames.add(this.store.name),
+        ignoreStoreFailure,
+      );
+      this.publishRebuild("retryQueued", []);
+      return this.outbox.pending.length > 0;
+    });
+  }
+
   /** Discards the view after a change of the verdicts, or of the replica's `changedIds`. */
   publishRebuild(cause: ChangeCause, changedIds: ChangedIds, verdicts: readonly Verdict[] = []) {
     const formerIds = this.#view?.changedIds ?? [];
@@ -145,7 +177,8 @@ export class LocalState {
   }
 
   #queueIndexWrite(): void {
-    if (this.store.cache && this.replica.indexes.isStoreDue && !this.#isIndexWriteQueued) {
+    const isDue = this.replica.indexes.isStoreDue && !this.isReplicaUnreadable;
+    if (this.store.cache && isDue && !this.#isIndexWriteQueued) {
       this.#isIndexWriteQueued = true;
       this.runExclusive(() => writeIndexes(this.store, this.replica))
         .catch(() => undefined)
@@ -170,6 +203,9 @@ export class LocalState {
     const isSameSubject = store.name === this.store.name;
     const outbox = await loadRepairedOutbox(store, this.storage.hasLostLastWrite ?? false);
     this.storage.hasLostLastWrite &&= false;
+    if (!wasLoaded || !isSameSubject) {
+      await store.addMissingChecksums(outbox.lastSequence).catch(ignoreStoreFailure);
+    }
     const verdicts = wasLoaded && isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
     const log = store.chunkLog;
     const isSameLog = isSameSubject && log.generation === this.store.chunkLog.generation;
@@ -181,9 +217,16 @@ export class LocalState {
 
     const replica = isSameLog ? this.replica : new Replica();
     const changedIds =
-      chunks &&
-      (indexes ? replayLog(store, replica, chunks, indexes) : replayChunks(replica, chunks));
-    if (changedIds === undefined) {
+      typeof chunks === "string"
+        ? undefined
+        : indexes
+          ? replayLog(store, replica, chunks, indexes)
+          : replayChunks(replica, chunks);
+    if (chunks === "unreadable") {
+      // The failure can be temporary, so the chunks stay until a whole download replaces them.
+      await discardStagedChunks(store, { cursor: EMPTY, resumeToken: EMPTY });
+      this.#unreadableGeneration = log.generation;
+    } else if (changedIds === undefined) {
       // A damaged replica can be downloaded again, and must not block the outbox.
       await clearReplica(store);
     }
@@ -218,7 +261,8 @@ export class LocalState {
   }
 
   #buildView(): LocalView {
-    const { scope, watermark, epoch, rules } = this.store.state;
+    const { watermark, epoch, rules } = this.store.state;
+    const scope = this.isReplicaUnreadable ? [] : this.store.state.scope;
     const view = new LocalView(this.replica, Scope.from(scope), toTimestamp(watermark), rules);
     for (const { transaction, verdict, verdictMessage } of this.outbox.uncovered) {
       // A copy of the store can have uploaded it, so that a download covered it before its verdict.

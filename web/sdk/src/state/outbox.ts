@@ -147,6 +147,14 @@ export class Outbox {
     this.last = entries.at(-1) ?? this.last;
   }
 
+  /** Replaces the transaction of the covered refusal that has the sequence number of `entry`. */
+  async replaceRefusal(entry: DecidedEntry): Promise<void> {
+    // Of a decided entry, the store would write only the verdict.
+    const undecided = { ...entry, verdict: undefined, verdictMessage: undefined };
+    await this.store.write({ entries: [undecided] });
+    this.unresolved = mergeEntries(this.unresolved, [entry]);
+  }
+
   /** Returns the next consecutive entries to upload: at most `maxBytes`, or a single one. */
   async selectUpload(maxBytes: number): Promise<OutboxEntry[]> {
     const { resendSequence } = this.store.state;

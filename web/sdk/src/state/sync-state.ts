@@ -168,15 +168,18 @@ export class SyncState {
   }
 
   /**
-   * Queues the retries of work that failed with `BASE_LOST`, and returns whether any is due.
+   * Queues recovered transactions, or else the retries of work that failed with `BASE_LOST`, and
+   * returns whether any is due.
    *
    * @param recentVerdicts those that the current sync has received
    */
   async queueAutomaticRetries(recentVerdicts: readonly Verdict[]): Promise<boolean> {
     const { local } = this;
+    const hasRecoveredEntries = await local.queueRecoveredEntries();
     const listWork = () => listLostWork(local.outbox);
-    if (listWork().length === 0) {
-      return false;
+    // The next sync makes the retries, on a view without the recovered operations.
+    if (hasRecoveredEntries || listWork().length === 0) {
+      return hasRecoveredEntries;
     }
     const recentIds = new Set(recentVerdicts.map(({ transaction }) => transaction));
     const saved = await local.runExclusive(() =>
@@ -303,7 +306,9 @@ export class SyncState {
       return await writing;
     } catch (error) {
       if (isOutOfSpace(error)) {
-        await replicaLog.discardStagedChunks(this.local.store, { resumeToken: EMPTY });
+        await (this.local.isReplicaUnreadable
+          ? this.local.eraseReplica()
+          : replicaLog.discardStagedChunks(this.local.store, { resumeToken: EMPTY }));
       }
       throw error;
     }

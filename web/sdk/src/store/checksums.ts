@@ -25,9 +25,13 @@ export function decodeIntact<T>(
   }
 }
 
+/** One byte of the marker may be damaged. */
+export function hasChecksum(record: Uint8Array): boolean {
+  return MARKER.filter((byte, index) => byte !== record[index]).length <= 1;
+}
+
 function findContent(record: Uint8Array): Uint8Array | undefined {
-  // One byte of the marker may be damaged.
-  if (MARKER.filter((byte, index) => byte !== record[index]).length > 1) {
+  if (!hasChecksum(record)) {
     return record;
   }
   const content = record.subarray(MARKER.length + CHECKSUM_BYTES);

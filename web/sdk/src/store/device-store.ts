@@ -21,6 +21,7 @@ import { callStorage, ignoreUnreadable, isUnreadable } from "./storage-errors.js
 import type { Batch, Storage, WriteOptions } from "./storage.js";
 
 export const FORMAT_VERSION = 3;
+const CHECKSUM_BATCH_SIZE = 256;
 
 /** One atomic write. */
 export interface StoreWrite {
@@ -109,6 +110,31 @@ export class DeviceStore {
     return entries.find(({ transaction }) => transaction.id === id);
   }
 
+  /** Returns, in sequence order, the uncommitted entries in the files that a repair has replaced. */
+  readReplacedEntries(): Promise<OutboxEntry[]> {
+    return callStorage("read", () => this.#entryRecords.readReplacedEntries());
+  }
+
+  /**
+   * Adds checksums to the entries of formats 1 and 2. It goes backwards, so that the first entry shows
+   * whether a lack of space has interrupted it.
+   */
+  async addMissingChecksums(lastSequence: bigint): Promise<void> {
+    const [first] = await this.readEntries(1n, 1);
+    const precondition = { key: this.#stateKey, value: this.#stateRecord };
+    await callStorage("write", async () => {
+      if (!first || (await this.#entryRecords.createChecksumBatch(first.sequence, 1)).size === 0) {
+        return;
+      }
+      for (let last = lastSequence; last >= first.sequence; last -= BigInt(CHECKSUM_BATCH_SIZE)) {
+        const batch = await this.#entryRecords.createChecksumBatch(last, CHECKSUM_BATCH_SIZE);
+        // It fails if the outbox needs the reserve.
+        await this.cache?.writeRecords(0n, []);
+        await this.storage.write(batch, precondition, { isSave: true });
+      }
+    });
+  }
+
   /** Returns the later one of `outboxEnd` and the position of `entry`. */
   computeOutboxEnd(entry: OutboxEntry | undefined): OutboxEnd | undefined {
     if (!entry || entry.sequence < (this.outboxEnd?.sequence ?? 0n)) {
@@ -118,18 +144,21 @@ export class DeviceStore {
     return create(OutboxEndSchema, { sequence: entry.sequence, nonce });
   }
 
-  /** Returns serialized `StoredChunk`s, or undefined if one of them is lost for good. */
-  async readChunks(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[] | undefined> {
+  /** Returns serialized `StoredChunk`s. A lost one is lost for good, unlike an unreadable one. */
+  async readChunks(
+    firstIndex: bigint,
+    endIndex: bigint,
+  ): Promise<Uint8Array[] | "lost" | "unreadable"> {
     if (firstIndex === endIndex) {
       return [];
     }
     return callStorage("read", async () => {
       try {
         const records = await this.#readChunkRecords(firstIndex, endIndex);
-        return BigInt(records.length) === endIndex - firstIndex ? records : undefined;
+        return BigInt(records.length) === endIndex - firstIndex ? records : "lost";
       } catch (error) {
         if (isUnreadable(error)) {
-          return undefined;
+          return (error as { code?: unknown }).code === "EIO" ? "unreadable" : "lost";
         }
         throw error;
       }

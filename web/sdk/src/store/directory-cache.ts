@@ -1,5 +1,6 @@
-import { mkdir, open, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdir, open, readdir, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
+import { readWholeFile } from "./file-reads.js";
 import type { ListableCache } from "./space-reserve.js";
 
 /** A directory with one file for each value. Deleting one needs no space, unlike in LevelDB. */
@@ -20,7 +21,7 @@ export class DirectoryCache implements ListableCache {
   async readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
     const values = [];
     for (const file of await this.#listFiles(firstKey, endKey)) {
-      const { buffer, byteOffset, length } = await readFile(file);
+      const { buffer, byteOffset, length } = await readWholeFile(file);
       values.push(new Uint8Array(buffer, byteOffset, length));
     }
     return values;

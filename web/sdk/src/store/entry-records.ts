@@ -2,7 +2,8 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { StoredEntrySchema, type StoredEntry } from "../generated/nomadtree/web/store_pb.js";
 import { formatKey, parseKey, type TransactionId } from "../model/ids.js";
-import { addChecksum, decodeIntact } from "./checksums.js";
+import { decodeVerdict } from "../wire/verdict-codec.js";
+import { addChecksum, decodeIntact, hasChecksum } from "./checksums.js";
 import { decodeEntry, encodeEntry, type OutboxEntry } from "./outbox-entry.js";
 import { ignoreUnreadable, isUnreadable } from "./storage-errors.js";
 import type { Batch, Storage } from "./storage.js";
@@ -37,6 +38,40 @@ export class EntryRecords {
       decodeEntry({ ...(verdictsBySequence.get(entry.sequence) ?? entry), transaction }),
     );
     return { entries, hasMore: page.length === maxCount };
+  }
+
+  /** Returns the entries in the storage's replaced files that those do not show as committed. */
+  async readReplacedEntries(): Promise<OutboxEntry[]> {
+    const records = (await this.storage.readReplacedRecords?.()) ?? [];
+    const listRecords = (kind: RecordKind) =>
+      records
+        .filter(({ key }) => key.startsWith(`${this.keyPrefix}${kind}/`))
+        .flatMap(({ value }) => decodeRecord(value) ?? []);
+    const entries = listRecords("entry");
+    const committedIds = new Set(
+      [...entries, ...listRecords("verdict")]
+        .flatMap(({ verdict }) => (verdict ? decodeVerdict(verdict) : []))
+        .flatMap(({ status, transaction }) => (status === "committed" ? transaction : [])),
+    );
+    return entries
+      .map(decodeEntry)
+      .filter(({ transaction }) => !committedIds.has(transaction.id))
+      .sort((left, right) => Number(left.sequence - right.sequence));
+  }
+
+  /** Returns the write that adds the missing checksums of `count` entries, up to `lastSequence`. */
+  async createChecksumBatch(lastSequence: bigint, count: number): Promise<Batch> {
+    const batch: Batch = new Map();
+    const length = Math.min(count, Number(lastSequence));
+    const reads = Array.from({ length }, async (_, offset) => {
+      const key = this.#getKey("entry", lastSequence - BigInt(offset));
+      const record = await this.storage.read(key).catch(ignoreUnreadable);
+      if (record && !hasChecksum(record) && decodeRecord(record)) {
+        batch.set(key, addChecksum(record));
+      }
+    });
+    await Promise.all(reads);
+    return batch;
   }
 
   /** Returns undefined unless the transaction has a verdict. */
@@ -90,7 +125,7 @@ export class EntryRecords {
         return readable;
       });
     return records.map((record) => {
-      const stored = decodeIntact(record, (content) => fromBinary(StoredEntrySchema, content));
+      const stored = decodeRecord(record);
       // A damaged key can move a record into the range.
       return stored && stored.sequence >= firstSequence ? stored : undefined;
     });
@@ -103,4 +138,8 @@ export class EntryRecords {
   #getSequenceKey(id: TransactionId): string {
     return `${this.keyPrefix}sequence/${id}`;
   }
+}
+
+function decodeRecord(record: Uint8Array): StoredEntry | undefined {
+  return decodeIntact(record, (content) => fromBinary(StoredEntrySchema, content));
 }

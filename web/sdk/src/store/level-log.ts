@@ -5,7 +5,7 @@
  */
 import { open, readdir } from "node:fs/promises";
 import { join } from "node:path";
-import { readWholeFile } from "./bad-sectors.js";
+import { readWholeFile } from "./file-reads.js";
 import { computeLevelChecksum } from "./level-checksum.js";
 
 const BLOCK_BYTES = 32 << 10;

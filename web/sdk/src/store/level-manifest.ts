@@ -2,7 +2,7 @@
 import { rename } from "node:fs/promises";
 import { join } from "node:path";
 import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
-import { readWholeFile } from "./bad-sectors.js";
+import { readWholeFile } from "./file-reads.js";
 import { DirectoryCache } from "./directory-cache.js";
 import { encodeLog, readIntactRecords } from "./level-log.js";
 

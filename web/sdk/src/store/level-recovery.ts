@@ -7,7 +7,7 @@ import { copyFile, link, readdir, rm, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import type { ClassicLevel } from "classic-level";
-import { readWholeFile } from "./bad-sectors.js";
+import { readWholeFile } from "./file-reads.js";
 import { locateRecords, readRecoverableRecords } from "./level-log.js";
 import { readManifest, type Manifest } from "./level-manifest.js";
 import type { Batch } from "./storage.js";
@@ -67,6 +67,15 @@ export function areEqualBatches(left: Batch, right: Batch): boolean {
 
 function areEqualValues(left: Uint8Array | undefined, right: Uint8Array | undefined): boolean {
   return left && right ? Buffer.compare(left, right) === 0 : left === right;
+}
+
+/** Returns the intact writes of `log`, from the oldest on. */
+export function decodeLog(log: Buffer): Batch[] {
+  return listBatchRecords(log).map(decodeBatch);
+}
+
+function listBatchRecords(log: Buffer): Buffer[] {
+  return readRecoverableRecords(log).filter(({ length }) => length >= BATCH_HEADER_BYTES);
 }
 
 function decodeBatch(record: Buffer): Batch {
@@ -134,7 +143,7 @@ async function listFiles(directory: string, suffix: string): Promise<string[]> {
 
 async function readBatches(paths: string[]): Promise<Buffer[]> {
   const logs = await Promise.all(paths.map((path) => readWholeFile(path)));
-  return logs.flatMap(readRecoverableRecords).filter(({ length }) => length >= BATCH_HEADER_BYTES);
+  return logs.flatMap(listBatchRecords);
 }
 
 /** It deletes them in order, so that those that a crash leaves have the newest values. */

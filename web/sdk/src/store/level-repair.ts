@@ -6,7 +6,7 @@
 import { readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
-import { replaceIfUnreadable } from "./bad-sectors.js";
+import { replaceUnreadableFiles } from "./bad-sectors.js";
 import { repairLogs } from "./level-log.js";
 import { readManifest, writeManifest } from "./level-manifest.js";
 import { readLastSequence, repairTable } from "./level-tables.js";
@@ -29,9 +29,8 @@ export async function repairDatabase(directory: string): Promise<boolean> {
   const logPaths = names
     .filter((name) => /^\d+\.log(\.recovering)?$/.test(name))
     .map((name) => join(directory, name));
-  for (const path of [...logPaths, ...new Map(liveTables).values()]) {
-    await replaceIfUnreadable(path, () => checkUnlocked(directory));
-  }
+  const livePaths = [...logPaths, ...new Map(liveTables).values()];
+  await replaceUnreadableFiles(directory, livePaths, () => checkUnlocked(directory));
 
   let hasLoss = (await repairLogs(directory)) || hasMissingTable || (!isValid && logs.size === 0);
   const tableSizes = new Map<number, number>();

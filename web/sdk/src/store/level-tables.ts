@@ -4,7 +4,7 @@
  */
 import { open, readdir, rm } from "node:fs/promises";
 import { join } from "node:path";
-import { readWholeFile } from "./bad-sectors.js";
+import { readWholeFile } from "./file-reads.js";
 import { decodeIntact } from "./checksums.js";
 import {
   encodeIndex,

@@ -82,7 +82,7 @@ export async function commitDownload(
   const log = store.chunkLog;
   const newChunks = createChunks(log, lastContents.map(decompressChunk));
   const staged = await store.readChunks(log.appliedEndIndex, log.endIndex);
-  if (staged === undefined) {
+  if (typeof staged === "string") {
     throw new NomadtreeError("INTERNAL", "a staged download chunk is missing");
   }
   const chunks = [...staged.map(parseRecord), ...newChunks];

@@ -7,6 +7,11 @@ export interface Precondition {
 /** New values by key. Undefined deletes the record. */
 export type Batch = Map<string, Uint8Array | undefined>;
 
+export interface StoredRecord {
+  readonly key: string;
+  readonly value: Uint8Array;
+}
+
 export interface WriteOptions {
   /** Whether the write queues transactions. It must then leave space for their verdicts. */
   readonly isSave: boolean;
@@ -72,6 +77,9 @@ export interface Storage {
   writeCopy?(key: string, value: Uint8Array): Promise<void>;
 
   readCopy?(key: string): Promise<Uint8Array | undefined>;
+
+  /** Returns what is readable now of the files that a repair has replaced, with outdated values. */
+  readReplacedRecords?(): Promise<StoredRecord[]>;
 
   /** Removes the bytes of deleted records from the files, if the storage has a way to. */
   eraseDeleted?(): Promise<void>;

@@ -17,9 +17,14 @@ public final class Placeholders {
     return transaction.toBuilder().clearOperations().setOmission(Omission.TOO_LARGE).build();
   }
 
-  /** The retry of a placeholder would resolve the work without doing it. */
+  /**
+   * The retry of a placeholder would resolve the work without doing it, unless the device has
+   * recovered its operations.
+   */
   static void checkReplayable(Transaction transaction) {
-    if (isPlaceholder(transaction)) {
+    boolean isRecovered =
+        transaction.getOmission() == Omission.DAMAGED && transaction.getOperationsCount() > 0;
+    if (isPlaceholder(transaction) && !isRecovered) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED,
           "transaction "

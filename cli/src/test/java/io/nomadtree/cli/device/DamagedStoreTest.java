@@ -168,6 +168,45 @@ class DamagedStoreTest extends TabletTestBase {
     assertThat(tablet.getChildNames(ORDERS)).hasSize(30 - lostCount);
   }
 
+  /** SQLite reports a failed read as it does a zeroed page. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversTheOrdersOfAPageThatFailsDuringOneOpen(boolean syncsMeanwhile) throws IOException {
+    saveOrders(30);
+    closeTablet();
+    Path file = store.resolve("device.sqlite");
+    byte[] original = Files.readAllBytes(file);
+    zeroPages(file, formatName(15));
+    byte[] damaged = Files.readAllBytes(file);
+    openTablet(store);
+    tablet.transact(formatInsert(ORDERS, "later", "{}"));
+    if (syncsMeanwhile) {
+      tablet.sync();
+    }
+    closeTablet();
+    byte[] content = Files.readAllBytes(file);
+    for (int index = 0; index < original.length; index++) {
+      content[index] = damaged[index] == original[index] ? content[index] : original[index];
+    }
+    Files.write(file, content);
+
+    openTablet(store);
+    tablet.sync();
+    openTablet(store);
+    tablet.sync();
+
+    List<TransactionRecord> recovered =
+        tablet.device().getRefusals().stream()
+            .filter(record -> record.getTransaction().getOperationsCount() > 0)
+            .toList();
+    assertThat(recovered).hasSizeGreaterThan(1).hasSize(31 - tablet.getChildNames(ORDERS).size());
+    for (TransactionRecord record : recovered) {
+      tablet.device().retry(Retry.of(record.getTransaction().getId(), recovered));
+    }
+    tablet.sync();
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(31);
+  }
+
   @Test
   void keepsAllOrdersIfTheLogOfAKilledProcessIsDamaged() throws IOException {
     saveOrders(10);

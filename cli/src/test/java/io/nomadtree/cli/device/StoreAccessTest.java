@@ -79,6 +79,20 @@ class StoreAccessTest extends TabletTestBase {
   }
 
   @Test
+  void revokedDeviceErasesAnUnreadableReplica() throws IOException {
+    closeTablet();
+    DamagedStoreTest.zeroPages(listFilesWithText(store, SECRET).getFirst(), "SQLite format 3");
+    openTablet(store);
+    assertThat(listFilesWithText(store, SECRET)).isNotEmpty();
+    CommandResult.runCommand("devices", "revoke", testName + "ana", "--cluster", shared.directory())
+        .assertSuccess();
+
+    tablet.send("{'command':'sync'}");
+
+    assertThat(listFilesWithText(store, SECRET)).isEmpty();
+  }
+
+  @Test
   void resetCacheErasesTheReplicaAndKeepsTheOutbox() throws IOException {
     tablet.transact(formatInsert("~/west/bolt", "order", "{}"));
 

@@ -39,6 +39,8 @@ final class Outbox {
 
   private static final int MAX_UPLOAD_COUNT = 2000;
 
+  final OutboxRecovery recovery;
+
   private final DeviceStore store;
   private final NavigableMap<Long, OutboxEntry> uncovered = new TreeMap<>();
   private final NavigableMap<Long, OutboxEntry> pending = new TreeMap<>();
@@ -52,6 +54,7 @@ final class Outbox {
 
   Outbox(DeviceStore store) {
     this.store = store;
+    recovery = new OutboxRecovery(store, this);
     DeviceState state = store.readState();
     // The last covered entry is never deleted, so that its successor can name it.
     for (OutboxEntry entry : store.readEntries(state.getCoveredSequence(), Integer.MAX_VALUE)) {
@@ -161,6 +164,12 @@ final class Outbox {
       storeSecret = entry.transaction().getStoreSecret();
       pending.put(lastSequence, entry);
     }
+  }
+
+  /** Replaces the transaction of the covered refusal with the sequence number of {@code entry}. */
+  void replaceRefusal(OutboxEntry entry) {
+    store.writeEntries(store.readState(), List.of(entry));
+    unresolved.put(entry.sequence(), entry);
   }
 
   /** Returns the next consecutive entries to upload: at most {@code maxBytes}, or a single one. */

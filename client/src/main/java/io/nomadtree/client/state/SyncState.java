@@ -74,7 +74,8 @@ public final class SyncState {
     DeviceState state = getState();
     if (state.getScopeCount() > 0
         || !state.getCursor().isEmpty()
-        || !state.getResumeToken().isEmpty()) {
+        || !state.getResumeToken().isEmpty()
+        || local.runLocked(store::hasUnreadableReplica)) {
       local.eraseReplica(store);
     }
   }
@@ -176,11 +177,16 @@ public final class SyncState {
   }
 
   /**
-   * Queues the retries of work that failed with {@code BASE_LOST}, and returns whether any is due.
+   * Queues recovered transactions, or else the retries of work that failed with {@code BASE_LOST},
+   * and returns whether any is due.
    *
    * @param recentVerdicts those that the current sync has received
    */
   public boolean queueAutomaticRetries(List<Verdict> recentVerdicts) {
+    if (queueRecoveredEntries()) {
+      // The next sync makes the retries, on a view without the recovered operations.
+      return true;
+    }
     Set<TransactionId> recentIds = new HashSet<>();
     recentVerdicts.forEach(verdict -> recentIds.add(verdict.getTransaction()));
     AutomaticRetries retries =
@@ -202,6 +208,23 @@ public final class SyncState {
             },
             ChangeCause.RETRY_QUEUED)
         .isEmpty();
+  }
+
+  private boolean queueRecoveredEntries() {
+    boolean wasDue =
+        local.runExclusive(
+            () -> {
+              boolean isDue = outbox.recovery.isDue();
+              if (isDue) {
+                outbox.recovery.tryRecoverEntries();
+                local.invalidateView();
+              }
+              return isDue;
+            });
+    if (wasDue) {
+      local.changeListeners.publish(ChangeCause.RETRY_QUEUED);
+    }
+    return wasDue && getPendingCount() > 0;
   }
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */

@@ -21,6 +21,14 @@ public interface DeviceStore extends Replica, AutoCloseable {
   /** Returns the entry whose transaction ID has {@code nonce}, or null. */
   @Nullable OutboxEntry findEntry(long nonce);
 
+  /**
+   * Returns, in sequence order, the entries that a repair can have dropped and that are readable
+   * now. They can include current and deleted ones.
+   */
+  default List<OutboxEntry> readReplacedEntries() {
+    return List.of();
+  }
+
   /** Adds {@code entries}, replacing those with the same sequence numbers. */
   void writeEntries(DeviceState state, List<OutboxEntry> entries);
 
@@ -51,6 +59,11 @@ public interface DeviceStore extends Replica, AutoCloseable {
    * SDK calls it before each download.
    */
   default void verifyReplica() {}
+
+  /** Returns whether files hold downloaded data although the state has no scope. */
+  default boolean hasUnreadableReplica() {
+    return false;
+  }
 
   /**
    * Opens or creates the separate store of another token subject who uses this device. The SDK

@@ -4,6 +4,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,22 @@ final class RecoveredRows {
   RecoveredRows(SqlitePages pages) {
     pages.forEachRow(this::addTransaction);
     pages.forEachRow(this::addMetadata);
+  }
+
+  /**
+   * Returns each version of each entry in {@code pages}, in sequence order and without verdicts.
+   */
+  static List<OutboxEntry> listAllEntries(SqlitePages pages) {
+    List<OutboxEntry> entries = new ArrayList<>();
+    pages.forEachRow(
+        (sequence, columns) -> {
+          Transaction transaction = SqliteOutbox.parseScannedRow(sequence, columns);
+          if (transaction != null) {
+            entries.add(new OutboxEntry(sequence, transaction, null));
+          }
+        });
+    entries.sort(Comparator.comparingLong(OutboxEntry::sequence));
+    return entries;
   }
 
   boolean isEmpty() {

@@ -22,6 +22,7 @@ final class ReplicaFiles implements AutoCloseable {
   private final SqliteDatabase main;
   private long number = NO_FILE;
   private @Nullable SqliteDatabase database;
+  private @Nullable Path unreadableFile;
 
   ReplicaFiles(Path directory, SqliteDatabase main) {
     this.directory = directory;
@@ -48,6 +49,7 @@ final class ReplicaFiles implements AutoCloseable {
     }
     if (row == null) {
       select(NO_FILE);
+      unreadableFile = recordedNumber == null ? null : getFile(recordedNumber);
     }
     return row;
   }
@@ -92,6 +94,11 @@ final class ReplicaFiles implements AutoCloseable {
     if (number != NO_FILE) {
       database = number == MAIN_FILE ? main : new SqliteDatabase(getFile(number));
     }
+  }
+
+  /** Returns whether the recorded file exists, but {@link #load} could not read it. */
+  boolean hasUnreadableFile() {
+    return unreadableFile != null && Files.exists(unreadableFile);
   }
 
   void deleteOtherFiles() {

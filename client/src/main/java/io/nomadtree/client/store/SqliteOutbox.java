@@ -1,5 +1,6 @@
 package io.nomadtree.client.store;
 
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import java.io.IOException;
@@ -122,16 +123,21 @@ final class SqliteOutbox {
     return database.queryFirstIntact(SELECT_ENTRIES + "nonce = ?", SqliteOutbox::parseEntry, nonce);
   }
 
-  /** Adds {@code entries}. Of one that exists, it replaces only the verdict. */
+  /**
+   * Adds {@code entries}. Of one that exists, it replaces only the verdict, unless it is a
+   * placeholder.
+   */
   void writeEntries(List<OutboxEntry> entries) {
     database.updateAll(
-        "INSERT INTO outbox VALUES (?, ?, NULL, ?) ON CONFLICT (sequence) DO NOTHING",
+        "INSERT INTO outbox VALUES (?, ?, NULL, ?) "
+            + "ON CONFLICT (sequence) DO UPDATE SET payload = excluded.payload WHERE ?",
         entries,
         entry ->
             new Object[] {
               entry.sequence(),
               entry.transaction().getId().getNonce(),
-              Checksums.encodeValue(entry.sequence(), entry.transaction().toByteArray())
+              Checksums.encodeValue(entry.sequence(), entry.transaction().toByteArray()),
+              Placeholders.isPlaceholder(entry.transaction())
             });
     for (OutboxEntry entry : entries) {
       Verdict verdict = entry.verdict();

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,14 @@ final class SqlitePages implements AutoCloseable {
   private static final int INTEGER_ONE_TYPE = 9;
   private static final int LEAF_HEADER_BYTES = 8;
   private static final int FIRST_BLOB_TYPE = 12;
+
+  /**
+   * An empty file, created when reads first fail widely, and deleted by the next successful open.
+   */
+  private static final String OUTAGE_MARKER_NAME = "read-outage";
+
+  /** A longer failure counts as bad sectors, however many pages it affects. */
+  private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
 
   private final Path path;
   private @Nullable RandomAccessFile file;
@@ -73,15 +82,37 @@ final class SqlitePages implements AutoCloseable {
 
   /**
    * Throws if reads fail too widely for bad sectors: that of the first page, which the open has
-   * read or written, or those of more than a quarter of all pages. Such a failure can be temporary.
+   * read or written, or those of more than a quarter of all pages. The latter counts as temporary
+   * for {@link #MAX_OUTAGE_MILLIS}.
    */
   void checkReadable() {
     long pageCount = hasCheckedAllPages ? 0 : path.toFile().length() / PAGE_BYTES;
     long failureCount = LongStream.range(0, pageCount).filter(index -> !isReadable(index)).count();
-    if (failureCount > pageCount / 4 || !isReadable(0)) {
+    if (!isReadable(0) || (failureCount > Math.max(2, pageCount / 4) && !hasOutageExpired())) {
       throw new StoreException("cannot read " + path, null);
     }
     hasCheckedAllPages = true;
+  }
+
+  /** Skips the count of unreadable pages, because those that an earlier repair left stay so. */
+  void acceptBadSectors() {
+    hasCheckedAllPages = true;
+  }
+
+  void deleteOutageMarker() {
+    path.resolveSibling(OUTAGE_MARKER_NAME).toFile().delete();
+  }
+
+  /** Creates the marker if it is missing. */
+  private boolean hasOutageExpired() {
+    Path marker = path.resolveSibling(OUTAGE_MARKER_NAME);
+    try {
+      marker.toFile().createNewFile();
+      long startMillis = Files.getLastModifiedTime(marker).toMillis();
+      return Math.abs(System.currentTimeMillis() - startMillis) > MAX_OUTAGE_MILLIS;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private boolean isReadable(long pageIndex) {

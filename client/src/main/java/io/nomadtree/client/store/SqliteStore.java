@@ -23,6 +23,9 @@ public final class SqliteStore implements DeviceStore {
   private static final String SUBJECT_PREFIX = "subject-";
   private static final String UNKNOWN_SUBJECT = "(unknown)";
 
+  /** It puts each later revision above the unknown one of an unreadable replica. */
+  private static final long REVISION_GAP = 1L << 32;
+
   private final Path directory;
   private final SpaceReserve reserve;
   private final SqliteDatabase main;
@@ -100,6 +103,7 @@ public final class SqliteStore implements DeviceStore {
     }
     outbox.addMissingChecksums();
     schema.createMarker();
+    mainPages.deleteOutageMarker();
     if (isDatabaseLost) {
       throw new StoreException(
           StoreException.Kind.DAMAGED,
@@ -141,6 +145,9 @@ public final class SqliteStore implements DeviceStore {
       current = row != null && row.revision() > current.revision() ? row : current;
     }
     DeviceState.Builder state = current.state().toBuilder();
+    if (replicaRow != null) {
+      restoreScope(state, replicaRow.state());
+    }
     if (replicaRow == null
         ? !state.getCursor().isEmpty() || state.getScopeCount() > 0
         : replicaRow.state().getWatermark() != state.getWatermark()) {
@@ -152,8 +159,27 @@ public final class SqliteStore implements DeviceStore {
       download.delete();
       state.clearResumeToken();
     }
-    current = current.withState(state.build());
-    deleteObsoleteReplicas();
+    if (replicas.hasUnreadableFile()) {
+      // The failure can be temporary, so the file stays until a whole download replaces it.
+      current = new StateRow(current.revision() + REVISION_GAP, state.build(), current.outboxEnd());
+    } else {
+      current = current.withState(state.build());
+      deleteObsoleteReplicas();
+    }
+  }
+
+  /** Has an effect only if {@code state} was written while the replica was unreadable. */
+  private static void restoreScope(DeviceState.Builder state, DeviceState replicaState) {
+    if (state.getScopeCount() == 0
+        && replicaState.getScopeCount() > 0
+        && state.getCursor().isEmpty()
+        && state.getEpoch() == replicaState.getEpoch()
+        && state.getWatermark() <= replicaState.getWatermark()) {
+      state
+          .addAllScope(replicaState.getScopeList())
+          .setWatermark(replicaState.getWatermark())
+          .setTimeCorrections(replicaState.getTimeCorrections());
+    }
   }
 
   @Override
@@ -207,6 +233,11 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public boolean hasUnreadableReplica() {
+    return replicas.hasUnreadableFile();
+  }
+
+  @Override
   public DeviceState readState() {
     return current.state();
   }
@@ -233,6 +264,13 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public @Nullable OutboxEntry findEntry(long nonce) {
     return outbox.findEntry(nonce);
+  }
+
+  /** A repair leaves the former pages in the file, and SQLite does not reuse them. */
+  @Override
+  public List<OutboxEntry> readReplacedEntries() {
+    mainPages.acceptBadSectors();
+    return RecoveredRows.listAllEntries(mainPages);
   }
 
   @Override

@@ -6,24 +6,27 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another process uses a store, while strace fails its system calls from some call on. */
 class FailingDiskTest {
   private static final int ENTRY_COUNT = 600;
+  private static final int PAGE_BYTES = 4096;
   private static final DeviceState STATE =
       DeviceState.newBuilder().setHomeKey(7).setSubject("ana").build();
 
@@ -66,19 +69,36 @@ class FailingDiskTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void opensOnceManyPagesHaveFailedForOverTenMinutes() throws Exception {
+    List<OutboxEntry> expected = saveEntries();
+    Path file = directory.resolve(SqliteStore.FILE_NAME);
+    byte[] content = Files.readAllBytes(file);
+    // The damage to the outbox's root page starts the count, which reads each page in turn.
+    Arrays.fill(content, 3 * PAGE_BYTES, 4 * PAGE_BYTES, (byte) 0);
+    Files.write(file, content);
+    String injection = "--inject=read:error=EIO:when=2.." + content.length / PAGE_BYTES / 2;
+    assertThat(runSaver(1, SqliteStore.FILE_NAME, injection)).contains("failed");
+    Path marker = directory.resolve("read-outage");
+    long startMillis = Files.getLastModifiedTime(marker).toMillis() - 11 * 60_000;
+    Files.setLastModifiedTime(marker, FileTime.fromMillis(startMillis));
+
+    assertThat(runSaver(1, SqliteStore.FILE_NAME, injection)).contains("saved");
+
+    assertThat(marker).doesNotExist();
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.readEntries(1, ENTRY_COUNT)).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void keepsAReplicaWhoseReadsFailDuringOneOpen() throws Exception {
     DeviceState synced = STATE.toBuilder().setCursor(ByteString.copyFromUtf8("cursor")).build();
     try (SqliteStore store = SqliteStore.open(directory)) {
       store.applyDownload(synced, List.of(), /* clearsReplica= */ true);
     }
-    // An open without failures must keep the file, or next() throws.
+    // An open without failures must keep the file, or getReplicaFile throws.
     SqliteStore.open(directory).close();
-    Path replicaFile;
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(directory, ReplicaFiles.PREFIX + "*.sqlite")) {
-      replicaFile = files.iterator().next();
-    }
+    Path replicaFile = getReplicaFile();
 
     // Only a failure that begins with the fourth read is treated as damage.
     runSaver(0, replicaFile.getFileName().toString(), "--inject=pread64:error=EIO:when=4+");
@@ -86,6 +106,37 @@ class FailingDiskTest {
     try (SqliteStore store = SqliteStore.open(directory)) {
       assertThat(replicaFile).exists();
       assertThat(store.readState().getCursor()).isEqualTo(synced.getCursor());
+    }
+  }
+
+  @Test
+  void keepsBothTheReplicaAndASaveMadeWithoutIt() throws IOException {
+    DeviceState.Builder synced =
+        STATE.toBuilder()
+            .setCursor(ByteString.copyFromUtf8("cursor"))
+            .addScope(Subscription.getDefaultInstance());
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      // Only the replica's file has the state of the later downloads.
+      for (int watermark = 1; watermark <= 9; watermark++) {
+        store.applyDownload(synced.setWatermark(watermark).build(), List.of(), watermark == 1);
+      }
+    }
+    Path replicaFile = getReplicaFile();
+    byte[] content = Files.readAllBytes(replicaFile);
+    Files.write(replicaFile, new byte[content.length]);
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.readState().getScopeList()).isEmpty();
+      store.writeEntries(
+          store.readState().toBuilder().setLastSubject("ben").build(), List.of(createEntry(1)));
+    }
+    assertThat(replicaFile).exists();
+    Files.write(replicaFile, content);
+
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.readState().getScopeList()).isEqualTo(synced.getScopeList());
+      assertThat(store.readState().getWatermark()).isEqualTo(9);
+      assertThat(store.readState().getLastSubject()).isEqualTo("ben");
+      assertThat(store.readEntries(1, 2)).containsExactly(createEntry(1));
     }
   }
 
@@ -104,6 +155,13 @@ class FailingDiskTest {
     try (SqliteStore store = SqliteStore.open(directory)) {
       assertThat(store.readEntries(ENTRY_COUNT + 1, Integer.MAX_VALUE))
           .hasSize((int) output.stream().filter(line -> line.equals("saved")).count());
+    }
+  }
+
+  private Path getReplicaFile() throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, ReplicaFiles.PREFIX + "*.sqlite")) {
+      return files.iterator().next();
     }
   }
 
