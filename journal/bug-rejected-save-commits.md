@@ -12,7 +12,15 @@ that too, each later call and `close` try again, and the database stays closed u
 **What failed.** The first fix tried the cut once. A model's sweep of disk outages (`sweep_ts`) showed that two failed system calls in a row still queued the order.
 
 **Limit.** If the disk fails from that sync until the store is closed, or loses power before the cut is on it, the order is pending after
-the next open, in Java too. No fix is possible: the disk then holds the same bytes as after a save that has succeeded.
+the next open, in Java too.
+
+**Proof that no fix is possible.** Take any protocol for a save. An open after none of its system calls finds no order, and an open after all of
+them finds it pending. So one call is the first after which it is pending. Let that call and all later ones return an error. A failed write or sync may
+or may not have reached the disk, and the process sees the same errors in both cases. If it throws, one case has a rejected order that is pending.
+If it returns, the other has lost a confirmed order. More records, markers or files only change which call that is.
+
+A third outcome would avoid both: confirm each save with a second synced write, and make an unconfirmed one a refusal. The order would still exist after its save
+has thrown. And a kill between the two writes leaves the same bytes, so an ordinary fault would refuse valid orders. That was not coded.
 
 **Rejected by reading.** Repeating the write leaves the same doubt if the fault lasts.
 
