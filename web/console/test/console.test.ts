@@ -1,6 +1,6 @@
 /** The console in Chromium. SCREENSHOT_DIRECTORY, if set, receives a picture of each page. */
 import { randomBytes } from "node:crypto";
-import { rm } from "node:fs/promises";
+import { readFile, rm } from "node:fs/promises";
 import { Device, MemoryStorage, ROOT_ID } from "@nomadtree/sdk";
 import type { BrowserContext, Locator, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, inject, onTestFinished, test } from "vitest";
@@ -769,6 +769,42 @@ test("follows a split, and shows the history after a restore", async () => {
   await page.goto(`${restored.urls[0]}/#/tree/acme`);
   await expectText(page.getByLabel("History"), "city: Bend → Salem");
   await page.getByTitle("Show the tree at this commit").last().click();
+  await expectText(page.getByLabel("Fields"), "Bend");
+});
+
+test("follows the moves of a drain, and reads the tree after them", async () => {
+  const moving = await startCluster("--nodes", "2", "--shards", "2", "--replicas", "1");
+  onTestFinished(() => deleteCluster(moving));
+  await commitInOffice(
+    `{"op":"insert","parent":"/","name":"acme","fields":{"city":"Bend"}}`,
+    moving,
+  );
+  await loadAddress("cluster", moving.urls[0], moving.token);
+  await page.getByText("Healthy").waitFor();
+  const listBadges = (name: string) =>
+    page.getByRole("table", { name }).locator(".badge").allTextContents();
+  const description = await readFile(`${moving.directory}/cluster.json`, "utf8");
+  const { pid } = (JSON.parse(description) as { nodes: [unknown, { pid: number }] }).nodes[1];
+
+  // The move cannot end while the node that has the shard is paused.
+  process.kill(pid, "SIGSTOP");
+  try {
+    await runCommand("cluster", "drain", "--node", "2", "--no-wait", "--cluster", moving.directory);
+    await expect.poll(() => listBadges("Nodes")).toEqual(["up", "no answer", "draining"]);
+    await expect
+      .poll(async () => (await listBadges("Shards")).join())
+      .toContain("none,1 joins,2 down");
+    const figures = page.getByRole("row", { name: "2 down" }).locator(".number");
+    expect(await figures.allTextContents()).toEqual(["", "", "", ""]);
+    await saveScreenshot("moving");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+
+  await expect.poll(() => listBadges("Shards")).toEqual(["1", "1", "1"]);
+  await expect.poll(() => listBadges("Nodes")).toEqual(["up"]);
+  await page.getByText("Healthy").waitFor();
+  await page.goto(`${moving.urls[0]}/#/tree/acme`);
   await expectText(page.getByLabel("Fields"), "Bend");
 });
 

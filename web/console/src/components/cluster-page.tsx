@@ -117,7 +117,7 @@ function ShardRow({ shard }: { shard: Shard }) {
           ))}
       </td>
       <td class="number">{leader?.term.toLocaleString("en")}</td>
-      <td class="number">{shard.commitIndex.toLocaleString("en")}</td>
+      <td class="number">{shard.replicas.size > 0 && shard.commitIndex.toLocaleString("en")}</td>
       <td class="number">{dataLeader && formatMebibytes(dataLeader.storedBytes)}</td>
       <td class="number">{dataLeader?.uploadsPerSecond}</td>
     </tr>
