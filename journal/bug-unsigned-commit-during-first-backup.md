@@ -1,6 +1,6 @@
 # An upload that spans the start of the first backup gets no signed receipts
 
-Found by a model's check of recorded histories against "Resends" in docs/validation.md. It is open.
+Found by a model's check of recorded histories against "Resends" in docs/validation.md.
 
 **How it showed.** Each of three runs under load had commits above the first backup's timestamp without a receipt, in one run up to 4.9 s
 above it. After the restore they were unsigned resends, which keep neither their grants nor their fallbacks. Three acknowledged edits
@@ -9,6 +9,14 @@ became `NOT_AUTHORIZED`.
 **Cause.** `UploadContext` reads the shard's `Epochs` once, when the upload starts. `ReceiptSigner` and `Resend` look for the
 receipt secret in that copy, so they miss a secret that the backup sets meanwhile.
 
-**Fix.** None was attempted. Either each attempt reads the secret after it has its timestamp, or the start of a backup waits for the uploads in progress.
+**Fix.** Directly before it logs a decision, the coordinator compares the copy with the shard's state, and loads the upload again if the
+secret has appeared. A decision can still be logged between the append of the secret and its application. So the start of a backup logs one
+more entry after that, and the backup's timestamp covers such a decision. A first attempt read the secret at each evaluation. That leaves
+a gap, because the backup's timestamp covers the applied commits, and not the issued timestamps.
 
-**Test.** `FirstBackupScriptTest`, marked as expected to fail. The same script passes with a second backup.
+Two more copies were stale: [the epoch](bug-upload-spans-forced-rejoin.md) and [the device record](bug-upload-undoes-retirement.md).
+A stale backup horizon only lists more former nodes. The rules are read at each evaluation. A running request may outlast a revocation.
+
+**Cost.** One log entry per shard and backup. The uploads in progress at the first backup are evaluated twice.
+
+**Test.** `FirstBackupScriptTest`. No script fails without the extra entry: two that delayed the decision's replication passed without it.

@@ -199,10 +199,7 @@ public final class BackupService {
               + "; run it again");
     }
     return switch (request.getActionCase()) {
-      case BEGIN_BACKUP ->
-          acknowledge(
-              applyUpdate(
-                  BackupUpdate.newBuilder().setReceiptSecret(request.getBeginBackup()).build()));
+      case BEGIN_BACKUP -> acknowledge(beginBackup(request.getBeginBackup()));
       case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
       case READ_STATE -> CompletableFuture.completedFuture(BackupResponse.newBuilder());
       case READ_PAGE -> readPage(request.getReadPage(), range);
@@ -216,6 +213,19 @@ public final class BackupService {
       case ACTION_NOT_SET ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "the backup request has no action");
     };
+  }
+
+  /**
+   * A decision without receipts can be appended until {@code secret} is applied. The empty update
+   * follows all of those, so the backup's timestamp covers them.
+   */
+  private CompletableFuture<Void> beginBackup(ByteString secret) {
+    return applyUpdate(BackupUpdate.newBuilder().setReceiptSecret(secret).build())
+        .thenComposeAsync(
+            _ ->
+                leadership.append(
+                    ShardEntry.newBuilder().setBackupUpdate(BackupUpdate.getDefaultInstance())),
+            leadership.getExecutor());
   }
 
   private CompletableFuture<?> seal(long timestamp) {

@@ -209,6 +209,20 @@ public final class Coordinator {
             !runningAttempts.contains(attempt) && !finisher.isFinishing(attempt));
   }
 
+  /** Runs {@code task} after the queued uploads of {@code homeKey}, and before the later ones. */
+  public CompletableFuture<Void> runBetweenUploads(
+      long homeKey, Supplier<CompletableFuture<Void>> task) {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    CompletableFuture<Void> result = started.thenCompose(_ -> task.get());
+    enqueue(
+        homeKey,
+        () -> {
+          started.complete(null);
+          return result;
+        });
+    return result;
+  }
+
   private void enqueue(long homeKey, Supplier<CompletableFuture<?>> task) {
     Deque<Runnable> queue = queuesByHomeKey.computeIfAbsent(homeKey, _ -> new ArrayDeque<>(1));
     Runnable next =
@@ -290,7 +304,14 @@ public final class Coordinator {
         attempt.getResult(),
         leadership.getExecutor(),
         proposal -> {
-          if (proposal.entry().getSerializedSize() <= MAX_ENTRY_BYTES) {
+          if (upload.context().hasStaleEpoch()) {
+            abort(key, attempt);
+            result.completeExceptionally(
+                Futures.createUnavailable("the epoch changed during the upload"));
+          } else if (upload.context().hasStaleReceiptSecret()) {
+            abort(key, attempt);
+            loadUpload(request, estimateHeapBytes(request, 0), result);
+          } else if (proposal.entry().getSerializedSize() <= MAX_ENTRY_BYTES) {
             commit(upload, proposal, result);
           } else {
             abort(key, attempt);

@@ -62,13 +62,13 @@ record UploadContext(
       AncestorCache ancestors,
       SourceCache sources,
       long currentTimestamp) {
-    state.getEpochs().checkSyncEpoch(request.getEpoch());
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
     GrantSet grants = Messages.parse(GrantSet.parser(), request.getGrants());
     List<EpochOrigin> origins = new ArrayList<>(request.getEpochOriginsList());
     request.getReceiptsMap().values().forEach(receipt -> origins.addAll(receipt.getOriginsList()));
     Epochs epochs = state.getEpochs().withOrigins(origins);
+    epochs.checkSyncEpoch(request.getEpoch());
     return new UploadContext(
         request,
         Grants.of(grants),
@@ -83,6 +83,19 @@ record UploadContext(
         epochs,
         new ReceiptSigner(epochs, request.getSubject()),
         currentTimestamp);
+  }
+
+  /**
+   * Returns whether a forced rejoin since the load can have lost the bases. Its shard answers a
+   * prepare only once this one has the new epoch.
+   */
+  boolean hasStaleEpoch() {
+    return state.getEpochs().getCurrent() != epochs.getCurrent();
+  }
+
+  /** Returns whether the first backup has begun since the load. */
+  boolean hasStaleReceiptSecret() {
+    return !receipts.canSign() && !state.getEpochs().getState().getReceiptSecret().isEmpty();
   }
 
   /** Returns a past timestamp that covers the commits from before the upload, up to clock skew. */

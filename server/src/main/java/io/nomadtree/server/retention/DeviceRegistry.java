@@ -1,5 +1,10 @@
 package io.nomadtree.server.retention;
 
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.commit.Coordinator;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -26,11 +31,13 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class DeviceRegistry {
   private final Leadership leadership;
   private final ReadGate gate;
+  private final Coordinator coordinator;
   private volatile long oldestPin;
 
-  public DeviceRegistry(Leadership leadership, ReadGate gate) {
+  public DeviceRegistry(Leadership leadership, ReadGate gate, Coordinator coordinator) {
     this.leadership = leadership;
     this.gate = gate;
+    this.coordinator = coordinator;
   }
 
   /**
@@ -94,13 +101,7 @@ public final class DeviceRegistry {
       case REVOKE -> ShardState.addPut(writes, revocationKey, DeviceRecord.getDefaultInstance());
       case REINSTATE -> ShardState.addDelete(writes, revocationKey);
       case RETIRE -> {
-        byte[] prefix = ShardKeys.getDevicePrefix(request.getSubject());
-        try (RangeCursor cursor = new RangeCursor(leadership.getState().getStore())) {
-          for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
-            ShardState.addPut(
-                writes, cursor.getKey(), retireStore(cursor.parseValue(DeviceRecord.parser())));
-          }
-        }
+        return retireStores(request.getSubject());
       }
       case ACTION_UNSPECIFIED, UNRECOGNIZED -> {
         return CompletableFuture.failedFuture(
@@ -111,10 +112,31 @@ public final class DeviceRegistry {
     return leadership.append(ShardEntry.newBuilder().setWrites(writes));
   }
 
+  /** An upload in progress would write back the record that it has loaded. */
+  private CompletableFuture<Void> retireStores(String subject) {
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    byte[] prefix = ShardKeys.getDevicePrefix(subject);
+    try (RangeCursor cursor = new RangeCursor(leadership.getState().getStore())) {
+      for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+        long homeKey = ShardKeys.getHomeKeyOfDevice(cursor.getKey());
+        if (leadership.getRange().contains(homeKey)) {
+          results.add(coordinator.runBetweenUploads(homeKey, () -> retireStore(ShardKeys.getDeviceKey(subject, homeKey))));
+        }
+      }
+    }
+    // Without a store, nothing else shows that this replica still leads.
+    results.add(leadership.confirm());
+    return Futures.collect(results).thenRun(() -> {});
+  }
+
   /** The record stays, because the store can still write and must remain listed. */
-  private static DeviceRecord retireStore(DeviceRecord device) {
+  private CompletableFuture<Void> retireStore(byte[] deviceKey) {
+    DeviceRecord device =
+        Objects.requireNonNull(Messages.load(DeviceRecord.parser(), leadership.getState().getStore(), deviceKey));
     RecordedGrants.Builder ended =
         RecordedGrants.newBuilder().setSince(device.getGrants(0).getSince()).setIsEnded(true);
-    return device.toBuilder().clearGrants().addGrants(ended).build();
+    ShardEntry.Builder entry = ShardEntry.newBuilder();
+    ShardState.addPut(entry.getWritesBuilder(), deviceKey, device.toBuilder().clearGrants().addGrants(ended).build());
+    return leadership.append(entry);
   }
 }

@@ -90,7 +90,7 @@ final class ShardLeader {
             shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant, router);
     scans = new ScanService(leadership, gate, shared.stepCache);
-    devices = new DeviceRegistry(leadership, gate);
+    devices = new DeviceRegistry(leadership, gate, coordinator);
     pruner = new Pruner(leadership);
     logMaintainer = new LogMaintainer(leadership, gate);
     lossRecovery = new LossRecovery(leadership, router, coordinator, participant);

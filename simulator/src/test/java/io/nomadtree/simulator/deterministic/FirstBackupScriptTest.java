@@ -9,12 +9,10 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a backup that began during an upload. */
 class FirstBackupScriptTest extends ScriptedTestBase {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resendRepeatsFallbackOfUploadDuringFirstBackup() {
     assertThat(resendBackorderUploadedDuringBackup().getFallbackIndexesList()).containsExactly(1);
   }
