@@ -7,16 +7,22 @@ Found by a model's review, and reproduced on a node process. No release has the 
 **Cause.** A signed resend keeps the grants of its first commit, so the signature replaces the check of grants. The secret derives from the key at
 the first backup, is in each backup, and never changes. A receipt of an unknown epoch counted as a lost commit, even in a cluster that was never restored.
 
-**Fix.** A signature counts only once a restore or a forced rejoin has begun an epoch.
+**Fix.** A signature counts only once a restore or a forced rejoin has begun an epoch. It now has a second part, which signs the first with
+a key that derives from the current cluster key, and that nothing stores. Only that part confers the grants of the first commit. A resend
+does not gain it when its receipt is signed again. Without it, a resend keeps its order and its fallbacks. It is authorized by the token's grants
+and those that the pin records, on each tree since the first record, because a retry no longer has the original base.
 
-**Still open.** In such a cluster, the old secret and any valid token still give write access. Revoking that token's subject ends it. These were
-weighed, and none was coded:
+Deriving the one secret anew at each backup was rejected. All genuine receipts of the old secret would become unsigned.
 
-- Deriving the secret anew at each backup. Nothing tells a forged receipt from a genuine one under the old secret, so the genuine ones would become
-  unsigned too. Acknowledged work would wait in the inbox after a restore with new keys, or of the backup before the rotation.
-- A second signature under the current key, which alone confers grants. Only the resends of reassigned reps would then wait. This is the fix
-  to try. A failed resend must not gain that signature when its receipt is signed again.
+**No fix is exact.** The holder of a backup and of its cluster key can run a copy of the cluster, and get any receipt that the lost one could have
+issued. The restored cluster therefore treats the genuine and the forged receipts of a former key alike. For each right, it either trusts both or neither:
 
-**Cost.** None known.
+| Right | Decision |
+|---|---|
+| A grant that the cluster has no record of | Neither. The genuine resend waits in the inbox, and is retried automatically |
+| A withdrawn grant that the pin records | Both, until `devices retire` or the pruning of that record |
+| Passing `copyOf` and a seal on a field | Both. Otherwise each order at a lost price could wait |
 
-**Test.** `LeakedReceiptSecretTest`. Its case for a restored cluster is expected to fail.
+**Cost.** The first row of the table. A receipt has 12 more bytes, and takes a second HMAC, of 12 bytes. Speed was not measured.
+
+**Test.** `LeakedReceiptSecretTest`. Its case for a withdrawn grant is expected to fail, and so is the case of `ReplacedKeyScriptTest` for an unrecorded one.

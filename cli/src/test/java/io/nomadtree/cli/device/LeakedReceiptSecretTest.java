@@ -40,6 +40,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LeakedReceiptSecretTest extends RestoreTestBase {
   private static final LocalClusterOptions LAYOUT =
       createLayout(3, 1).withReplicaCount(1).withNodeCount(1);
+  private static final long HOME_KEY = 1;
   private static final Principal REP =
       new Principal("rep", false, List.of(), List.of("/west"), List.of());
 
@@ -59,10 +60,27 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void receiptGivesNoGrantInARestoredCluster() throws IOException {
     restoreCluster(backup, LAYOUT);
     replaceClusterKey();
+
+    assertWriteIsDenied();
+  }
+
+  @Test
+  void backupAloneGivesNoGrant() throws IOException {
+    restoreCluster(backup, LAYOUT);
+
+    assertWriteIsDenied();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void receiptGivesNoEditUnderAWithdrawnGrant() throws IOException {
+    restoreCluster(backup, LAYOUT);
+    sendSync(
+        new Principal(REP.subject(), false, List.of(), List.of("/"), List.of()),
+        SyncRequest.newBuilder());
 
     assertWriteIsDenied();
   }
@@ -91,25 +109,31 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
             .setValue(Values.ofText("rep"));
     Transaction transaction =
         Transaction.newBuilder()
-            .setId(TransactionIds.create(1, 1))
+            .setId(TransactionIds.create(HOME_KEY, 1))
             .addOperations(Operation.newBuilder().setSet(set))
             .build();
-    List<Verdict> verdicts = new ArrayList<>();
-    try (Connection connection = ClientOptions.of(cluster.getUrls(), "").connection()) {
-      connection.sync(
-          new Call(cluster.getUrl(1), issueToken(REP), 30_000, 30_000),
-          SyncRequest.newBuilder()
-              .setProtocolVersion(Limits.PROTOCOL_VERSION)
-              .setHomeKey(transaction.getId().getHomeKey())
-              .addTransactions(transaction)
-              .putReceipts(transaction.getId().getNonce(), signReceipt(transaction))
-              .setSkipDownload(true)
-              .build(),
-          frame -> verdicts.addAll(frame.getVerdicts().getVerdictsList()));
-    }
+    List<Verdict> verdicts =
+        sendSync(
+            REP,
+            SyncRequest.newBuilder()
+                .addTransactions(transaction)
+                .putReceipts(transaction.getId().getNonce(), signReceipt(transaction))
+                .setSkipDownload(true));
     assertThat(verdicts.getFirst().getError().getCode())
         .as("%s", verdicts)
         .isEqualTo(ErrorCode.NOT_AUTHORIZED);
+  }
+
+  private List<Verdict> sendSync(Principal principal, SyncRequest.Builder request)
+      throws IOException {
+    List<Verdict> verdicts = new ArrayList<>();
+    try (Connection connection = ClientOptions.of(cluster.getUrls(), "").connection()) {
+      connection.sync(
+          new Call(cluster.getUrl(1), issueToken(principal), 30_000, 30_000),
+          request.setProtocolVersion(Limits.PROTOCOL_VERSION).setHomeKey(HOME_KEY).build(),
+          frame -> verdicts.addAll(frame.getVerdicts().getVerdictsList()));
+    }
+    return verdicts;
   }
 
   private Receipt signReceipt(Transaction transaction) throws IOException {

@@ -52,8 +52,16 @@ public final class BackupService {
 
   /** Returns the same secret in all clusters that have {@code serviceKey}. */
   public static ByteString deriveReceiptSecret(byte[] serviceKey) {
-    return ByteString.copyFrom(
-        new Hmac(serviceKey).createMac().doFinal("receipts".getBytes(StandardCharsets.UTF_8)));
+    return ByteString.copyFrom(deriveSecret(serviceKey, "receipts"));
+  }
+
+  /** Returns the key with which a receipt proves its grants. Nothing stores it. */
+  public static Hmac deriveGrantKey(byte[] serviceKey) {
+    return new Hmac(deriveSecret(serviceKey, "receipt grants"));
+  }
+
+  private static byte[] deriveSecret(byte[] serviceKey, String purpose) {
+    return new Hmac(serviceKey).createMac().doFinal(purpose.getBytes(StandardCharsets.UTF_8));
   }
 
   /**

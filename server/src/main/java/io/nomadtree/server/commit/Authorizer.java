@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.CommittedOperation;
@@ -8,7 +9,11 @@ import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.commit.PathGrants.Position;
+import io.nomadtree.server.proto.DeviceRecord;
+import io.nomadtree.server.proto.GrantSet;
+import io.nomadtree.server.proto.RecordedGrants;
 import io.nomadtree.server.proto.StoredOriginalCommit;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -16,6 +21,8 @@ import io.nomadtree.server.validation.AccessCheck;
 import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -62,6 +69,7 @@ final class Authorizer implements AccessCheck {
   private int structureVersion;
 
   private boolean isSignedResend;
+  private boolean hasProvenGrants;
   private boolean usedRecordedGrants;
   private boolean isLimitedToOwnWrites;
 
@@ -88,6 +96,7 @@ final class Authorizer implements AccessCheck {
             ? pending.getPendingBase()
             : chain.hasLostView() ? queued.getEnvelope().getBase() : 0;
     isSignedResend = hasSignedReceipt;
+    hasProvenGrants = ReceiptSigner.provesGrants(queued.receipt());
     usedRecordedGrants = false;
     if (transactionBase != base || hasProof != isPinProven) {
       base = transactionBase;
@@ -129,15 +138,18 @@ final class Authorizer implements AccessCheck {
 
   @Override
   public boolean isLimitedToOwnWrites() {
-    return isLimitedToOwnWrites && !isSignedResend;
+    return isLimitedToOwnWrites && !hasProvenGrants;
   }
 
   @Override
   public void check(NodeId node, String childName, Grants.Right right) {
+    boolean wasLimited = isLimitedToOwnWrites;
     boolean isAllowed = allows(node, childName, right);
-    if (!isAllowed && isSignedResend) {
-      // The receipt proves that this subject had the grant at the first commit.
-      usedRecordedGrants = true;
+    if ((!isAllowed || isLimitedToOwnWrites)
+        && isSignedResend
+        && (hasProvenGrants || wasGrantedSinceRecorded(node, childName, right))) {
+      usedRecordedGrants |= !isAllowed;
+      isLimitedToOwnWrites = wasLimited;
     } else if (!isAllowed) {
       String target =
           childName.isEmpty() ? "node " + node : "child \"" + childName + "\" of node " + node;
@@ -149,6 +161,55 @@ final class Authorizer implements AccessCheck {
               problem + ", and the grants recorded for the base ended with the device's pin")
           : Failure.createInvalid(ErrorCode.NOT_AUTHORIZED, problem);
     }
+  }
+
+  /**
+   * Stands in for the grants of a first commit under another cluster key. The time of its base is
+   * unknown, so the token's and all recorded grants count, on each tree since the first record.
+   */
+  private boolean wasGrantedSinceRecorded(NodeId node, String childName, Grants.Right right) {
+    DeviceRecord device = upload.device();
+    if (device == null) {
+      return false;
+    }
+    long firstTimestamp = NodeHistory.LATEST;
+    // Concatenated messages parse as their union.
+    ByteString union = upload.request().getGrants();
+    for (RecordedGrants entry : device.getGrantsList()) {
+      if (!entry.getIsEnded()) {
+        firstTimestamp = Math.min(firstTimestamp, entry.getSince());
+        union = union.concat(entry.getGrants());
+      }
+    }
+    Grants grants = Grants.of(Messages.parse(GrantSet.parser(), union));
+    for (long next = NodeHistory.LATEST; next >= firstTimestamp; ) {
+      long timestamp = next;
+      List<Header> path = new ArrayList<>();
+      if (new PathGrants(grants, step -> collectPositionAt(step, timestamp, path))
+          .allows(node, childName, right)) {
+        return true;
+      }
+      next = path.stream().mapToLong(header -> header.writer().timestamp()).max().orElse(0) - 1;
+    }
+    return false;
+  }
+
+  /**
+   * Adds the header at {@code timestamp} to {@code path}. A node that was created later has none,
+   * and counts at its first position.
+   */
+  private @Nullable Position collectPositionAt(NodeId node, long timestamp, List<Header> path) {
+    NodeHistory history = tree.getHistory(node);
+    if (node.isEnsured() || history.isEmpty()) {
+      return getLastPosition(node, history);
+    }
+    Header header = history.getAt(timestamp);
+    if (header == null) {
+      header = history.headers().getFirst();
+    } else {
+      path.add(header);
+    }
+    return new Position(header.parent(), header.name());
   }
 
   private boolean allows(NodeId node, String childName, Grants.Right right) {

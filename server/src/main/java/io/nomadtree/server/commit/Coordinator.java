@@ -3,6 +3,7 @@ package io.nomadtree.server.commit;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.Finish;
@@ -59,6 +60,7 @@ public final class Coordinator {
   private final ShardRouter router;
   private final AncestorCache ancestors;
   private final SourceCache sources;
+  private final Hmac grantKey;
   private final DecisionListeners listeners;
   private final EvaluationMemory memory;
   private final DecisionFinisher finisher;
@@ -78,6 +80,7 @@ public final class Coordinator {
       ShardRouter router,
       AncestorCache ancestors,
       SourceCache sources,
+      Hmac grantKey,
       DecisionListeners listeners,
       EvaluationMemory memory) {
     this.leadership = leadership;
@@ -85,6 +88,7 @@ public final class Coordinator {
     this.router = router;
     this.ancestors = ancestors;
     this.sources = sources;
+    this.grantKey = grantKey;
     this.listeners = listeners;
     this.memory = memory;
     batcher = new AttemptBatcher(leadership, leadership.getEnvironment()::getMonotonicMillis);
@@ -154,7 +158,8 @@ public final class Coordinator {
         () -> {
           long timestamp = leadership.getTime().getCurrentTimestamp();
           UploadContext context =
-              UploadContext.load(request, leadership.getState(), ancestors, sources, timestamp);
+              UploadContext.load(
+                  request, leadership.getState(), ancestors, sources, grantKey, timestamp);
           start(Upload.load(context), result);
         };
     try {

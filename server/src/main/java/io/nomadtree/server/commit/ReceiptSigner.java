@@ -19,15 +19,20 @@ import org.jspecify.annotations.Nullable;
  * Signs and verifies the receipts of one subject. That of a commit covers the transaction's bytes,
  * which need no parsing. That of a failed resend covers its work, so a retry can present it. For
  * one thread at a time.
+ *
+ * <p>A signature has two parts. The first, under the secret that backups hold, proves the order.
+ * The second signs the first under the cluster key, and only that one proves the grants.
  */
 final class ReceiptSigner {
   private static final int SIGNATURE_BYTES = 12;
 
   private final Epochs epochs;
   private final String subject;
+  private final Hmac grantKey;
   private @Nullable Mac mac;
 
-  ReceiptSigner(Epochs epochs, String subject) {
+  ReceiptSigner(Epochs epochs, String subject, Hmac grantKey) {
+    this.grantKey = grantKey;
     this.epochs = epochs;
     this.subject = subject;
   }
@@ -37,16 +42,46 @@ final class ReceiptSigner {
     return !epochs.getState().getReceiptSecret().isEmpty();
   }
 
+  /**
+   * Returns whether a result of {@link #verifyReceipt} was signed under the current cluster key.
+   */
+  static boolean provesGrants(@Nullable Receipt verified) {
+    return verified != null && verified.getSignature().size() > SIGNATURE_BYTES;
+  }
+
   Receipt signCommit(Receipt receipt, DecodedTransaction transaction) {
-    return receipt.toBuilder()
-        .setSignature(computeSignature(receipt, transaction.serialized()))
-        .build();
+    return signReceipt(receipt, transaction.serialized());
   }
 
   Receipt signFailure(Receipt receipt, DecodedTransaction transaction) {
+    return signReceipt(receipt, encodeWork(transaction));
+  }
+
+  /** {@code receipt} is new or verified. A verified one gains no proof of grants. */
+  private Receipt signReceipt(Receipt receipt, ByteString content) {
+    ByteString signature = computeSignature(receipt, content);
+    boolean hasGrants = !Receipts.isSigned(receipt) || provesGrants(receipt);
     return receipt.toBuilder()
-        .setSignature(computeSignature(receipt, encodeWork(transaction)))
+        .setSignature(hasGrants ? appendGrantProof(signature) : signature)
         .build();
+  }
+
+  private ByteString appendGrantProof(ByteString orderSignature) {
+    byte[] proof = grantKey.createMac().doFinal(orderSignature.toByteArray());
+    return orderSignature.concat(ByteString.copyFrom(proof, 0, SIGNATURE_BYTES));
+  }
+
+  private Receipt removeInvalidGrantProof(Receipt receipt) {
+    ByteString orderSignature = getOrderSignature(receipt);
+    return MessageDigest.isEqual(
+            receipt.getSignature().toByteArray(), appendGrantProof(orderSignature).toByteArray())
+        ? receipt
+        : receipt.toBuilder().setSignature(orderSignature).build();
+  }
+
+  private static ByteString getOrderSignature(Receipt receipt) {
+    ByteString signature = receipt.getSignature();
+    return signature.substring(0, Math.min(signature.size(), SIGNATURE_BYTES));
   }
 
   /** Returns {@code pending} with the proof that a pin covered {@code base} at this attempt. */
@@ -80,8 +115,7 @@ final class ReceiptSigner {
     if (receipt == null || receipt.getTimestamp() <= epochs.getSharedThrough(receipt.getEpoch())) {
       return null;
     }
-    // A signature confers grants, and its secret outlasts the cluster key. Without a restore, no
-    // genuine receipt needs one.
+    // The secret outlasts the cluster key. Without a restore, no genuine receipt needs a signature.
     boolean isValid =
         epochs.isRestored()
             && canSign()
@@ -89,7 +123,7 @@ final class ReceiptSigner {
             && transaction.defects().isEmpty()
             && (isOfCommit(receipt, transaction) || hasSignature(receipt, encodeWork(transaction)));
     return isValid
-        ? receipt
+        ? removeInvalidGrantProof(receipt)
         : Receipt.newBuilder()
             .setEpoch(receipt.getEpoch())
             .setTimestamp(receipt.getTimestamp())
@@ -103,7 +137,7 @@ final class ReceiptSigner {
 
   private boolean hasSignature(Receipt receipt, ByteString content) {
     return MessageDigest.isEqual(
-        receipt.getSignature().toByteArray(), computeSignature(receipt, content).toByteArray());
+        getOrderSignature(receipt).toByteArray(), computeSignature(receipt, content).toByteArray());
   }
 
   /** The work omits the first operation of a retry, so that must be its resolve. */

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.LossRecord;
@@ -61,6 +62,7 @@ record UploadContext(
       ShardState state,
       AncestorCache ancestors,
       SourceCache sources,
+      Hmac grantKey,
       long currentTimestamp) {
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
@@ -81,7 +83,7 @@ record UploadContext(
         new SourceLoader(sources, request.getKnownPast()),
         ConcurrentHashMap.newKeySet(),
         epochs,
-        new ReceiptSigner(epochs, request.getSubject()),
+        new ReceiptSigner(epochs, request.getSubject(), grantKey),
         currentTimestamp);
   }
 

@@ -1,14 +1,10 @@
 package io.nomadtree.server.retention;
 
-import io.nomadtree.server.rpc.Futures;
-import io.nomadtree.server.commit.Coordinator;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.UpdateDeviceRequest;
+import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.inspection.DeviceLister;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.PinsRequest;
@@ -17,6 +13,7 @@ import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredConsumer;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
@@ -24,6 +21,9 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.NodeHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -120,7 +120,9 @@ public final class DeviceRegistry {
       for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
         long homeKey = ShardKeys.getHomeKeyOfDevice(cursor.getKey());
         if (leadership.getRange().contains(homeKey)) {
-          results.add(coordinator.runBetweenUploads(homeKey, () -> retireStore(ShardKeys.getDeviceKey(subject, homeKey))));
+          results.add(
+              coordinator.runBetweenUploads(
+                  homeKey, () -> retireStore(ShardKeys.getDeviceKey(subject, homeKey))));
         }
       }
     }
@@ -132,11 +134,15 @@ public final class DeviceRegistry {
   /** The record stays, because the store can still write and must remain listed. */
   private CompletableFuture<Void> retireStore(byte[] deviceKey) {
     DeviceRecord device =
-        Objects.requireNonNull(Messages.load(DeviceRecord.parser(), leadership.getState().getStore(), deviceKey));
+        Objects.requireNonNull(
+            Messages.load(DeviceRecord.parser(), leadership.getState().getStore(), deviceKey));
     RecordedGrants.Builder ended =
         RecordedGrants.newBuilder().setSince(device.getGrants(0).getSince()).setIsEnded(true);
     ShardEntry.Builder entry = ShardEntry.newBuilder();
-    ShardState.addPut(entry.getWritesBuilder(), deviceKey, device.toBuilder().clearGrants().addGrants(ended).build());
+    ShardState.addPut(
+        entry.getWritesBuilder(),
+        deviceKey,
+        device.toBuilder().clearGrants().addGrants(ended).build());
     return leadership.append(entry);
   }
 }

@@ -103,6 +103,7 @@ public final class NodeCore implements NodeService {
             time,
             new AncestorCache(router),
             new SourceCache(router),
+            BackupService.deriveGrantKey(clusterKey),
             listeners,
             new EvaluationMemory(Runtime.getRuntime().maxMemory() / 8),
             new StepCache(downloadCacheBytes / 2, pages),

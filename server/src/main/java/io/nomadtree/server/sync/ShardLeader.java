@@ -5,6 +5,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.backup.LossRecovery;
 import io.nomadtree.server.commit.AncestorCache;
@@ -51,6 +52,7 @@ final class ShardLeader {
       ClusterTime time,
       AncestorCache ancestors,
       SourceCache sources,
+      Hmac grantKey,
       DecisionListeners listeners,
       EvaluationMemory evaluationMemory,
       StepCache stepCache,
@@ -86,6 +88,7 @@ final class ShardLeader {
             router,
             shared.ancestors,
             shared.sources,
+            shared.grantKey,
             shared.listeners,
             shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant, router);

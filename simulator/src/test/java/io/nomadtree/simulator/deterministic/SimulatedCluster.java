@@ -59,6 +59,7 @@ final class SimulatedCluster {
   private final Coverage coverage = new Coverage();
   private final TrafficRecorder traffic = new TrafficRecorder();
   private final Map<Integer, Program> programsByNodeId = new TreeMap<>();
+  private final byte[] clusterKey = new byte[32];
   private BiPredicate<Integer, ReplicaMessage> raftFilter = (_, _) -> true;
 
   SimulatedCluster(
@@ -112,7 +113,7 @@ final class SimulatedCluster {
                 process.getStorage(),
                 new CountingReplication(replication, coverage),
                 _ -> {}),
-            new byte[32],
+            clusterKey.clone(),
             settings);
     coverage.addPageCache(core.getReadServices().pages());
     programsByNodeId.put(nodeId, new Program(process, core, replication));
@@ -182,6 +183,14 @@ final class SimulatedCluster {
     Program program = programsByNodeId.get(nodeId);
     long unixMillis = program.core.getTime().estimateUnixMillis();
     simulation.await(program.replication.forceRejoin(groupId, unixMillis), 1000);
+  }
+
+  /** Restarts all nodes with another cluster key. */
+  void replaceClusterKey() {
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    clusterKey[0]++;
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(10_000);
   }
 
   /** Starts a machine with the next ID, which the map need not have yet. */
