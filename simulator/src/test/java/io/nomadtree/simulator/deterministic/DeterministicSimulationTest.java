@@ -106,6 +106,14 @@ class DeterministicSimulationTest {
   }
 
   @Test
+  void changesNothingSilentlyUnderRulesAndPartialGrants() {
+    Seeds.runEach(RESEND_SEED_COUNT, seed -> totals.addRun(ReorderScenario.runWithRules(seed)));
+    totals.assertReached(
+        List.of("seedsRebuilt", "verdictsRULE_VIOLATED", "verdictsNOT_AUTHORIZED"),
+        RESEND_SEED_COUNT);
+  }
+
+  @Test
   void replaysASeedExactly() {
     for (long seed = 1; seed <= 10; seed++) {
       assertThat(Scenario.run(seed).traceHash())

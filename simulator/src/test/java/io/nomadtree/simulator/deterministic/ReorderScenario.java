@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Node;
@@ -26,6 +27,8 @@ import java.util.stream.Collectors;
  * Devices commit conflicting work of every kind, with recurring values, partial scopes and retries
  * by others. One or two restores lose it, and they sync in a random order. The tree must become
  * what it was, unless acknowledged work is in the inbox or a verdict reports a new fallback.
+ *
+ * <p>{@link #runWithRules} adds rules, and reps whose partial grants change.
  */
 final class ReorderScenario {
   private static final ReadRequest WHOLE_TREE =
@@ -34,15 +37,20 @@ final class ReorderScenario {
   private final Random random;
   private final RandomTransactions transactions;
   private final RandomRepairs repairs;
+
+  /** Null if there are no rules, and all devices are administrators. */
+  private final RandomRules rules;
+
   private final SimulatedFleet fleet;
   private final List<SimulatedDevice> devices;
   private Simulation simulation;
   private SimulatedCluster cluster;
 
-  private ReorderScenario(long seed) {
+  private ReorderScenario(long seed, boolean hasRules) {
     random = new Random(new Simulation(seed).getRandom().nextLong());
     transactions = new RandomTransactions(random);
     repairs = new RandomRepairs(random, transactions);
+    rules = hasRules ? new RandomRules(random, transactions) : null;
     startCluster(/* isRestoreTarget= */ false);
     fleet = new SimulatedFleet(simulation, cluster);
     devices = fleet.getDevices();
@@ -51,20 +59,31 @@ final class ReorderScenario {
       if (!devices.isEmpty() && random.nextInt(3) == 0) {
         scope.setDepth(1 + random.nextInt(2));
       }
-      fleet
-          .addDevice(Principal.createAdministrator("rep" + i), new MemoryStore())
-          .getDevice()
-          .subscribe(List.of(scope.build()));
+      Principal principal =
+          hasRules && !devices.isEmpty() && random.nextInt(4) > 0
+              ? rules.createPrincipal("rep" + i)
+              : Principal.createAdministrator("rep" + i);
+      fleet.addDevice(principal, new MemoryStore()).getDevice().subscribe(List.of(scope.build()));
     }
   }
 
   static RunResult run(long seed) {
-    return new ReorderScenario(seed).runRestores();
+    return new ReorderScenario(seed, /* hasRules= */ false).runRestores();
+  }
+
+  static RunResult runWithRules(long seed) {
+    return new ReorderScenario(seed, /* hasRules= */ true).runRestores();
   }
 
   private RunResult runRestores() {
-    devices.getFirst().getDevice().transact(transactions::populate);
+    TransactionId populateId = devices.getFirst().getDevice().transact(transactions::populate).id();
     fleet.drainAll();
+    if (rules != null) {
+      Verdict commit = devices.getFirst().getDevice().findVerdict(populateId);
+      RuleOperator.installRules(simulation, cluster, 1, commit, rules.createRules());
+      devices.forEach(
+          device -> device.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED));
+    }
     commitWork();
     BackupOperator.Backup backup = new BackupOperator(simulation, cluster).createBackup();
     commitWork();
@@ -90,7 +109,12 @@ final class ReorderScenario {
         .isEqualTo(expectedCommits.size());
     if (!inbox.isEmpty()) {
       result.counts().put("seedsInInbox", 1L);
-      result.counts().put("seedsInInboxFor" + findFirstFailure(inbox).getGuardFailure(), 1L);
+      Verdict failure = findFirstFailure(inbox);
+      Enum<?> cause =
+          failure.getGuardFailureValue() == 0
+              ? failure.getError().getCode()
+              : failure.getGuardFailure();
+      result.counts().put("seedsInInboxFor" + cause, 1L);
     } else if (commits.values().stream()
         .anyMatch(
             commit ->
@@ -115,13 +139,15 @@ final class ReorderScenario {
   }
 
   private void commitWork() {
-    for (int step = 3 + random.nextInt(15); step > 0; step--) {
+    for (int step = 3 + random.nextInt(rules == null ? 15 : 40); step > 0; step--) {
       SimulatedDevice device = pickDevice();
       if (random.nextInt(3) > 0) {
         fleet.drain(List.of(device));
       }
       if (random.nextInt(6) == 0) {
         repairs.resolveRefusal(device, pickDevice());
+      } else if (rules != null && random.nextInt(3) == 0) {
+        rules.runStep(device);
       } else {
         transactions.transact(device.getDevice());
       }
