@@ -7,6 +7,9 @@ With an unrelated commit every 2 s, the order committed after 7 s.
 
 **Cause.** By reading: the SDKs measure the interval with the replica's watermark, which in these runs advanced only with commits.
 
-**Open.** No fix was attempted.
+**Fix.** The interval has also elapsed if the device's clock has advanced by it since the device saved the latest attempt. Both readings are the device's, so its offset does not matter.
+The watermark still counts, in case the clock is set back.
 
-**Test.** `PendingWorkGapScriptTest.retryIntervalElapsesInAnIdleCluster`, which is expected to fail.
+**Cost.** One early attempt if the clock jumps ahead, or if the latest attempt was uploaded long after it was saved.
+
+**Tests.** `PendingWorkGapScriptTest.retryIntervalElapsesInAnIdleCluster`, and the same case on real processes in `server-faults.test.ts`. Both failed without the fix.

@@ -162,6 +162,40 @@ test("repeats the dismissal, and the retry that had committed, once their refusa
   expect(readField(office, bolt, "phone")).toBe("office");
 });
 
+test("retries waiting work after its interval in an idle cluster", async () => {
+  let cluster = await startOwnCluster("--nodes", "1");
+  const { office, openRep, acme, bolt } = await createTree({
+    urls: () => cluster.urls,
+    token: cluster.token,
+  });
+  const backup = await createTemporaryDirectory();
+  onTestFinished(() => rm(backup, { recursive: true }));
+  await runCommand("backup", backup, "--cluster", cluster.directory);
+  const { result: account } = await office.transact((tx) => tx.insert(acme, "branch", {}));
+  await syncDevice(office);
+  const rep = await openRep();
+  await rep.transact((tx) => tx.insert(account, "4711", {}));
+  await commitTransaction(office, (tx) => tx.mergeWithChildren(account, bolt));
+  cluster = await startOwnCluster(
+    "--nodes",
+    "1",
+    "--for-restore",
+    "--keys-from",
+    cluster.directory,
+  );
+  await runCommand("restore", backup, "--cluster", cluster.directory);
+  for (let syncCount = 0; syncCount < 8; syncCount++) {
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    await syncDevice(rep);
+  }
+
+  await syncDevice(office);
+
+  await expect
+    .poll(() => syncDevice(rep), { timeout: 30_000, interval: 500 })
+    .toEqual(["committed"]);
+});
+
 test("resends work that names an ended node, or is superseded, as soon as its missing node arrives", async () => {
   let cluster = await startOwnCluster("--nodes", "1");
   const { office, openRep, acme, bolt } = await createTree({

@@ -2,11 +2,10 @@
  * Retries the work that failed with `BASE_LOST`, since another device's resend can supply what it
  * needs. The retries consent to nothing. Work whose replay fails on the view costs no attempt. Work
  * that lacks a grant, or names a node which the view lacks, can only be tried on the server, so its
- * intervals double. So can work with a signed receipt, whose guards the view cannot judge. All
- * times are the server's.
+ * intervals double. So can work with a signed receipt, whose guards the view cannot judge.
  */
 import { NomadtreeError } from "../model/errors.js";
-import { parseKey, type NodeId, type TransactionId } from "../model/ids.js";
+import { parseKey, toTimestampDifference, type NodeId, type TransactionId } from "../model/ids.js";
 import { findCreatedNode, listNodes } from "../model/operation.js";
 import { getFirstAttempt, isBaseLost, type Transaction } from "../model/transaction.js";
 import type { Outbox } from "../state/outbox.js";
@@ -83,10 +82,15 @@ export function addAutomaticRetry(
   const isDecisive = (index: number): boolean => !isSigned || index === failedIndex;
   try {
     batch.addTransaction((draft) => {
-      const elapsed = parseKey(draft.view.watermark) - latestTimestamp;
+      // The watermark stops in an idle cluster, and the device's clock can be set back.
+      const elapsedTimes = [
+        parseKey(draft.view.watermark) - latestTimestamp,
+        toTimestampDifference(Date.now() - latestAttempt.metadata.deviceTimeMillis),
+      ];
       const hasDelayElapsed =
         !recentIds.has(latestAttempt.id) &&
-        (attemptCount < UNDELAYED_ATTEMPT_COUNT || elapsed >= latestTimestamp - lossTimestamp);
+        (attemptCount < UNDELAYED_ATTEMPT_COUNT ||
+          elapsedTimes.some((elapsed) => elapsed >= latestTimestamp - lossTimestamp));
       if (
         !hasDelayElapsed &&
         !(

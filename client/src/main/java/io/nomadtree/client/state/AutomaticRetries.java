@@ -10,6 +10,7 @@ import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Transaction;
@@ -29,7 +30,7 @@ import java.util.function.IntPredicate;
  * what it needs. The retries consent to nothing. Work whose replay fails on the view costs no
  * attempt. Work that lacks a grant, or names a node which the view lacks, can only be tried on the
  * server, so its intervals double. So can work with a signed receipt, whose guards the view cannot
- * judge. All times are the server's.
+ * judge.
  */
 final class AutomaticRetries {
   /** After this many, each attempt waits for its interval, whatever the view shows. */
@@ -86,7 +87,8 @@ final class AutomaticRetries {
     boolean hasDelayElapsed =
         !recentIds.contains(latest.transaction().getId())
             && (attempts.size() < UNDELAYED_ATTEMPT_COUNT
-                || watermark - latestTimestamp >= latestTimestamp - getTimestamp(attempts.get(0)));
+                || computeElapsedTime(latest, draft.getMetadata().getDeviceTimeMillis())
+                    >= latestTimestamp - getTimestamp(attempts.get(0)));
     Verdict verdict = Outbox.getVerdict(latest);
     boolean isSigned = Receipts.isSigned(verdict.getReceipt());
     // The other operations of a signed resend can pass on nodes that later work has ended.
@@ -104,6 +106,13 @@ final class AutomaticRetries {
     // The missing node can have arrived with later writes, which are conflicts only on the view.
     return (isSigned && (hasDelayElapsed || verdict.getGuardFailure() == GuardFailure.NODE_MISSING))
         || conflicts.stream().mapToInt(RetryConflict::operationIndex).noneMatch(isDecisive);
+  }
+
+  /** The watermark stops in an idle cluster, and the device's clock can be set back. */
+  private long computeElapsedTime(OutboxEntry attempt, long unixMillis) {
+    long millis = unixMillis - attempt.transaction().getMetadata().getDeviceTimeMillis();
+    return Math.max(
+        watermark - getTimestamp(attempt), Timestamps.fromDurationMillis(Math.max(0, millis)));
   }
 
   private static boolean carriesAllNodes(

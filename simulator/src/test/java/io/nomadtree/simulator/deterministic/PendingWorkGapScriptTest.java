@@ -166,7 +166,6 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retryIntervalElapsesInAnIdleCluster() {
     BackupOperator.Backup backup = createBackup();
     share(tx -> account = tx.insert(acme, "branch", Map.of()));
