@@ -12,15 +12,15 @@ Retries of 0.1.0 have no `first_attempt`, so the event showed the retry's own ID
 
 ## Fix
 
-An event takes it from the last of the leading `resolve` operations. A history, and a listing of a pruned commit, still show the retry's own ID.
+An event takes it from the last of the leading `resolve` operations. A history reads the stored transaction for the same, and pruning keeps the result as `oldest_attempt`.
+
+Writing it to `TransactionLocation` was rejected: uploads read that field too, and the retries that earlier servers have stored would lack it.
+A retry that an earlier release has already pruned still shows its own ID. Only a scan of all resolutions could find its first attempt.
 
 ## Cost
 
-None known; speed was not measured.
+A history reads the chunk of each transaction on its page, unless that is a retry of a current SDK. `StoredTransaction` has one more field. Speed was not measured.
 
 ## Test
 
-`InboxRetryTest.feedReportsFirstAttemptOfARetryThatOnlyResolvesIt`.
-
-`historyReportsFirstAttemptOfARetryThatOnlyResolvesIt` is expected to fail. The listing of a pruned commit has no test.
-A history reads `TransactionLocation.first_attempt`, which uploads also read, so it was not changed without a review.
+`InboxRetryTest.feedReportsFirstAttemptOfARetryThatOnlyResolvesIt`, `historyReportsFirstAttemptOfARetryThatOnlyResolvesIt`, and `TransactionFinderTest`.

@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which work the office's retry includes, and whose grants and rules judge it. */
 class InboxRetryTest extends OfficeTestBase {
@@ -263,7 +262,6 @@ class InboxRetryTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void historyReportsFirstAttemptOfARetryThatOnlyResolvesIt() {
     String order = commitRetryWithoutFirstAttempt();
 

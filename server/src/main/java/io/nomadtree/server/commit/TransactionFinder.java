@@ -170,8 +170,12 @@ public final class TransactionFinder {
 
   /** Returns the record of {@code stored} without its resolution. */
   public static TransactionRecord.Builder createRecord(StoredTransaction stored) {
+    Transaction transaction = TransactionStore.parseTransaction(stored);
     return TransactionRecord.newBuilder()
-        .setTransaction(TransactionStore.parseTransaction(stored))
+        .setTransaction(
+            stored.hasOldestAttempt()
+                ? transaction.toBuilder().setFirstAttempt(stored.getOldestAttempt()).build()
+                : transaction)
         .setVerdict(stored.getVerdict())
         .setAuthor(stored.getAuthor())
         .setFirstAuthor(stored.getFirstAuthor())

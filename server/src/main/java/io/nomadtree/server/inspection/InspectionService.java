@@ -126,7 +126,7 @@ public final class InspectionService {
               store -> {
                 TransactionStore transactions = new TransactionStore(store);
                 for (TransactionId id : request.getFirstAttempts().getIdsList()) {
-                  response.getFirstAttemptsBuilder().addIds(transactions.loadFirstAttempt(id));
+                  response.getFirstAttemptsBuilder().addIds(transactions.loadOldestAttempt(id));
                 }
                 return response;
               });

@@ -7,6 +7,7 @@ import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -64,7 +65,12 @@ public final class TransactionStore {
       return stored;
     }
     Transaction transaction = parseTransaction(stored);
-    return stored.toBuilder()
+    StoredTransaction.Builder pruned = stored.toBuilder();
+    TransactionId oldestAttempt = Resolutions.getOldestAttempt(transaction);
+    if (!oldestAttempt.equals(Resolutions.getFirstAttempt(transaction))) {
+      pruned.setOldestAttempt(oldestAttempt);
+    }
+    return pruned
         .setTransaction(transaction.toBuilder().clearOperations().build().toByteString())
         .setContentHash(computeHash(transaction))
         .setHasEnding(Operations.hasEnding(transaction))
@@ -131,6 +137,18 @@ public final class TransactionStore {
   public TransactionId loadFirstAttempt(TransactionId id) {
     TransactionLocation location = loadLocation(id);
     return location != null && location.hasFirstAttempt() ? location.getFirstAttempt() : id;
+  }
+
+  /** As {@link Resolutions#getOldestAttempt}. It reads the chunk unless the location has it. */
+  public TransactionId loadOldestAttempt(TransactionId id) {
+    TransactionId firstAttempt = loadFirstAttempt(id);
+    StoredTransaction stored = firstAttempt.equals(id) ? loadTransaction(id) : null;
+    if (stored == null) {
+      return firstAttempt;
+    }
+    return stored.hasOldestAttempt()
+        ? stored.getOldestAttempt()
+        : Resolutions.getOldestAttempt(parseTransaction(stored));
   }
 
   public @Nullable Resolution loadResolution(TransactionId id) {
