@@ -1,4 +1,4 @@
-# Consent to an overwrite behind an `otherwise` is `MALFORMED` (open)
+# Consent to an overwrite behind an `otherwise` was `MALFORMED`
 
 Found by a model's testing of the backup area, in random histories.
 
@@ -8,7 +8,10 @@ for consent to the `set`. The retry with that consent throws `MALFORMED`. The wo
 **Cause.** Since 0.2.0, `FallbackRestriction` forbids such a `set`, because its author cannot know the value that it overwrites. A replayed operation is exempt,
 but a consented one is observed again, like new work. The test shows that in the Java SDK. By reading, `ServerDraft` does the same for the office's retry.
 
-**No fix was tried.** Exempting the consented operation is not clearly safe: it would observe a value that depends on the predicted branch.
-By reading, a retry that skips the operation commits, and the edit can follow in its own transaction.
+**Fix.** A consented operation is exempt too, in both SDKs and the inbox. It observes the value of the predicted branch, and a person's retry records that prediction.
+If the commit takes the other branch, the field is unpredicted, so the `set` passes only by equality.
 
-**Test.** `ReleasedOutboxScriptTest.overwriteBehindAFallbackCommitsWithConsent`, which is expected to fail.
+**Cost.** None known.
+
+**Tests.** `ReleasedOutboxScriptTest.overwriteBehindAFallbackCommitsWithConsent` and the same case in `retry.test.ts`, which failed without the fix.
+`consentBehindAFallbackDoesNotCoverTheOtherOutcome` holds the other branch. The inbox's retry has no test of its own.

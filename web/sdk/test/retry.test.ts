@@ -121,3 +121,54 @@ test("shows the fallback of a retry as the current view decides it", async () =>
   expect(retry?.fallbackIndexes).toEqual([2]);
   expect(rep.read((reader) => reader.getNode(bolt).getDecimal("total")?.toString())).toBe("0");
 });
+
+test("previews the operations on a deleted account", async () => {
+  const { office, openRep, acme, bolt } = await createTree();
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => {
+    tx.insert(acme, "4711", {});
+    tx.set(bolt, "last", { ref: acme, pinned: true });
+    tx.add(acme, "total", 1);
+  });
+  await commitTransaction(office, (tx) => tx.delete(acme));
+  await syncDevice(rep);
+
+  expect(rep.previewRetry(id)).toMatchObject([{ operationIndex: 0 }, { operationIndex: 2 }]);
+  await rep.retry(id, { redirects: new Map([[acme, bolt]]) });
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+});
+
+test("previews a delete of the target of a carried reference", async () => {
+  const { office, openRep, acme, bolt } = await createTree();
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => tx.delete(acme));
+  await commitTransaction(office, (tx) => tx.set(bolt, "buyer", { ref: acme, pinned: false }));
+  await syncDevice(rep);
+
+  const consent = rep.previewRetry(id).flatMap(({ consentToken }) => consentToken ?? []);
+
+  expect(consent).toHaveLength(1);
+  await rep.retry(id, { consent });
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+});
+
+test("consents to an overwrite that SDK 0.1.0 has made behind an otherwise", async () => {
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => {
+    const node = tx.insert(acme, "4711", {});
+    tx.set(acme, "stock", 20);
+    tx.add(acme, "stock", -1, { min: 0, otherwise: [{ node, field: "hold", value: true }] });
+  });
+  await commitTransaction(office, (tx) => tx.set(acme, "stock", 4));
+  await syncDevice(rep);
+  const refusals = rep.getRefusals().map(({ transaction, verdict }) => {
+    const operations = [0, 2, 1].flatMap((index) => transaction.operations[index] ?? []);
+    return { transaction: { ...transaction, operations }, verdict };
+  });
+  const consent = rep.previewRetry(id, {}, refusals).flatMap((each) => each.consentToken ?? []);
+
+  await rep.retry(id, { consent }, refusals);
+
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+});

@@ -1,5 +1,5 @@
 import type { GuardFailure } from "../model/errors.js";
-import type { Timestamp } from "../model/ids.js";
+import type { NodeId, Timestamp } from "../model/ids.js";
 import { hashChildren, hashLosses, hashValue } from "../model/observed-hash.js";
 import type {
   Ending,
@@ -9,8 +9,8 @@ import type {
   Overwrite,
   Rename,
 } from "../model/operation.js";
-import { areIdentical } from "../model/values.js";
-import { listLosses } from "../view/endings.js";
+import { areIdentical, isLiveReference } from "../model/values.js";
+import { listEndings, listLosses } from "../view/endings.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
 import { findValue } from "../view/view-node.js";
 import type { CurrentFacts } from "./conflict.js";
@@ -44,6 +44,31 @@ export class ReplayTrial {
     if (isEdit(operation)) {
       this.#writtenFacts.add(getFactKey(operation));
     }
+  }
+
+  /** Returns whether `operation` ends the target of a live reference that the retry has not written. */
+  endsReferencedNode(operation: Operation): boolean {
+    if (operation.op !== "delete" && operation.op !== "merge") {
+      return false;
+    }
+    const { view, insertedIds } = this.draft;
+    const endings = listEndings(view.overlay, operation);
+    const discardedIds = new Set(
+      endings.filter(({ copyParent }) => !copyParent).map(({ source }) => source.id),
+    );
+    return endings.some(({ source: target }) =>
+      view
+        .listReferenceSources(target.id)
+        .filter((id) => !discardedIds.has(id) && !insertedIds.has(id))
+        .some((id) =>
+          [...(view.overlay.findLiveNode(id)?.fields ?? [])].some(
+            ([field, value]) =>
+              isLiveReference(value) &&
+              value.ref === target.id &&
+              !this.#writtenFacts.has(getFieldKey(id, field)),
+          ),
+        ),
+    );
   }
 
   /** Returns undefined for the kinds of operation that observe nothing. */
@@ -122,6 +147,10 @@ function isEdit(operation: Operation): operation is Edit {
   return ["set", "repoint", "move", "rename"].includes(operation.op);
 }
 
+function getFieldKey(node: NodeId, field: string): string {
+  return `${node}field ${field}`;
+}
+
 function getFactKey(edit: Edit): string {
-  return "field" in edit ? `${edit.node}field ${edit.field}` : `${edit.node}${edit.op}`;
+  return "field" in edit ? getFieldKey(edit.node, edit.field) : `${edit.node}${edit.op}`;
 }

@@ -16,6 +16,7 @@ import { TransactionBuilder } from "../transaction-builder.js";
 import { observeOperation, predictFallback } from "../view/observations.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
 import type { CurrentFacts, RetryConflict } from "./conflict.js";
+import { createEndedNodeTrial } from "./ended-node-trial.js";
 import { FieldRenamer } from "./field-renamer.js";
 import { ReplayTrial, type Comparison } from "./replay-trial.js";
 import { RetryRedirects } from "./retry-redirects.js";
@@ -58,8 +59,8 @@ export class Replayer {
   readonly #redirects: RetryRedirects;
   /** The nodes that a skipped operation or an omitted dependent was to create. */
   readonly #omittedIds = new Set<NodeId | undefined>();
-  /** An automatic retry keeps its predictions, since a resend repeats its first outcome. */
-  #renewsPredictions = false;
+  /** An automatic retry can be a resend, which repeats its first outcome and ignores references. */
+  #isManual = false;
 
   constructor(redirects?: Amendments["redirects"]) {
     this.#redirects = new RetryRedirects(redirects);
@@ -72,7 +73,7 @@ export class Replayer {
   replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
     amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
     this.#redirects.inheritRedirects(refusal);
-    this.#renewsPredictions = true;
+    this.#isManual = true;
     return this.#replayPlan({ ...amendments, ...refusal }, draft);
   }
 
@@ -98,13 +99,7 @@ export class Replayer {
   }
 
   #replayPlan(plan: Plan, draft: TransactionDraft): RetryConflict[] {
-    const attempt = new Attempt(
-      plan,
-      this.#redirects,
-      this.#omittedIds,
-      draft,
-      this.#renewsPredictions,
-    );
+    const attempt = new Attempt(plan, this.#redirects, this.#omittedIds, draft, this.#isManual);
     const conflicts = attempt.run();
     return conflicts.length > 0 ? conflicts : this.#listUsesOfOmittedNodes(plan, attempt);
   }
@@ -140,6 +135,7 @@ export class Replayer {
 class Attempt {
   readonly mapNode: (node: NodeId) => NodeId;
   readonly #trial: ReplayTrial;
+  readonly #checkEndedNode: (operation: Operation) => void;
   readonly #conflicts: RetryConflict[] = [];
   /** The node that the current operation of the original created, until the retry creates it. */
   #formerId: NodeId | undefined;
@@ -151,10 +147,11 @@ class Attempt {
     private readonly redirects: RetryRedirects,
     private readonly omittedIds: Set<NodeId | undefined>,
     private readonly draft: TransactionDraft,
-    private readonly renewsPredictions: boolean,
+    private readonly isManual: boolean,
   ) {
     this.mapNode = redirects.beginReplay(plan.transaction);
     this.#trial = new ReplayTrial(draft, plan.transaction.base);
+    this.#checkEndedNode = createEndedNodeTrial(plan.transaction, plan.verdict, draft.view.overlay);
   }
 
   run(): RetryConflict[] {
@@ -228,7 +225,11 @@ class Attempt {
         return;
       }
       // A replay that the server has failed depends on more than the view displays.
-      if (!comparison.passes || (isNamed && original?.isReplayed)) {
+      if (
+        !comparison.passes ||
+        (this.isManual && this.#trial.endsReferencedNode(operation)) ||
+        (isNamed && original?.isReplayed)
+      ) {
         addConflict(comparison, comparison.current, consentToken);
       }
     }
@@ -236,7 +237,7 @@ class Attempt {
   }
 
   #renewPrediction(operation: Operation): Operation {
-    return this.renewsPredictions && "otherwise" in operation && operation.otherwise.length > 0
+    return this.isManual && "otherwise" in operation && operation.otherwise.length > 0
       ? { ...operation, predictsFallback: predictFallback(this.draft.view.overlay, operation) }
       : operation;
   }
@@ -245,6 +246,7 @@ class Attempt {
     checkOperationFormat(operation, this.draft.insertedIds);
     try {
       this.draft.view.guards.checkOperation(operation);
+      this.#checkEndedNode(operation);
       return undefined;
     } catch (error) {
       if (error instanceof GuardError) {

@@ -59,7 +59,10 @@ export function listLosses(overlay: Overlay, operation: Ending): Loss[] {
     .sort((left, right) => (left.node < right.node ? -1 : 1));
 }
 
-function listEndings(overlay: Overlay, operation: Ending): readonly Omit<Pair, "destination">[] {
+export function listEndings(
+  overlay: Overlay,
+  operation: Ending,
+): readonly Omit<Pair, "destination">[] {
   const node = overlay.findLiveNode(operation.node);
   if (node && operation.op === "merge" && operation.withChildren) {
     return planMerge(overlay, node, operation.into).pairs;

@@ -24,7 +24,7 @@ export class Guards {
 
   /** Throws unless the guard of `operation` holds or its `otherwise` list applies. */
   checkOperation(operation: Operation): void {
-    if ("node" in operation && operation.op !== "delete") {
+    if ("node" in operation && (operation.op !== "delete" || operation.isReplayed)) {
       this.#checkNotEnded(operation.node);
     }
     if ("parent" in operation) {

@@ -8,6 +8,7 @@ import { applyEffect, applyFallback } from "./effects.js";
 import { Guards } from "./guards.js";
 import { predictFallback } from "./observations.js";
 import { Overlay } from "./overlay.js";
+import { scanReferences } from "./reference-scan.js";
 import { ReplicaNodes } from "./replica-nodes.js";
 
 /**
@@ -19,6 +20,7 @@ export class LocalView {
   readonly guards: Guards;
   /** Each node that the view shows differently from the replica, and its parents. */
   readonly changedIds = new Set<NodeId>();
+  #sourcesByTarget: Map<NodeId, Set<NodeId>> | undefined;
 
   constructor(
     replica: Replica,
@@ -77,8 +79,15 @@ export class LocalView {
 
   /** Makes the changes so far permanent, and returns the nodes and parents that they touched. */
   keepChanges(): NodeId[] {
+    this.#sourcesByTarget = undefined;
     const touchedIds = this.overlay.keepChanges();
     touchedIds.forEach((id) => this.changedIds.add(id));
     return touchedIds;
+  }
+
+  /** Returns the nodes that have had a live reference to `target` since the last save. */
+  listReferenceSources(target: NodeId): NodeId[] {
+    this.#sourcesByTarget ??= scanReferences(this.overlay);
+    return [...(this.#sourcesByTarget.get(target) ?? [])];
   }
 }

@@ -41,14 +41,14 @@ export class TransactionDraft {
    * throws, nothing changes.
    */
   append(requested: Operation): NodeId | undefined {
-    this.#checkOperation(requested);
+    this.#checkOperation(requested, this.#restriction);
     const pinned = mapReferences(requested, (reference) =>
       reference.pinned ? { ...reference, pinnedTimestamp: this.view.watermark } : reference,
     );
     return this.#addOperation(observeOperation(this.view.overlay, pinned));
   }
 
-  /** As `append`, but the operation keeps its pinned timestamps. */
+  /** As `append`, but the operation keeps its pinned timestamps, and may follow an `otherwise`. */
   appendConsented(operation: Operation): void {
     this.#checkOperation(operation);
     this.#addOperation(observeOperation(this.view.overlay, operation));
@@ -67,11 +67,11 @@ export class TransactionDraft {
     return { id, base: this.view.watermark, operations, metadata, firstAttempt, redirects };
   }
 
-  #checkOperation(operation: Operation): void {
+  #checkOperation(operation: Operation, restriction?: FallbackRestriction): void {
     this.reader.checkOpen();
     checkOperationFormat(operation, this.insertedIds);
     this.view.guards.checkOperation(operation);
-    this.#restriction.checkOperation(operation);
+    restriction?.checkOperation(operation);
     this.rules?.checkOperation(
       operation,
       findCreatedNode(this.id, this.#operations.length, operation),

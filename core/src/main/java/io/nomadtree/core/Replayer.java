@@ -42,7 +42,10 @@ public final class Replayer {
     @Override
     @Nullable NodeId append(Operation operation);
 
-    /** Adds an operation that is observed and checked anew, and keeps its pinned timestamps. */
+    /**
+     * Adds an operation that is observed and checked anew. It keeps its pinned timestamps, and is
+     * exempt from {@link FallbackRestriction}, like the replay that it replaces.
+     */
     void appendConsented(Operation operation);
 
     /**
@@ -52,12 +55,10 @@ public final class Replayer {
     @Nullable Failure findFailure(Operation operation);
 
     /**
-     * Returns whether the replayed {@code operation} ends the target of a live reference that the
-     * draft has not written. A device leaves that to the commit, since the source can be anywhere.
+     * Returns whether the replayed delete or merge ends the target of a live reference that the
+     * draft has not written. A device finds only the sources that it carries.
      */
-    default boolean endsReferencedNode(Operation operation) {
-      return false;
-    }
+    boolean endsReferencedNode(Operation operation);
 
     /** Returns whether a merge forwards {@code operation}. A device has no tombstones to tell. */
     default boolean isForwarded(Operation operation) {
@@ -79,8 +80,8 @@ public final class Replayer {
 
   private final Random random;
 
-  /** An automatic retry keeps its predictions, since a resend repeats its first outcome. */
-  private boolean renewsPredictions;
+  /** An automatic retry can be a resend, which repeats its first outcome and ignores references. */
+  private boolean isManual;
 
   /**
    * Starts the retries of one transaction and its dependents.
@@ -99,7 +100,7 @@ public final class Replayer {
   public List<RetryConflict> replayAmended(
       TransactionRecord refusal, Amendments amendments, Draft draft) {
     redirects.inheritRedirects(refusal);
-    renewsPredictions = true;
+    isManual = true;
     return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
   }
 
@@ -167,6 +168,7 @@ public final class Replayer {
     private final Draft draft;
     private final TransactionId firstAttempt;
     private final ReplayTrial trial;
+    private final EndedNodeTrial endedNodeTrial;
     private final UnaryOperator<NodeId> mapping;
     private final FieldRenamer renamer;
     private final List<RetryConflict> conflicts = new ArrayList<>();
@@ -184,6 +186,7 @@ public final class Replayer {
       this.draft = draft;
       firstAttempt = Resolutions.getFirstAttempt(original);
       trial = new ReplayTrial(draft.getView(), original.getBase());
+      endedNodeTrial = new EndedNodeTrial(original, verdict, draft.getView());
       mapping = redirects.beginReplay(original);
       renamer = new FieldRenamer(original, verdict, draft.getRules(), mapping);
     }
@@ -222,6 +225,9 @@ public final class Replayer {
     /** A failing operation is applied too, so that later ones are tried as after a consent. */
     private void replayOperation(int index, Operation operation) {
       Failure failure = draft.findFailure(operation);
+      if (failure == null && !draft.isForwarded(operation)) {
+        failure = endedNodeTrial.findFailure(operation);
+      }
       ReplayTrial.Comparison comparison = trial.compareOperation(operation);
       if (failure != null) {
         conflicts.add(
@@ -241,7 +247,7 @@ public final class Replayer {
         }
         // A replay that the server has failed depends on more than the view displays.
         if (!comparison.passes()
-            || draft.endsReferencedNode(operation)
+            || (isManual && Operations.isEnding(operation) && draft.endsReferencedNode(operation))
             || (isNamed(index, comparison) && original.getOperations(index).getIsReplayed())) {
           conflicts.add(
               new RetryConflict(
@@ -254,7 +260,7 @@ public final class Replayer {
         }
       }
       appendOperation(
-          renewsPredictions ? Observations.renewPrediction(operation, draft.getView()) : operation);
+          isManual ? Observations.renewPrediction(operation, draft.getView()) : operation);
     }
 
     /** Returns whether the verdict says that the operation failed by what its author observed. */

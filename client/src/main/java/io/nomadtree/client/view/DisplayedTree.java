@@ -1,18 +1,27 @@
 package io.nomadtree.client.view;
 
+import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Observations;
+import io.nomadtree.core.ReferenceTrial;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The local view in the form that the rules shared with the server read. */
-final class DisplayedTree implements Observations.View {
+final class DisplayedTree implements ReferenceTrial.View {
+  /** In a larger view, the commit finds the other references. */
+  private static final int MAX_SCANNED_NODE_COUNT = 100_000;
+
+  private @Nullable Map<NodeId, Set<NodeId>> sourcesByTarget;
   private final Overlay overlay;
 
   DisplayedTree(Overlay overlay) {
@@ -69,6 +78,45 @@ final class DisplayedTree implements Observations.View {
   boolean isKnownNew(NodeId parent, String name, NodeId id) {
     ViewNode parentNode = overlay.findNode(parent);
     return overlay.isEnded(id) || (parentNode != null && parentNode.scope.getChild(name) != null);
+  }
+
+  @Override
+  public Set<NodeId> listReferenceSources(Set<NodeId> targets) {
+    if (sourcesByTarget == null) {
+      sourcesByTarget = scanReferences();
+    }
+    Set<NodeId> sources = new HashSet<>();
+    for (NodeId target : targets) {
+      sources.addAll(sourcesByTarget.getOrDefault(target, Set.of()));
+    }
+    return sources;
+  }
+
+  void invalidateReferences() {
+    sourcesByTarget = null;
+  }
+
+  private Map<NodeId, Set<NodeId>> scanReferences() {
+    Map<NodeId, Set<NodeId>> sources = new HashMap<>();
+    Deque<NodeId> pendingIds = new ArrayDeque<>(List.of(NodeId.ROOT));
+    for (int count = 0; count < MAX_SCANNED_NODE_COUNT && !pendingIds.isEmpty(); count++) {
+      NodeId node = pendingIds.remove();
+      try {
+        for (Value value : getNode(node).fields.values()) {
+          if (Values.isLiveReference(value)) {
+            sources
+                .computeIfAbsent(NodeId.of(value.getReference().getNode()), key -> new HashSet<>())
+                .add(node);
+          }
+        }
+        pendingIds.addAll(listChildren(node));
+      } catch (StoreException e) {
+        if (e.getKind() != StoreException.Kind.REPLICA_DAMAGED) {
+          throw e;
+        }
+      }
+    }
+    return sources;
   }
 
   ViewNode getNode(NodeId node) {

@@ -59,6 +59,11 @@ final class Guards {
           throw LocalView.createNotCarried("the children of node " + id);
         }
       }
+      case DELETE -> {
+        if (operation.getIsReplayed()) {
+          checkNotEnded(operation.getDelete().getNode());
+        }
+      }
       case MERGE ->
           checkOutsideSubtree(
               checkNotEnded(operation.getMerge().getInto()),

@@ -82,6 +82,7 @@ public final class LocalView implements TreeReader {
   /** Makes the changes so far permanent. */
   public void keepChanges() {
     overlay.clearUndoLog();
+    tree.invalidateReferences();
   }
 
   /** Undoes the changes since {@link #keepChanges}. */

@@ -4,6 +4,7 @@ import io.nomadtree.core.FallbackRestriction;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.ReferenceTrial;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.rules.ViewRules;
@@ -30,11 +31,13 @@ public final class TransactionDraft implements Replayer.Draft {
   private final List<Operation> operations = new ArrayList<>();
   private final List<Integer> fallbackIndexes = new ArrayList<>();
   private final FallbackRestriction restriction = new FallbackRestriction();
+  private final ReferenceTrial referenceTrial;
   private boolean isClosed;
 
   TransactionDraft(LocalView view, TransactionId id) {
     this.view = view;
     rules = new ViewRules(view.rules, view.tree);
+    referenceTrial = new ReferenceTrial(view.tree);
     savepoint = view.overlay.getSavepoint();
     transaction = Transaction.newBuilder().setId(id).setBase(view.watermark);
   }
@@ -98,15 +101,15 @@ public final class TransactionDraft implements Replayer.Draft {
    */
   @Override
   public @Nullable NodeId append(Operation requested) {
-    return appendOperation(requested, /* pinsReferences= */ true);
+    return appendOperation(requested, /* isConsented= */ false);
   }
 
   @Override
   public void appendConsented(Operation operation) {
-    appendOperation(operation, /* pinsReferences= */ false);
+    appendOperation(operation, /* isConsented= */ true);
   }
 
-  private @Nullable NodeId appendOperation(Operation requested, boolean pinsReferences) {
+  private @Nullable NodeId appendOperation(Operation requested, boolean isConsented) {
     checkOpen();
     checkFormat(requested);
     int index = operations.size();
@@ -114,17 +117,22 @@ public final class TransactionDraft implements Replayer.Draft {
     Operation operation = requested;
     if (!requested.getIsReplayed()) {
       view.guards.checkOperation(requested);
-      restriction.checkOperation(requested, view.tree);
+      if (!isConsented) {
+        restriction.checkOperation(requested, view.tree);
+      }
       if (!ensuresUncarriedNode(requested, createdNode)) {
         rules.checkOperation(requested, createdNode);
       }
       operation =
           Observations.observe(
-              pinsReferences ? Operations.pinReferences(requested, view.watermark) : requested,
+              isConsented ? requested : Operations.pinReferences(requested, view.watermark),
               view.tree);
     }
     operations.add(operation);
     restriction.recordOperation(operation);
+    if (transaction.hasFirstAttempt()) {
+      referenceTrial.recordOperation(operation, createdNode, /* isForwarded= */ false);
+    }
     rules.recordOperation(operation, createdNode);
     if (view.applyPending(operation, createdNode)) {
       fallbackIndexes.add(index);
@@ -141,6 +149,16 @@ public final class TransactionDraft implements Replayer.Draft {
     } catch (GuardException e) {
       return new Replayer.Failure(e.getFailure(), String.valueOf(e.getMessage()));
     }
+  }
+
+  @Override
+  public boolean endsReferencedNode(Operation operation) {
+    NodeId node =
+        NodeId.of(
+            operation.hasMerge()
+                ? operation.getMerge().getNode()
+                : operation.getDelete().getNode());
+    return view.tree.isLive(node) && referenceTrial.endsReferencedNode(operation);
   }
 
   @Override

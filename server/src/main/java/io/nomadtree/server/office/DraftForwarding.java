@@ -1,6 +1,7 @@
 package io.nomadtree.server.office;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Operations;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;

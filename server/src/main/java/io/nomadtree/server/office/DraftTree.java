@@ -4,7 +4,8 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.FieldRules.FieldOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.Observations;
+import io.nomadtree.core.OperationNodes;
+import io.nomadtree.core.ReferenceTrial;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * it is asked for, so inserts and additions read nothing. It forwards no operation, and skips one
  * that it cannot apply. Not thread-safe.
  */
-final class DraftTree implements Observations.View {
+final class DraftTree implements ReferenceTrial.View {
   /** Above what a delete reads of its subtree, and what a merge that can commit copies. */
   private static final int MAX_LISTED_FIELD_BYTES = 80 << 20;
 
@@ -156,14 +157,15 @@ final class DraftTree implements Observations.View {
   }
 
   /** Returns the nodes that can have a live reference to one of {@code targets}. */
-  Set<NodeId> listReferenceSources(Set<NodeId> targets) {
+  @Override
+  public Set<NodeId> listReferenceSources(Set<NodeId> targets) {
     Set<NodeId> sources = snapshot.listReferenceSources(targets);
     targets.forEach(target -> sources.addAll(referenceSources.getOrDefault(target, Set.of())));
     return sources;
   }
 
-  /** As {@link #getFields}, for a caller that does not retain them. */
-  Map<String, Value> readFields(NodeId node) {
+  @Override
+  public Map<String, Value> readFields(NodeId node) {
     Map<String, Value> values =
         createdNodes.contains(node) ? new HashMap<>() : snapshot.getFields(node);
     values.putAll(applyDeferredWrites(node));

@@ -4,6 +4,7 @@ import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;

@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.inspection.NodePath;

@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;

@@ -5,7 +5,9 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Observations;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.ReferenceTrial;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.rules.ViewRules;
@@ -160,7 +162,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
   @Override
   public void appendConsented(Operation operation) {
-    addOperation(operation);
+    addOperation(operation, /* isConsented= */ true);
   }
 
   @Override
@@ -168,10 +170,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     return addOperation(
         operation.getIsReplayed()
             ? operation
-            : Operations.pinReferences(operation, transaction.getBase()));
+            : Operations.pinReferences(operation, transaction.getBase()),
+        /* isConsented= */ false);
   }
 
-  private @Nullable NodeId addOperation(Operation operation) {
+  private @Nullable NodeId addOperation(Operation operation, boolean isConsented) {
     checkFormat(operation);
     NodeId createdNode =
         Operations.findCreatedNode(
@@ -181,7 +184,8 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
       return createdNode;
     }
 
-    transaction.addOperations(operation.getIsReplayed() ? operation : observeOperation(operation));
+    transaction.addOperations(
+        operation.getIsReplayed() ? operation : observeOperation(operation, isConsented));
     if (transaction.hasFirstAttempt()) {
       referenceTrial.recordOperation(operation, createdNode, isForwarded(operation));
       forwarding.applyOperation(operation, createdNode);
@@ -207,7 +211,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     }
   }
 
-  private Operation observeOperation(Operation operation) {
+  private Operation observeOperation(Operation operation, boolean isConsented) {
     for (NodeId node : hasMerge ? OperationNodes.listRequiredNodes(operation) : List.<NodeId>of()) {
       if (tree.findEnding(node) == OperationKind.MERGE) {
         throw new NomadtreeException(
@@ -217,7 +221,9 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
                 + "; name the node that it was merged into");
       }
     }
-    restriction.checkOperation(operation, tree);
+    if (!isConsented) {
+      restriction.checkOperation(operation, tree);
+    }
     tree.prefetchDiscardedNodes(operation);
     return Observations.observe(operation, tree);
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;

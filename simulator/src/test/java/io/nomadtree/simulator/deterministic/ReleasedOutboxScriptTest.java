@@ -6,7 +6,7 @@ import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +56,22 @@ class ReleasedOutboxScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = NomadtreeException.class)
   void overwriteBehindAFallbackCommitsWithConsent() {
+    assertCommitted(queueConsentBehindFallback());
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
+  }
+
+  @Test
+  void consentBehindAFallbackDoesNotCoverTheOtherOutcome() {
+    TransactionId retry = queueConsentBehindFallback();
+
+    TransactionId sale = commit(office, tx -> tx.add(acme, "stock", -4));
+
+    assertRefused(retry, GuardFailure.VALUE_CHANGED, sale);
+  }
+
+  private TransactionId queueConsentBehindFallback() {
     TransactionId edit =
         queue(
             tx -> {
@@ -76,7 +90,7 @@ class ReleasedOutboxScriptTest extends ScriptedTestBase {
 
     retry.consent(rep.getDevice().previewRetry(retry).getFirst());
 
-    assertCommitted(queueRetry(retry));
+    return queueRetry(retry);
   }
 
   private void assertDeleteCommits() {

@@ -1,23 +1,21 @@
-package io.nomadtree.server.office;
+package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.FieldRules;
-import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a well-formed operation names, by their role. */
-final class OperationNodes {
+public final class OperationNodes {
   private OperationNodes() {}
 
   /** Returns the existing node that {@code operation} acts on, or null. */
-  static @Nullable NodeId findSubject(Operation operation) {
+  public static @Nullable NodeId findSubject(Operation operation) {
     FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
     return toNode(
         switch (operation.getKindCase()) {
@@ -31,7 +29,7 @@ final class OperationNodes {
   }
 
   /** Returns the new parent, the target of a merge, or null. */
-  static @Nullable NodeId findDestination(Operation operation) {
+  public static @Nullable NodeId findDestination(Operation operation) {
     return toNode(
         switch (operation.getKindCase()) {
           case INSERT -> operation.getInsert().getParent();
@@ -43,7 +41,7 @@ final class OperationNodes {
   }
 
   /** Returns the subject, the destination, and the targets of the new live references. */
-  static List<NodeId> listRequiredNodes(Operation operation) {
+  public static List<NodeId> listRequiredNodes(Operation operation) {
     Stream<NodeId> targets =
         streamWrittenValues(operation)
             .filter(value -> Values.isLiveReference(value) && !value.getReference().getIsCopy())
@@ -51,15 +49,15 @@ final class OperationNodes {
     return Stream.concat(
             Stream.of(findSubject(operation), findDestination(operation)).filter(Objects::nonNull),
             targets)
-        .toList();
+        .collect(Collectors.toList());
   }
 
   /** Returns the targets of the new pinned references. */
-  static List<NodeId> listPinnedNodes(Operation operation) {
+  public static List<NodeId> listPinnedNodes(Operation operation) {
     return streamWrittenValues(operation)
         .filter(value -> value.getReference().getPinned() && !value.getReference().getIsCopy())
         .map(value -> NodeId.of(value.getReference().getNode()))
-        .toList();
+        .collect(Collectors.toList());
   }
 
   private static Stream<Value> streamWrittenValues(Operation operation) {
@@ -69,7 +67,7 @@ final class OperationNodes {
   }
 
   /** Returns whether a merge forwards {@code node}, one of {@link #listRequiredNodes}. */
-  static boolean isForwardable(Operation operation, NodeId node) {
+  public static boolean isForwardable(Operation operation, NodeId node) {
     return node.equals(findSubject(operation))
         ? operation.hasAdd() || operation.getExpect().getOtherwiseCount() > 0
         : !operation.hasMerge();

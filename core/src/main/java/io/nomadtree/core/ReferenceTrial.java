@@ -1,15 +1,12 @@
-package io.nomadtree.server.office;
+package io.nomadtree.core;
 
-import io.nomadtree.core.DiscardedFacts;
-import io.nomadtree.core.MergePlan;
-import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Replayer.Failure;
-import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
-import io.nomadtree.server.tree.Cell;
+import io.nomadtree.protocol.Value;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,18 +16,32 @@ import org.jspecify.annotations.Nullable;
  * Finds the replayed deletes and merges of one retry that would end the target of a live reference
  * which that retry has not written. Not thread-safe.
  */
-final class ReferenceTrial {
-  private final DraftTree tree;
+public final class ReferenceTrial {
+  /** A view that can find the sources of live references. */
+  public interface View extends Observations.View {
+    /** The result can have further nodes, and can be a part if the tree is large. */
+    Set<NodeId> listReferenceSources(Set<NodeId> targets);
+
+    /** As {@link #getFields}, for a caller that does not retain them. */
+    default Map<String, Value> readFields(NodeId node) {
+      return getFields(node);
+    }
+  }
+
+  private record Cell(NodeId node, String name) {}
+
+  private final View tree;
   private final Set<Cell> writtenFields = new HashSet<>();
   private final Set<Cell> forwardedFields = new HashSet<>();
   private final Set<NodeId> insertedNodes = new HashSet<>();
 
-  ReferenceTrial(DraftTree tree) {
+  public ReferenceTrial(View tree) {
     this.tree = tree;
   }
 
   /** Call it for each operation of the retry. */
-  void recordOperation(Operation operation, @Nullable NodeId createdNode, boolean isForwarded) {
+  public void recordOperation(
+      Operation operation, @Nullable NodeId createdNode, boolean isForwarded) {
     if (operation.hasSet() || operation.hasRepoint()) {
       SetField set = operation.hasSet() ? operation.getSet() : operation.getRepoint();
       (isForwarded ? forwardedFields : writtenFields)
@@ -46,10 +57,10 @@ final class ReferenceTrial {
   }
 
   /**
-   * Returns a failure if {@code operation}, which has passed {@link GuardTrial}, ends the target of
-   * a live reference that a forwarded operation has written. No consent covers that reference.
+   * Returns a failure if {@code operation}, which has passed its other guards, ends the target of a
+   * live reference that a forwarded operation has written. No consent covers that reference.
    */
-  @Nullable Failure findFailure(Operation operation) {
+  public @Nullable Failure findFailure(Operation operation) {
     return !forwardedFields.isEmpty() && endsReferenceTarget(operation, forwardedFields::contains)
         ? new Failure(
             GuardFailure.UNSEEN_CHANGE,
@@ -57,8 +68,8 @@ final class ReferenceTrial {
         : null;
   }
 
-  /** {@code operation} has passed {@link GuardTrial}. */
-  boolean endsReferencedNode(Operation operation) {
+  /** {@code operation} has passed its other guards. */
+  public boolean endsReferencedNode(Operation operation) {
     return endsReferenceTarget(
         operation,
         field -> !insertedNodes.contains(field.node()) && !writtenFields.contains(field));

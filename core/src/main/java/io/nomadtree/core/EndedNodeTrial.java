@@ -1,0 +1,50 @@
+package io.nomadtree.core;
+
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fails the replayed operations that need the node which a refusal has found ended. A device has no
+ * tombstones, so its view takes that node for one that it does not carry.
+ */
+final class EndedNodeTrial {
+  private @Nullable NodeId endedNode;
+  private final boolean isDeleted;
+
+  /** An ensured node can have been reopened since {@code verdict}, so it does not count. */
+  EndedNodeTrial(Transaction original, Verdict verdict, Observations.View view) {
+    isDeleted = verdict.getConflict().getKind() == OperationKind.DELETE;
+    if (verdict.getGuardFailure() != GuardFailure.NODE_ENDED
+        || verdict.getStatus() != VerdictStatus.REFUSED
+        || verdict.hasDependsOn()
+        || verdict.getConflict().getTransaction().equals(original.getId())) {
+      return;
+    }
+    Set<NodeId> nodes =
+        new HashSet<>(
+            OperationNodes.listRequiredNodes(original.getOperations(verdict.getOperationIndex())));
+    nodes.removeIf(view::isLive);
+    NodeId node = nodes.size() == 1 ? nodes.iterator().next() : null;
+    if (node != null
+        && !node.isEnsured()
+        && node.group() != Resolutions.getFirstAttempt(original).getNonce()) {
+      endedNode = node;
+    }
+  }
+
+  Replayer.@Nullable Failure findFailure(Operation operation) {
+    return endedNode != null
+            && OperationNodes.listRequiredNodes(operation).contains(endedNode)
+            && (isDeleted || !OperationNodes.isForwardable(operation, endedNode))
+        ? new Replayer.Failure(
+            GuardFailure.NODE_ENDED, "node " + endedNode + " is deleted or merged")
+        : null;
+  }
+}
