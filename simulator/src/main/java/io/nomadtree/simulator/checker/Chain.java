@@ -11,6 +11,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -85,6 +86,7 @@ final class Chain {
   private final List<Fact> expansionFacts = new ArrayList<>();
 
   private @Nullable List<OwnOperation> failedOperations;
+  private @Nullable Map<ByteString, ModelNode> insertedNodesByRedirectSource;
 
   /** The count of this transaction's operations that have been applied. */
   private int appliedCount;
@@ -125,6 +127,21 @@ final class Chain {
     TransactionId creator =
         transaction.getId().toBuilder().setNonce(Identifiers.getGroup(pinnedNode)).build();
     return getPendingBase() == 0 || history.findFailedBefore(creator, entry) != null;
+  }
+
+  /** Returns the node whose retry has redirected a node of the current operation, or null. */
+  @Nullable ModelNode findRedirectedInsert() {
+    if (insertedNodesByRedirectSource == null) {
+      insertedNodesByRedirectSource =
+          RedirectRule.mapMissedRedirects(tree, history.getEpochs(), this);
+    }
+    return insertedNodesByRedirectSource.isEmpty()
+        ? null
+        : RedirectRule.listUsedNodes(getOperation()).stream()
+            .map(insertedNodesByRedirectSource::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Returns the base that the work had when it was pending at a restore, or 0. */

@@ -137,6 +137,12 @@ final class Evaluation {
 
   /** Returns the operation with the IDs and values that are used. */
   private Operation evaluateGuard() throws InapplicableException {
+    ModelNode redirected = operation.hasResolve() ? null : chain.findRedirectedInsert();
+    if (redirected != null) {
+      throw abort(
+          FailedGuard.of(
+              GuardFailure.NODE_REDIRECTED, List.of(Fact.ofExistence(redirected.getId()))));
+    }
     if (resend != null
         && !operation.hasResolve()
         && (resend.lacksEnding() || resend.lacksFormerNode())) {

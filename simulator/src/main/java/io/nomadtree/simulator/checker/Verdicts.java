@@ -64,7 +64,7 @@ final class Verdicts {
   /**
    * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
    * leaves out the position in commit order, the error's message, the conflict's details, the found
-   * value and the other dependencies.
+   * value and the other dependencies with their redirects.
    */
   static Verdict normalize(Verdict verdict) {
     Verdict.Builder result =
@@ -73,7 +73,8 @@ final class Verdicts {
             .clearTimestamp()
             .clearEpoch()
             .clearReceipt()
-            .clearOtherDependencies();
+            .clearOtherDependencies()
+            .clearDependencyRedirects();
     if (verdict.getRedirectsCount() > 1) {
       result
           .clearRedirects()

@@ -1,0 +1,98 @@
+package io.nomadtree.simulator.checker;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The rule of the contract for work that has missed the redirect of a retry. */
+final class RedirectRule {
+  private RedirectRule() {}
+
+  /** Returns the inserted node through which the transaction misses a redirect, by its source. */
+  static Map<ByteString, ModelNode> mapMissedRedirects(ModelTree tree, Epochs epochs, Chain chain) {
+    Transaction transaction = chain.getTransaction();
+    Map<ByteString, ModelNode> nodesBySource = new HashMap<>();
+    if (!transaction.hasFirstAttempt()
+        && !chain.isFromOtherEpoch()
+        && chain.getFailedPredecessors().isEmpty()) {
+      return nodesBySource;
+    }
+    transaction.getOperationsList().stream()
+        .flatMap(operation -> listUsedNodes(operation).stream())
+        .map(tree::findNode)
+        .filter(Objects::nonNull)
+        .filter(node -> node.streamVersions().anyMatch(PositionVersion::opensInterval))
+        .flatMap(
+            node ->
+                node.listLineage().stream()
+                    .takeWhile(
+                        step -> step.getId().startsWith(node.getId().substring(0, Long.BYTES))))
+        .distinct()
+        .filter(node -> !node.isEnsured() && node.getParent() != null)
+        .filter(node -> isUnseenRetry(node.getCreation(), epochs, chain))
+        .sorted(
+            Comparator.<ModelNode>comparingLong(node -> node.getCreation().getTimestamp())
+                .thenComparingInt(node -> -node.getCreation().operationIndex()))
+        .forEach(
+            node ->
+                node.getCreation().transaction().decodeContent().getRedirectsList().stream()
+                    .filter(redirect -> !redirect.getFrom().equals(redirect.getTo()))
+                    .forEach(redirect -> nodesBySource.putIfAbsent(redirect.getFrom(), node)));
+    transaction.getRedirectsList().forEach(own -> nodesBySource.remove(own.getFrom()));
+    transaction.getOperationsList().stream()
+        .filter(Operation::hasEnsure)
+        .map(Operation::getEnsure)
+        .forEach(
+            own -> nodesBySource.remove(Identifiers.getEnsuredId(own.getParent(), own.getName())));
+    return nodesBySource;
+  }
+
+  /** Returns the nodes that {@code operation} names or pins. */
+  static List<ByteString> listUsedNodes(Operation operation) {
+    Stream<Value> values =
+        Stream.concat(
+            operation.getInsert().getFieldsList().stream().map(Field::getValue),
+            Stream.of(operation.getSet().getValue(), operation.getRepoint().getValue()));
+    return Stream.concat(
+            ModelOperations.listNamedNodes(operation).stream(),
+            values.map(Value::getReference).filter(Reference::getPinned).map(Reference::getNode))
+        .toList();
+  }
+
+  private static boolean isUnseenRetry(Write insert, Epochs epochs, Chain chain) {
+    TransactionEntry retry = insert.transaction();
+    if (retry.getFirstAttempt().equals(retry)) {
+      return false;
+    }
+    TransactionEntry first = chain.getEntry().getFirstAttempt();
+    Transaction work = first.decodeContent();
+    int epoch = Epochs.normalize(chain.getEntry().getVerdict().getEpoch());
+    boolean isFromOtherEpoch = work.getEpoch() != 0 && work.getEpoch() != epoch;
+    long base =
+        isFromOtherEpoch
+            ? Math.min(work.getBase(), epochs.getSharedTimestamp(work.getEpoch(), epoch))
+            : work.getBase();
+    Receipt firstCommit = retry.getReceipt();
+    ResendRules resend = chain.getResendRules();
+    boolean isSeen =
+        insert.getTimestamp() <= base
+            || (firstCommit != null && firstCommit.getTimestamp() <= work.getBase())
+            || (resend != null && resend.isEarlier(insert))
+            || (work.getStoreSecret() != 0
+                && work.getStoreSecret() == retry.decodeContent().getStoreSecret()
+                && retry.getTimestamp() < first.getTimestamp());
+    return !isSeen
+        && (isFromOtherEpoch
+            || retry.getFirstAttempt().getId().getHomeKey() == first.getId().getHomeKey());
+  }
+}
