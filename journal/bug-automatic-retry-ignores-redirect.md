@@ -17,7 +17,21 @@ node which a dependency has redirected. A person's retry inherits the redirect, 
 
 **Tests.** `RestoreRedirectTest`, and the same case in `server-faults.test.ts`. All four cases failed without the fix.
 
-**Still open.** Only a failed verdict records a dependency, and only on the first attempts of its own store. So the refund still credits `acme` if another device made it, if it first arrives
-after the redirect, if its retry was queued before the device heard of the redirect, or if the order had committed as a retry. The first case is
-`refundOfAnotherDeviceDoesNotCreditTheOldAccount`; the others follow from the code. The commit would have to check the resolution of each node's creator, which a node does not store.
-There was no time for a coded attempt.
+## The commit checks it too
+
+Only a failed verdict recorded a dependency, and only on the first attempts of its own store. So the refund still credited `acme` if another device had made it, if it first arrived
+after the redirect, or if the order had committed as a retry. A script showed that the late arrival needs no restore: the refund is saved during the upload of its order.
+
+**Fix.** A retry keeps the IDs of its inserts, so a node whose creator has another nonce than its ID was inserted by a retry. `RedirectGuard` reads that retry's redirects. Work which
+had not seen it fails with `NODE_REDIRECTED` if it names one of their sources. The verdict carries those redirects, so both SDKs and the inbox inherit them, and stop their automatic retries.
+If the inbox's own attempt is the first to get them, it makes a second one.
+
+**Rejected without code.** Storing the redirects with each version, which multiplies their size by the count of writes.
+
+**Cost.** Retries, work of another epoch, and the later chunks of an upload walk the ancestors of their nodes within the partition. Retries and work of another epoch also read their pinned targets.
+Work that uses a node of another store's unseen retry needs that store's home shard. `Verdict`, `EarlierAttempt` and `TransactionFact` have one more field. Speed was not measured.
+
+**Limits.** An ensured node and a field do not record who was to write them, so a refund of another device that names neither the order nor a descendant is not linked to it.
+Work that had seen an office's redirect, which a restore lost and the office repeated, counts as having missed it.
+
+**Tests.** `RedirectScriptTest`, `RestoreRedirectTest` and `server-faults.test.ts`. Nine cases of the first two failed without the fix.

@@ -9,8 +9,13 @@
 - **Rejected:** finding the creator by the nonce in a node's ID, which cannot tell work that was made after the redirect. Applying the other redirect within
   the same retry was rejected too, since the IDs that it ensures would misdirect the other dependents.
 - **Cost:** a field in `Verdict` and `EarlierAttempt`, which the checker ignores, and one pass over a transaction that fails behind a failed one. Speed was not measured.
-  A dependency through a field or an ensured node still counts only if the verdict reports it, because such work can also commit alone.
 - **Tests:** `RetryRedirectTest.retryInheritsRedirectOfADependencyThatItsVerdictOmits` and `dependentOfTwoRetriesGetsTheRedirectsOfBoth`, and
   "a dependent of two retries" in `retry-redirects.test.ts`.
-- **Open:** `retryInheritsRedirectOfAnUnreportedDependencyThroughAnEnsuredNode` is expected to fail: other work ensures the node again, and the refund credits the old account.
-  The dependency through a field has no test.
+
+## Ensured nodes and fields
+
+Two orders usually share an ensured parent and a counter, so naming those cannot make a dependency. `DependencyFinder` therefore reads the tree after the failure. It lists the predecessor that was to
+ensure a node which the transaction does not ensure, and which is live neither now nor at the base. It also lists the one that was to write a field whose guard is false, if no other chain has changed that field.
+
+- **Cost:** such a failure can read the history of a field. The read is optional, so it changes no verdict.
+- **Tests:** the four cases of `retryInheritsRedirectOfAnUnreportedDependency…` failed without it. `orderDoesNotInheritTheRedirectOfAnOrderWithTheSameParentAndCounter` holds the limit.

@@ -13,6 +13,7 @@ const GUARD_FAILURES: Record<string, string> = {
   UNSEEN_CHANGE: "It would have removed a change that its author had not seen.",
   ALREADY_RESOLVED: "That transaction had already been retried or dismissed.",
   NODE_MISSING: "It names a node that never existed.",
+  NODE_REDIRECTED: "It names a node that the retry of work which it needs has redirected.",
 };
 
 /** Returns one sentence that says why a transaction did not commit. */

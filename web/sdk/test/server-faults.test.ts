@@ -240,40 +240,50 @@ test("resends work that names an ended node, or is superseded, as soon as its mi
   expect(rep.getRefusals()).toEqual([]);
 });
 
-test("leaves the refund of a redirected order to a person after a restore", async () => {
-  let cluster = await startOwnCluster("--nodes", "1");
-  const { office, openRep, acme, bolt } = await createTree({
-    urls: () => cluster.urls,
-    token: cluster.token,
-  });
-  await commitTransaction(office, (tx) => tx.add(bolt, "credit", 50));
-  const backup = await createTemporaryDirectory();
-  onTestFinished(() => rm(backup, { recursive: true }));
-  await runCommand("backup", backup, "--cluster", cluster.directory);
-  await commitTransaction(office, (tx) => tx.add(acme, "credit", 50));
-  const rep = await openRep();
-  const order = await rep.transact((tx) => {
-    tx.add(acme, "credit", -50, { min: 0 });
-    return tx.insert(acme, "4711", {});
-  });
-  const refund = await rep.transact((tx) => {
-    tx.set(order.result, "status", "void");
-    tx.add(acme, "credit", 50);
-  });
-  cluster = await startOwnCluster(
-    "--nodes",
-    "1",
-    "--for-restore",
-    "--keys-from",
-    cluster.directory,
-  );
-  await runCommand("restore", backup, "--cluster", cluster.directory);
-  await syncDevice(rep);
+test.each([false, true])(
+  "leaves the refund of a redirected order to a person after a restore (other device: %s)",
+  async (isOtherDevice) => {
+    let cluster = await startOwnCluster("--nodes", "1");
+    const { office, openRep, acme, bolt } = await createTree({
+      urls: () => cluster.urls,
+      token: cluster.token,
+    });
+    await commitTransaction(office, (tx) => tx.add(bolt, "credit", 50));
+    const backup = await createTemporaryDirectory();
+    onTestFinished(() => rm(backup, { recursive: true }));
+    await runCommand("backup", backup, "--cluster", cluster.directory);
+    await commitTransaction(office, (tx) => tx.add(acme, "credit", 50));
+    const rep = await openRep();
+    const order = await rep.transact((tx) => {
+      tx.add(acme, "credit", -50, { min: 0 });
+      return tx.insert(acme, "4711", {});
+    });
+    const author = isOtherDevice ? await openRep() : rep;
+    if (isOtherDevice) {
+      await syncDevice(rep);
+      await syncDevice(author);
+    }
+    const refund = await author.transact((tx) => {
+      tx.set(order.result, "status", "void");
+      tx.add(acme, "credit", 50);
+    });
+    cluster = await startOwnCluster(
+      "--nodes",
+      "1",
+      "--for-restore",
+      "--keys-from",
+      cluster.directory,
+    );
+    await runCommand("restore", backup, "--cluster", cluster.directory);
+    await syncDevice(rep);
 
-  await rep.retry(order.id, { redirects: new Map([[acme, bolt]]) });
+    await rep.retry(order.id, { redirects: new Map([[acme, bolt]]) });
 
-  expect(await syncDevice(rep)).toEqual(["committed"]);
-  await rep.retry(refund.id);
-  await syncDevice(rep);
-  expect(readField(rep, bolt, "credit")).toBe("50");
-});
+    expect(await syncDevice(rep)).toEqual(["committed"]);
+    await syncDevice(author);
+    expect(await syncDevice(author)).toEqual([]);
+    await author.retry(refund.id);
+    await syncDevice(author);
+    expect(readField(author, bolt, "credit")).toBe("50");
+  },
+);

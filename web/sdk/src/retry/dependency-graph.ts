@@ -13,7 +13,7 @@ import type { DecidedEntry } from "../store/outbox-entry.js";
 import { decodeRedirects, encodeRedirects } from "../wire/transaction-codec.js";
 import { decodeTransactionId } from "../wire/value-codec.js";
 
-/** Work has `dependencies` until a retry commits, and then the `redirects` of that retry. */
+/** Work has what its verdicts report until a retry commits, and then the `redirects` of that retry. */
 interface Work {
   readonly dependencies?: readonly TransactionId[];
   readonly redirects?: readonly NodeRedirect[] | undefined;
@@ -21,7 +21,7 @@ interface Work {
 
 type Attempt = Pick<
   ResolvedWork["attempts"][number],
-  "transaction" | "dependsOn" | "otherDependencies"
+  "transaction" | "dependsOn" | "otherDependencies" | "dependencyRedirects"
 >;
 
 export type ResolutionSummary = Pick<Resolution, "dismissed" | "redirects">;
@@ -93,7 +93,10 @@ export class DependencyGraph {
   }
 
   #addWork(attempts: readonly Attempt[], retry: Work | undefined): void {
-    const work = retry ?? { dependencies: listDependencies(attempts) };
+    const work = retry ?? {
+      dependencies: listDependencies(attempts),
+      redirects: decodeRedirects(attempts.flatMap((attempt) => attempt.dependencyRedirects)),
+    };
     attempts.forEach(({ transaction }) =>
       this.#workByAttempt.set(decodeTransactionId(transaction), work),
     );
@@ -136,6 +139,7 @@ function groupAttempts(failed: readonly DecidedEntry[]): Map<TransactionId, Atte
       transaction: verdictMessage.transaction,
       dependsOn: verdictMessage.dependsOn,
       otherDependencies: verdictMessage.otherDependencies,
+      dependencyRedirects: verdictMessage.dependencyRedirects,
     };
     attemptsByWork.set(id, [...(attemptsByWork.get(id) ?? []), attempt]);
   }

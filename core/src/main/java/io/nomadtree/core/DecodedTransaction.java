@@ -35,11 +35,17 @@ public record DecodedTransaction(
     Set<NodeId> nodes = new LinkedHashSet<>();
     for (int index = 0; index < operations.size(); index++) {
       if (!defects.containsKey(index)) {
-        nodes.addAll(operations.get(index).listNamedNodes());
-        for (Value value : listPinnedValues(operations.get(index))) {
-          nodes.add(NodeId.of(value.getReference().getNode()));
-        }
+        nodes.addAll(listUsedNodes(operations.get(index)));
       }
+    }
+    return nodes;
+  }
+
+  /** Returns the nodes that the well-formed {@code operation} names or pins. */
+  public static List<NodeId> listUsedNodes(DecodedOperation operation) {
+    List<NodeId> nodes = new ArrayList<>(operation.listNamedNodes());
+    for (Value value : listPinnedValues(operation)) {
+      nodes.add(NodeId.of(value.getReference().getNode()));
     }
     return nodes;
   }

@@ -22,10 +22,11 @@ import java.util.function.Function;
  */
 public final class DependencyRedirects {
   /**
-   * The work of one attempt. At least one of the lists is empty.
+   * The work of one attempt.
    *
    * @param linkedIds its other attempts and its dependencies, unless a retry has committed
-   * @param redirects those of its committed retry
+   * @param redirects those of its committed retry, or else the {@code dependency_redirects} of its
+   *     verdicts
    */
   public record Work(List<TransactionId> linkedIds, List<Redirect> redirects) {
     public static final Work UNKNOWN = ofCommitted(List.of());
@@ -36,13 +37,15 @@ public final class DependencyRedirects {
 
     public static Work ofFailed(List<EarlierAttempt> attempts) {
       List<TransactionId> dependencies = new ArrayList<>();
+      List<Redirect> redirects = new ArrayList<>();
       for (EarlierAttempt attempt : attempts) {
+        redirects.addAll(attempt.getDependencyRedirectsList());
         if (attempt.hasDependsOn()) {
           dependencies.add(attempt.getDependsOn());
         }
         dependencies.addAll(attempt.getOtherDependenciesList());
       }
-      return new Work(dependencies, List.of());
+      return new Work(dependencies, redirects);
     }
   }
 

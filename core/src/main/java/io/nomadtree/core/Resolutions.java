@@ -174,7 +174,8 @@ public final class Resolutions {
         EarlierAttempt.newBuilder()
             .setTransaction(verdict.getTransaction())
             .setTimestamp(verdict.getTimestamp())
-            .addAllOtherDependencies(verdict.getOtherDependenciesList());
+            .addAllOtherDependencies(verdict.getOtherDependenciesList())
+            .addAllDependencyRedirects(verdict.getDependencyRedirectsList());
     return (verdict.hasDependsOn() ? attempt.setDependsOn(verdict.getDependsOn()) : attempt)
         .build();
   }

@@ -174,6 +174,8 @@ final class VerdictExplainer {
       case CHILDREN_CHANGED -> "the set of children had changed";
       case UNSEEN_CHANGE -> "it would have removed a change that its author had not seen";
       case ALREADY_RESOLVED -> "that transaction had already been retried or dismissed";
+      case NODE_REDIRECTED ->
+          "it names a node that the retry of work which it needs has redirected";
       case NODE_MISSING -> "it names a node that never existed";
       case GUARD_FAILURE_UNSPECIFIED, UNRECOGNIZED -> "its guard was false";
     };

@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A restore loses the credit of acme, so a person redirects its order to bolt. A refund follows.
@@ -69,22 +69,83 @@ class RestoreRedirectTest extends RestoreTestBase {
     assertThat(listCredits()).containsExactly("0", "0");
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void refundOfAnotherDeviceDoesNotCreditTheOldAccount() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"false,false,true", "true,true,true", "false,true,false", "true,false,false"})
+  void refundOfAnotherDeviceDoesNotCreditTheOldAccount(
+      boolean isOfficeRetry, boolean hasFailedEarlier, boolean isAcknowledged) throws IOException {
     commitOrder();
     office.sync();
-    office.commit(REFUND);
+    String refund = office.transact(REFUND);
+    if (isAcknowledged) {
+      office.sync();
+    }
     restoreCluster(backup, createLayout(1, 1));
+    if (hasFailedEarlier) {
+      office.sync();
+    }
     rep.sync();
 
     redirectOrder();
     List.of(office, rep).forEach(JsonDevice::sync);
 
-    assertThat(rep.getField("/acme", "credit")).isEqualTo("0");
+    assertThat(listCredits()).containsExactly("0", "0");
+    retryRefund(isOfficeRetry, office, refund);
+    assertThat(listCredits()).containsExactly("0", "50");
+  }
+
+  @Test
+  void inboxRetryGetsARedirectThatNoVerdictHasReported() throws IOException {
+    commitOrder();
+    office.sync();
+    String refund = office.transact(REFUND);
+    restoreCluster(backup, createLayout(1, 1));
+    List.of(office, rep).forEach(JsonDevice::sync);
+    redirectOrder();
+
+    retryRefund(/* isOfficeRetry= */ true, office, refund);
+
+    assertThat(listCredits()).containsExactly("0", "50");
+  }
+
+  @Test
+  void refundOfAnOrderThatHadCommittedAsARetryWaits() throws IOException {
+    queueOrder();
+    office.commit(formatAdd("/acme", 0));
+    office.commit(formatAdd("/acme", -1));
+    rep.sync();
+    office.commit(formatAdd("/acme", 1));
+    rep.sync();
+    rep.execute("{'command':'retry','transaction':'%s'}".formatted(order));
+    rep.sync();
+    String refund = rep.transact(REFUND);
+    rep.sync();
+    restoreCluster(backup, createLayout(1, 1));
+    rep.sync();
+
+    redirectOrder();
+    List.of(rep, rep).forEach(JsonDevice::sync);
+
+    assertThat(listCredits()).containsExactly("0", "0");
+    retryRefund(/* isOfficeRetry= */ false, rep, refund);
+    assertThat(listCredits()).containsExactly("0", "50");
+  }
+
+  private void retryRefund(boolean isOfficeRetry, JsonDevice author, String refund) {
+    if (isOfficeRetry) {
+      CommandResult.runCommand("transactions", "retry", refund, "--cluster", clusterDirectory)
+          .assertSuccess();
+    } else {
+      author.execute("{'command':'retry','transaction':'%s'}".formatted(refund));
+    }
+    List.of(author, rep).forEach(JsonDevice::sync);
   }
 
   private void commitOrder() throws IOException {
+    queueOrder();
+    rep.sync();
+  }
+
+  private void queueOrder() throws IOException {
     startCluster(createLayout(1, 1), new ClusterOrigin(false, null));
     office = openDevice("office");
     office.commit(
@@ -95,7 +156,6 @@ class RestoreRedirectTest extends RestoreTestBase {
     rep = openDevice("rep");
     order =
         rep.transact("{'op':'insert','parent':'/acme','name':'order'}", formatAdd("/acme", -50));
-    rep.sync();
   }
 
   private void redirectOrder() {

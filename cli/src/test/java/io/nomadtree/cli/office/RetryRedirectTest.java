@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which nodes a retry uses after redirects and skipped inserts. */
 class RetryRedirectTest extends OfficeTestBase {
@@ -159,9 +158,61 @@ class RetryRedirectTest extends OfficeTestBase {
     assertThat(readField("cole", "refund")).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,true", "false,false"})
+  void retryInheritsRedirectOfAnUnreportedDependencyThroughAField(
+      boolean isOfficeRetry, boolean hasExpect) {
+    TransactionId order =
+        queueTransaction(
+            tx -> {
+              tx.add(acme, "ordered", 5);
+              tx.add(acme, "stock", -5, Bounds.atLeast(0));
+            });
+    TransactionId refund =
+        queueTransaction(
+            tx -> {
+              tx.set(cole, "note", "rep");
+              if (hasExpect) {
+                tx.expectEquals(acme, "ordered", 5);
+              } else {
+                tx.add(acme, "ordered", -5, Bounds.atLeast(0));
+              }
+              tx.add(acme, "refund", 7);
+            });
+    admin.commit(formatSet("~/west/cole", "note", 1));
+    refuseOrderAndRefund();
+    retryWork(isOfficeRetry, order, Map.of(acme, cole));
+    admin.commit(formatSet("~/west/acme", "ordered", 5));
+    rep.sync(SYNC_TIMEOUT);
+
+    retryWork(isOfficeRetry, refund, Map.of());
+
+    assertThat(List.of(readField("acme", "refund"), readField("cole", "refund")))
+        .containsExactly(0, 7);
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void retryInheritsRedirectOfAnUnreportedDependencyThroughAnEnsuredNode() {
+  void orderDoesNotInheritTheRedirectOfAnOrderWithTheSameParentAndCounter() {
+    Consumer<TransactionBuilder> body =
+        tx -> {
+          tx.insert(tx.ensure(acme, "orders"), "", Map.of());
+          tx.add(acme, "stock", -5, Bounds.atLeast(0));
+        };
+    TransactionId first = queueTransaction(body);
+    TransactionId second = queueTransaction(body);
+    refuseOrderAndRefund();
+    admin.commit(formatSet("~/west/acme", "stock", 6));
+
+    retryWork(false, first, Map.of(acme, cole));
+    retryWork(false, second, Map.of());
+
+    assertThat(List.of(readField("acme", "stock"), readField("cole", "stock")))
+        .containsExactly(1, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void retryInheritsRedirectOfAnUnreportedDependencyThroughAnEnsuredNode(boolean isOfficeRetry) {
     TransactionId order =
         queueTransaction(
             tx -> {
@@ -177,10 +228,11 @@ class RetryRedirectTest extends OfficeTestBase {
             });
     admin.commit(formatSet("~/west/cole", "note", 1));
     refuseOrderAndRefund();
-    retryWork(false, order, Map.of(acme, cole));
+    retryWork(isOfficeRetry, order, Map.of(acme, cole));
     queueTransaction(tx -> tx.ensure(acme, "order"));
+    rep.sync(SYNC_TIMEOUT);
 
-    retryWork(false, refund, Map.of());
+    retryWork(isOfficeRetry, refund, Map.of());
 
     assertThat(List.of(readField("acme", "refund"), readField("cole", "refund")))
         .containsExactly(0, 7);

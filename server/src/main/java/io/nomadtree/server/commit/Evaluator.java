@@ -201,11 +201,11 @@ final class Evaluator {
     if (chain.getEffectiveBase() < transaction.getBase()) {
       verdict.setEffectiveBase(chain.getEffectiveBase());
     }
-    verdict.addAllOtherDependencies(chain.listOtherDependencies(verdict.getDependsOn()));
+    tree.rollBack();
+    guards.addDependencies(verdict);
     // This verdict changes what a concurrent resolve of the transaction has read.
     needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
     recordVerdict(verdict, upload.request().getSubject());
-    tree.rollBack();
     chain.fail(verdict.build());
     boolean isConflictHidden = isHidden(verdict.getConflict());
     if (isConflictHidden || authorizer.hasUsedRecordedGrants()) {

@@ -50,13 +50,12 @@ public final class TransactionFinder {
     if (attempt.hasResolution() && !attempt.getResolution().getDismissed()) {
       return Work.ofCommitted(attempt.getResolution().getRedirectsList());
     }
-    List<TransactionId> linkedIds =
-        new ArrayList<>(
-            Work.ofFailed(List.of(Resolutions.summarizeAttempt(attempt.getVerdict()))).linkedIds());
+    Work work = Work.ofFailed(List.of(Resolutions.summarizeAttempt(attempt.getVerdict())));
+    List<TransactionId> linkedIds = new ArrayList<>(work.linkedIds());
     if (attempt.getTransaction().hasFirstAttempt()) {
       linkedIds.add(attempt.getTransaction().getFirstAttempt());
     }
-    return new Work(linkedIds, List.of());
+    return new Work(linkedIds, work.redirects());
   }
 
   private static DependencyRedirects createDependencyRedirects(

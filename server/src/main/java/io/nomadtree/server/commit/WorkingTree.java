@@ -418,8 +418,17 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   }
 
   TransactionFact getTransaction(TransactionId id) {
-    needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
+    return getTransaction(id, Lock.EXCLUSIVE);
+  }
+
+  private TransactionFact getTransaction(TransactionId id, Lock lock) {
+    needs.addLock(LockKey.ofResolution(id), lock);
     return require(facts.transactions, id, () -> needs.transactions.add(id));
+  }
+
+  @Override
+  public TransactionFact getDecidedTransaction(TransactionId id) {
+    return getTransaction(id, Lock.READ);
   }
 
   @Override

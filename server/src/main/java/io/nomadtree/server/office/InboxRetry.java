@@ -105,6 +105,19 @@ final class InboxRetry {
       TransactionRecord attempt,
       TransactionRecord firstAttempt,
       ObjectNode reply) {
+    List<Verdict> verdicts = runAttempt(cluster, request, attempt, firstAttempt, reply);
+    // Only a commit finds the redirects of another store's work. The next attempt inherits them.
+    return !verdicts.isEmpty() && verdicts.getFirst().getDependencyRedirectsCount() > 0
+        ? runAttempt(cluster, request, attempt, firstAttempt, reply)
+        : verdicts;
+  }
+
+  private static List<Verdict> runAttempt(
+      ClusterAccess cluster,
+      Arguments request,
+      TransactionRecord attempt,
+      TransactionRecord firstAttempt,
+      ObjectNode reply) {
     Matcher base = LISTED_BASE.matcher(request.getText("base", ""));
     if (!base.matches() && !request.getOptionalList("consent").isEmpty()) {
       throw Arguments.createMalformed(
@@ -202,7 +215,20 @@ final class InboxRetry {
                 .map(TransactionFinder::summarizeWork)
                 .findFirst()
                 .orElse(Work.UNKNOWN);
-    return new DependencyRedirects(loader).listRedirects(attempt.getTransaction().getId());
+    List<Redirect> inherited =
+        new ArrayList<>(
+            new DependencyRedirects(loader).listRedirects(attempt.getTransaction().getId()));
+    FindTransactionsRequest.Builder inboxEntry =
+        FindTransactionsRequest.newBuilder()
+            .setTransaction(firstAttempt.getTransaction().getId())
+            .setUnresolvedOnly(true);
+    for (TransactionRecord entry :
+        TransactionListing.findTransactions(cluster, inboxEntry).getRecordsList()) {
+      inherited.addAll(
+          Work.ofFailed(Resolutions.summarizeAttempts(Resolutions.getLatestAttempt(entry)))
+              .redirects());
+    }
+    return inherited;
   }
 
   private String formatBase(List<RetryConflict> conflicts) {

@@ -353,6 +353,7 @@ final class FactReader {
       StoredTransaction stored = transactions.loadTransactions(location).getFirst();
       fact.setLocation(location.toByteString());
       fact.setVerdict(stored.getVerdict()).setAuthor(stored.getAuthor());
+      fact.setEnvelope(TransactionStore.parseEnvelope(stored));
       fact.setHasMergeWithChildren(
           stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
               && Messages.parse(Transaction.parser(), stored.getTransaction())

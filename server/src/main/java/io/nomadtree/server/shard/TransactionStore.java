@@ -101,6 +101,14 @@ public final class TransactionStore {
     return Messages.parse(Transaction.parser(), stored.getTransaction());
   }
 
+  /** Returns the transaction without its operations and metadata. */
+  public static Transaction parseEnvelope(StoredTransaction stored) {
+    Transaction envelope =
+        parseTransaction(stored).toBuilder().clearOperations().clearMetadata().build();
+    // The copy shares no bytes with the chunk.
+    return Messages.parse(Transaction.parser(), envelope.toByteArray());
+  }
+
   private static ByteString computeHash(Transaction transaction) {
     return ByteString.copyFrom(
         Hashes.createSha256().digest(transaction.toByteArray()), 0, HASH_BYTES);

@@ -15,6 +15,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ public final class Chain {
     /** Set if it was refused or invalid. */
     @Nullable Verdict failure;
 
-    private final DecodedTransaction transaction;
+    final DecodedTransaction transaction;
     private final String uploader;
     private final String author;
     private @Nullable Boolean hasEnding;
@@ -162,6 +163,7 @@ public final class Chain {
   private final List<Link> storedLinks = new ArrayList<>(0);
 
   private final Map<Long, Link> linksByNonce = new HashMap<>();
+  private final Map<Long, Attempts.Attempt> storedAttemptsByNonce = new HashMap<>();
   private final OperationIndex allOperations = new OperationIndex(this, _ -> true);
 
   /** The operations that failed or can be mispredicted. A guard that passes scans no others. */
@@ -367,10 +369,10 @@ public final class Chain {
   }
 
   /**
-   * Returns the failed predecessors, other than {@code dependsOn}, that were to insert a node which
-   * the current transaction names. Each was pending, or had committed in its lost view.
+   * Returns the failed predecessors that were to insert a node which the current transaction names.
+   * Each was pending, or had committed in its lost view.
    */
-  public Set<TransactionId> listOtherDependencies(TransactionId dependsOn) {
+  Set<TransactionId> listInsertDependencies() {
     if (!hasFailedPendingPredecessor() && !hasLostView) {
       return Set.of();
     }
@@ -392,13 +394,38 @@ public final class Chain {
         ids.add(resend.getTransaction());
       }
     }
-    ids.remove(dependsOn);
     return ids;
   }
 
   /** Returns whether the ID of {@code node} has the nonce of a failed transaction of this store. */
   boolean hasFailedCreator(NodeId node) {
     return findCreatorFailure(node) != null;
+  }
+
+  /** Returns whether a pending predecessor can have inserted {@code node} in the view. */
+  boolean isInsertedByPendingWork(NodeId node) {
+    loadPending();
+    Link link = linksByNonce.get(node.group());
+    return (link != null && isPending(link))
+        || findLastFailed(Fact.ofExistence(node), _ -> true) != null;
+  }
+
+  /** Returns the transaction with the chain's home key and {@code nonce}, or null. */
+  Attempts.@Nullable Attempt findAttempt(long nonce) {
+    Link link = linksByNonce.get(nonce);
+    if (link != null && link.position >= 0) {
+      return new Attempts.Attempt(link.envelope, link.timestamp, epochs.getCurrent());
+    }
+    StoredTransaction stored =
+        storedAttemptsByNonce.containsKey(nonce) ? null : store.loadTransaction(nonce);
+    if (stored != null) {
+      Verdict verdict = stored.getVerdict();
+      storedAttemptsByNonce.put(
+          nonce,
+          new Attempts.Attempt(
+              TransactionStore.parseEnvelope(stored), verdict.getTimestamp(), verdict.getEpoch()));
+    }
+    return storedAttemptsByNonce.get(nonce);
   }
 
   private @Nullable Verdict findCreatorFailure(NodeId node) {
@@ -410,6 +437,11 @@ public final class Chain {
     return stored != null && stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
         ? stored.getVerdict()
         : null;
+  }
+
+  /** Returns whether a pending predecessor was decided before this chunk. It loads nothing. */
+  boolean hasStoredPendingPredecessor() {
+    return getOldestPendingPosition() < 0;
   }
 
   boolean hasFailedPendingPredecessor() {

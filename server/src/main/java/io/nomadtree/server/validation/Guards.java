@@ -3,11 +3,15 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Evaluates tree operations by the rules of docs/validation.md. The result depends only on the
@@ -22,6 +26,8 @@ public final class Guards {
   private final EndingGuards endings;
   private final ChildrenGuard children;
   private final CauseFinder causes;
+  private final RedirectGuard redirects;
+  private final DependencyFinder dependencies;
 
   public Guards(TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access) {
     this(
@@ -54,11 +60,14 @@ public final class Guards {
             order);
     children = new ChildrenGuard(tree, chain, author, resolver, order);
     causes = new CauseFinder(tree, history, chain);
+    redirects = new RedirectGuard(tree, chain, resend);
+    dependencies = new DependencyFinder(tree, effects, chain, author);
   }
 
   /** Call it after {@link Chain#begin}. */
   public void beginTransaction() {
     endings.beginTransaction();
+    redirects.beginTransaction();
   }
 
   /**
@@ -72,6 +81,7 @@ public final class Guards {
   public void evaluateOperation(DecodedOperation operation, Writer writer) {
     chain.setOperationIndex(writer.operationIndex());
     resolver.beginOperation();
+    redirects.checkOperation();
     order.requireEndings();
     order.requireFormerNodes();
     switch (operation) {
@@ -91,6 +101,21 @@ public final class Guards {
       case EXPECT_CHILDREN -> children.check(operation.getExpectChildren());
       default -> throw new IllegalStateException("unexpected " + operation.getKindCase());
     }
+  }
+
+  /** Adds what the retries of the failed transaction need. Call it once its effects are undone. */
+  public void addDependencies(Verdict.Builder verdict) {
+    Set<TransactionId> ids = new LinkedHashSet<>(chain.listInsertDependencies());
+    try {
+      dependencies.collectDependencies(ids);
+    } catch (MissingFact _) {
+      // It causes another round.
+    }
+    ids.remove(verdict.getDependsOn());
+    verdict
+        .addAllOtherDependencies(ids)
+        .clearDependencyRedirects()
+        .addAllDependencyRedirects(redirects.listMissedRedirects());
   }
 
   /**

@@ -1,7 +1,9 @@
 package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Ancestry;
@@ -104,6 +106,11 @@ public interface TreeFacts extends Ancestry {
   /** Returns the answer for a {@code range} of stored versions. It can have further writers. */
   default List<Writer> summarizeWriters(WriterSummaryQuery range) {
     throw new UnsupportedOperationException("this tree holds no resends");
+  }
+
+  /** The result has no verdict if the transaction has none. */
+  default TransactionFact getDecidedTransaction(TransactionId id) {
+    return TransactionFact.getDefaultInstance();
   }
 
   /** Returns the names of all fields that the node has ever had. */
