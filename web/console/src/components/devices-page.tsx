@@ -1,5 +1,5 @@
 import type { AddressQuery } from "../address.js";
-import { isAdministrator, requestText } from "../api.js";
+import { isAdministrator, requestJson, requestText } from "../api.js";
 import { formatAge, formatTime } from "../format.js";
 import { useAction } from "../hooks.js";
 import { useListing } from "../listing.js";
@@ -38,7 +38,10 @@ export function DevicesPage({ query }: { query: AddressQuery }) {
       : "";
     if (confirm(`${name} ${subject}? ${ACTIONS[name].effect}${warning}`)) {
       runAction(async () => {
-        await requestText("/v1/devices/update", { subject, action: name.toUpperCase() });
+        const { sequence } = await requestJson<{ sequence: string }>("/v1/sequence", {
+          target: "DEVICES",
+        });
+        await requestText("/v1/devices/update", { subject, action: name.toUpperCase(), sequence });
         return { text: `${ACTIONS[name].confirmation} ${subject}.${warning}`, isError: isEmpty };
       });
     }

@@ -1,6 +1,7 @@
 package io.nomadtree.cli.office;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
@@ -64,8 +65,9 @@ public final class FeedCommand extends JsonLinesCommand {
       printItems(page.get("events"));
       String pageCursor = page.get("cursor").textValue();
       if (consumer != null) {
-        client.post(
+        client.postWithSequence(
             "/v1/consumers/acknowledge",
+            SequenceRequest.Target.CONSUMERS,
             Json.createObject().put("name", consumer).put("cursor", pageCursor));
       }
       query.keySet().removeAll(List.of("from", "consumer"));

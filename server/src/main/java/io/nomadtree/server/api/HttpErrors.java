@@ -52,6 +52,7 @@ final class HttpErrors {
       case NOT_AUTHORIZED, DEVICE_REVOKED -> 403;
       case NOT_FOUND -> 404;
       case ID_REUSED,
+          SEQUENCE_EXPIRED,
           PREDECESSOR_UNKNOWN,
           GUARD_FALSE_AT_BASE,
           EPOCH_CHANGED,

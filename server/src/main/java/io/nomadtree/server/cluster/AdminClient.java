@@ -10,6 +10,8 @@ import io.nomadtree.protocol.DrainNodeRequest;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.ForceRejoinRequest;
 import io.nomadtree.protocol.ForceRejoinResponse;
+import io.nomadtree.protocol.SequenceRequest;
+import io.nomadtree.protocol.SequenceResponse;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.StatusRequest;
 import io.nomadtree.protocol.StatusResponse;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -109,7 +112,11 @@ public final class AdminClient {
 
   /** Sends {@code request} to a node that reports its status. Sending it again is harmless. */
   public void updateDevice(UpdateDeviceRequest request) throws IOException {
-    postToAnyNode("/v1/devices/update", request, UpdateDeviceResponse.parser());
+    postWithSequence(
+        "/v1/devices/update",
+        SequenceRequest.Target.DEVICES,
+        request.toBuilder()::setSequence,
+        UpdateDeviceResponse.parser());
   }
 
   public ChangeClusterResponse addNode(AddNodeRequest request) throws IOException {
@@ -117,7 +124,11 @@ public final class AdminClient {
   }
 
   public ChangeClusterResponse drainNode(DrainNodeRequest request) throws IOException {
-    return postToAnyNode("/v1/cluster/drain", request, ChangeClusterResponse.parser());
+    return postWithSequence(
+        "/v1/cluster/drain",
+        SequenceRequest.Target.CLUSTER,
+        request.toBuilder()::setSequence,
+        ChangeClusterResponse.parser());
   }
 
   public ChangeClusterResponse splitShard(SplitShardRequest request) throws IOException {
@@ -125,7 +136,11 @@ public final class AdminClient {
   }
 
   public ChangeClusterResponse configureCluster(ClusterSettings request) throws IOException {
-    return postToAnyNode("/v1/cluster/configure", request, ChangeClusterResponse.parser());
+    return postWithSequence(
+        "/v1/cluster/configure",
+        SequenceRequest.Target.CLUSTER,
+        request.toBuilder()::setSequence,
+        ChangeClusterResponse.parser());
   }
 
   /**
@@ -140,6 +155,22 @@ public final class AdminClient {
       }
       Polling.sleep(STATUS_POLL_INTERVAL);
     }
+  }
+
+  /** A copy of the request that arrives after this call has failed undoes no later request. */
+  private <T> T postWithSequence(
+      String path,
+      SequenceRequest.Target target,
+      Function<String, Message.Builder> sequenceSetter,
+      Parser<T> replyParser)
+      throws IOException {
+    SequenceRequest request = SequenceRequest.newBuilder().setTarget(target).build();
+    return SequencedRequests.retryOnExpiry(
+        () -> {
+          String sequence =
+              postToAnyNode("/v1/sequence", request, SequenceResponse.parser()).getSequence();
+          return postToAnyNode(path, sequenceSetter.apply(sequence).build(), replyParser);
+        });
   }
 
   private <T> T postToAnyNode(String path, Message request, Parser<T> replyParser)

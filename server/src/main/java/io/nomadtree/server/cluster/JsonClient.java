@@ -1,8 +1,10 @@
 package io.nomadtree.server.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,6 +56,17 @@ public final class JsonClient {
 
   public JsonNode post(String path, JsonNode body) throws IOException, InterruptedException {
     return sendWithFailover(path, body);
+  }
+
+  /** A copy of the request that arrives after this call has ended undoes no later request. */
+  public JsonNode postWithSequence(String path, SequenceRequest.Target target, ObjectNode body)
+      throws IOException, InterruptedException {
+    ObjectNode request = Json.createObject().put("target", target.name());
+    return SequencedRequests.retryOnExpiry(
+        () ->
+            post(
+                path,
+                body.deepCopy().set("sequence", post("/v1/sequence", request).get("sequence"))));
   }
 
   private JsonNode sendWithFailover(String target, @Nullable JsonNode body)

@@ -1,15 +1,22 @@
 package io.nomadtree.server.node;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ForceRejoinRequest;
 import io.nomadtree.protocol.ForceRejoinResponse;
+import io.nomadtree.protocol.SequenceRequest;
+import io.nomadtree.protocol.SequenceResponse;
 import io.nomadtree.protocol.StatusRequest;
 import io.nomadtree.server.api.Endpoint;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.replication.RaftReplication;
+import io.nomadtree.server.rpc.ClientSequences;
+import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.sync.NodeCore;
+import io.nomadtree.server.topology.ClusterMaps;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -26,8 +33,30 @@ record OperatorEndpoints(NodeCore service, RaftReplication replication) {
             "/v1/status",
             StatusRequest.getDefaultInstance(),
             (principal, _) -> service.getStatus(principal)),
+        new Endpoint<>("/v1/sequence", SequenceRequest.getDefaultInstance(), this::issueSequence),
         new Endpoint<>(
             "/v1/force-rejoin", ForceRejoinRequest.getDefaultInstance(), this::forceRejoin));
+  }
+
+  private CompletableFuture<SequenceResponse> issueSequence(
+      Principal principal, SequenceRequest request) {
+    SequenceRequest.Target target = request.getTarget();
+    if (target != SequenceRequest.Target.CONSUMERS && !principal.isAdministrator()) {
+      throw new NomadtreeException(
+          ErrorCode.NOT_AUTHORIZED, "each target but CONSUMERS needs the administrator role");
+    }
+    ShardRouter router = service.getReadServices().router();
+    List<Integer> groupIds =
+        switch (target) {
+          case DEVICES -> router.getShardMap().shards().stream().map(ShardMap.Shard::id).toList();
+          case CONSUMERS -> List.of(router.getShardId(NodeId.ROOT));
+          case CLUSTER -> List.of(ClusterMaps.METADATA_GROUP_ID);
+          case TARGET_UNSPECIFIED, UNRECOGNIZED ->
+              throw new NomadtreeException(
+                  ErrorCode.MALFORMED, "target must be DEVICES, CONSUMERS or CLUSTER");
+        };
+    return ClientSequences.issueSequence(router, groupIds)
+        .thenApply(sequence -> SequenceResponse.newBuilder().setSequence(sequence).build());
   }
 
   private CompletableFuture<ForceRejoinResponse> forceRejoin(

@@ -11,7 +11,9 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.ConsumerUpdate;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.StoredConsumer;
+import io.nomadtree.server.rpc.ClientSequences;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -25,7 +27,7 @@ final class Consumers {
     cluster.checkAdministrator();
     ObjectNode reply = Json.createObject();
     ArrayNode consumers = reply.putArray("consumers");
-    update(cluster, ConsumerUpdate.Action.LIST, StoredConsumer.newBuilder())
+    update(cluster, ConsumerUpdate.Action.LIST, StoredConsumer.newBuilder(), "")
         .forEach(consumer -> consumers.add(formatConsumer(cluster, consumer)));
     return reply;
   }
@@ -39,7 +41,8 @@ final class Consumers {
     }
     StoredConsumer.Builder consumer = selectConsumer(request.getText("name")).setSubject(subject);
     setCursor(consumer, FeedCursor.parseStart(request, cluster));
-    StoredConsumer created = update(cluster, ConsumerUpdate.Action.CREATE, consumer).getFirst();
+    StoredConsumer created =
+        update(cluster, ConsumerUpdate.Action.CREATE, consumer, getSequence(request)).getFirst();
     if (!created.getSubject().equals(subject)) {
       throw new NomadtreeException(
           ErrorCode.ID_REUSED,
@@ -52,18 +55,27 @@ final class Consumers {
   static ObjectNode acknowledge(ClusterAccess cluster, Arguments request) {
     StoredConsumer.Builder consumer = selectConsumer(request.getText("name"));
     setCursor(consumer, FeedCursor.parse(request.getText("cursor"), cluster));
-    updateOwn(cluster, ConsumerUpdate.Action.GET, consumer);
-    return formatConsumer(cluster, updateOwn(cluster, ConsumerUpdate.Action.ADVANCE, consumer));
+    updateOwn(cluster, ConsumerUpdate.Action.GET, consumer, "");
+    return formatConsumer(
+        cluster, updateOwn(cluster, ConsumerUpdate.Action.ADVANCE, consumer, getSequence(request)));
   }
 
   static ObjectNode deleteConsumer(ClusterAccess cluster, Arguments request) {
     cluster.checkAdministrator();
-    update(cluster, ConsumerUpdate.Action.DELETE, selectConsumer(request.getText("name")));
+    update(
+        cluster,
+        ConsumerUpdate.Action.DELETE,
+        selectConsumer(request.getText("name")),
+        getSequence(request));
     return Json.createObject();
   }
 
   static FeedCursor getCursor(ClusterAccess cluster, String name) {
-    return getCursor(updateOwn(cluster, ConsumerUpdate.Action.GET, selectConsumer(name)));
+    return getCursor(updateOwn(cluster, ConsumerUpdate.Action.GET, selectConsumer(name), ""));
+  }
+
+  private static String getSequence(Arguments request) {
+    return request.getText("sequence", "");
   }
 
   private static StoredConsumer.Builder selectConsumer(String name) {
@@ -76,9 +88,12 @@ final class Consumers {
 
   /** Returns the consumer after the update, or throws unless the caller may use it. */
   private static StoredConsumer updateOwn(
-      ClusterAccess cluster, ConsumerUpdate.Action action, StoredConsumer.Builder consumer) {
+      ClusterAccess cluster,
+      ConsumerUpdate.Action action,
+      StoredConsumer.Builder consumer,
+      String sequence) {
     Principal caller = cluster.principal();
-    return update(cluster, action, consumer).stream()
+    return update(cluster, action, consumer, sequence).stream()
         .filter(stored -> caller.isAdministrator() || stored.getSubject().equals(caller.subject()))
         .findFirst()
         .orElseThrow(
@@ -90,11 +105,18 @@ final class Consumers {
   }
 
   private static List<StoredConsumer> update(
-      ClusterAccess cluster, ConsumerUpdate.Action action, StoredConsumer.Builder consumer) {
+      ClusterAccess cluster,
+      ConsumerUpdate.Action action,
+      StoredConsumer.Builder consumer,
+      String sequence) {
     ConsumerUpdate.Builder update =
         ConsumerUpdate.newBuilder().setAction(action).setConsumer(consumer);
-    return cluster
-        .callOwner(NodeId.ROOT.placementKey(), InspectionRequest.newBuilder().setConsumers(update))
+    ShardRequest.Builder request =
+        ClientSequences.createRequest(sequence)
+            .setInspection(InspectionRequest.newBuilder().setConsumers(update));
+    return ClusterAccess.await(
+            cluster.reads().router().callOwner(NodeId.ROOT.placementKey(), request))
+        .getInspection()
         .getConsumers()
         .getConsumersList();
   }

@@ -1,5 +1,7 @@
 package io.nomadtree.server.rpc;
 
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.CallSequence;
 import io.nomadtree.server.proto.ConsumerUpdate;
 import io.nomadtree.server.proto.LeaderHint;
@@ -14,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * Keeps a request that arrives after its call has ended from undoing a later one. A request whose
  * order matters runs only with a sequence number that this leader has issued in its present term,
  * and only if no higher number has run on the same target. Otherwise the answer is a new number,
- * which only a caller that still waits will use. Thread-safe.
+ * which only a caller that still waits will use. A request with a number from {@link
+ * ClientSequences} fails instead, because only its client knows whether it still waits.
+ * Thread-safe.
  */
 final class CallSequencer implements LocalReplica {
   /** Targets that share a slot can only cost each other another round trip. */
   private static final int SLOT_COUNT = 256;
 
-  private record Execution(CallSequence sequence, CompletableFuture<ShardResponse> response) {}
+  private record Execution(
+      long number, ShardRequest request, CompletableFuture<ShardResponse> response) {}
 
   private final int nodeId;
   private final int groupId;
@@ -41,7 +46,7 @@ final class CallSequencer implements LocalReplica {
 
   @Override
   public CompletableFuture<ShardResponse> handle(ShardRequest request) {
-    String target = findTarget(request);
+    String target = request.hasIssueSequence() ? "" : findTarget(request);
     return target == null
         ? replica.handle(request)
         : handleInOrder(request, Math.floorMod(target.hashCode(), SLOT_COUNT));
@@ -53,15 +58,21 @@ final class CallSequencer implements LocalReplica {
     if (leader.getNodeId() != nodeId) {
       return CompletableFuture.failedFuture(new NotLeaderException(groupId));
     }
-    CallSequence sequence = request.getSequence();
+    CallSequence sequence =
+        request.getClientSequence().getSequencesByGroupIdOrDefault(groupId, request.getSequence());
     Execution last = lastExecutionsBySlot.get(slot);
-    if (last != null
-        && last.sequence.equals(sequence)
-        && !last.response.isCompletedExceptionally()) {
+    if (last != null && last.request.equals(request) && !last.response.isCompletedExceptionally()) {
       return last.response;
     }
     if (sequence.getTerm() != leader.getTerm()
-        || (last != null && sequence.getNumber() <= last.sequence.getNumber())) {
+        || sequence.getNumber() > lastNumber
+        || (last != null && sequence.getNumber() <= last.number)) {
+      if (request.hasClientSequence()) {
+        return CompletableFuture.failedFuture(
+            new NomadtreeException(
+                ErrorCode.SEQUENCE_EXPIRED,
+                "a later request or a new leader has ended \"sequence\"; repeat the request with a new one"));
+      }
       return CompletableFuture.completedFuture(
           ShardResponse.newBuilder()
               .setSequence(
@@ -69,7 +80,7 @@ final class CallSequencer implements LocalReplica {
               .build());
     }
     CompletableFuture<ShardResponse> response = replica.handle(request);
-    lastExecutionsBySlot.put(slot, new Execution(sequence, response));
+    lastExecutionsBySlot.put(slot, new Execution(sequence.getNumber(), request, response));
     return response;
   }
 

@@ -239,7 +239,7 @@ public final class ShardRouter {
     return startCall(RpcMessage.newBuilder().setShardId(shardId).setRequest(request))
         .thenCompose(
             response -> {
-              if (!response.hasSequence()) {
+              if (!response.hasSequence() || request.hasIssueSequence()) {
                 return CompletableFuture.completedFuture(response);
               }
               if (remainingCount == 0) {

@@ -4,6 +4,7 @@ import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceResponse;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.rpc.ClientSequences;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,7 @@ record DeviceUpdater(ShardRouter router, UpdateDeviceRequest request) {
                   .formatted(request.getSubject())));
     }
     return router
-        .callAll(ShardRequest.newBuilder().setUpdateDevice(request))
+        .callAll(ClientSequences.createRequest(request.getSequence()).setUpdateDevice(request))
         .thenCompose(_ -> checkAgreement())
         .thenCompose(
             hasAgreement ->

@@ -295,7 +295,7 @@ final class ShardLeader {
           meter
               .planSplit(request.getPlanSplit())
               .thenApply(plan -> response.setPlanSplit(plan).build());
-      case CHANGE_CLUSTER, KIND_NOT_SET ->
+      case CHANGE_CLUSTER, ISSUE_SEQUENCE, KIND_NOT_SET ->
           CompletableFuture.failedFuture(
               new NomadtreeException(
                   ErrorCode.UNSUPPORTED_VERSION, "this node does not know the shard request"));

@@ -142,7 +142,7 @@ public final class MapEdits {
       throw createError(
           "replace_after_seconds and split_uploads_per_second must be below 2^31, and split_bytes below 2^63");
     }
-    map.mergeSettings(settings);
+    map.mergeSettings(settings.toBuilder().clearSequence().build());
   }
 
   private static int split(

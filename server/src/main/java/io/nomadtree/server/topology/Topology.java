@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.TopologyMessage;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.rpc.ClientSequences;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
@@ -135,8 +136,14 @@ public final class Topology {
                           .setSplitShard(split.toBuilder().setSplitKey(plan.getSplitKey()))
                           .build()));
     }
+    String sequence =
+        change.hasDrainNode()
+            ? change.getDrainNode().getSequence()
+            : change.getConfigure().getSequence();
     return router
-        .call(ClusterMaps.METADATA_GROUP_ID, ShardRequest.newBuilder().setChangeCluster(change))
+        .call(
+            ClusterMaps.METADATA_GROUP_ID,
+            ClientSequences.createRequest(sequence).setChangeCluster(change))
         .thenApplyAsync(
             response -> {
               accept(response.getChangeCluster().getMap());

@@ -90,6 +90,23 @@ final class LateCallTest implements LocalReplica, RpcEndpoint.Listener {
     assertHandled(later);
   }
 
+  @ParameterizedTest
+  @MethodSource("listOppositeRequests")
+  void rejectsAClientSequenceAfterALaterRequestAndInTheNextTerm(
+      ShardRequest earlier, ShardRequest later) {
+    String sequence = ClientSequences.issueSequence(router, List.of(1)).join();
+    ShardRequest.Builder delayed = ClientSequences.createRequest(sequence).mergeFrom(earlier);
+    runCall(later);
+
+    assertThat(router.call(1, delayed)).isCompletedExceptionally();
+    router.addReplica(1, this);
+    term++;
+    assertThat(ClientSequences.issueSequence(router, List.of(1))).isCompleted();
+    assertThat(router.call(1, delayed)).isCompletedExceptionally();
+
+    assertHandled(later);
+  }
+
   private void runCall(ShardRequest request) {
     assertThat(router.call(1, request.toBuilder()))
         .isCompletedWithValue(ShardResponse.getDefaultInstance());
