@@ -23,15 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link LogStore} that appends each commit to a sequence of files, and keeps the location of
- * each value in the heap. A commit is one write and one fdatasync.
+ * each value in the heap. A commit writes and syncs its record, and then the {@link LogEndMarker}.
  *
  * <p>Only the oldest segment is ever removed, once it holds no live value, so a delete need not be
  * kept. If old values hold back too much space, commits copy them forward. A new segment overwrites
  * one of the {@link SpareFiles}.
  *
  * <p>Recovery verifies every record. It drops the last segment's records from the first damaged one
- * on, as after a torn write, and treats any other loss as corruption. If intact records follow the
- * damage, it keeps a copy of the segment, which is named after the position of the damage.
+ * on, as after a torn write, and treats any other loss as corruption. If the marker or an intact
+ * record follows the damage, it reports the loss and keeps a copy of the segment, which is named
+ * after the position of the damage.
  */
 final class SegmentedLog implements LogStore {
   private static final String SEGMENT_SUFFIX = ".log";
@@ -73,6 +74,7 @@ final class SegmentedLog implements LogStore {
   private final Path directory;
   private final long segmentBytes;
   private final SpareFiles spareFiles;
+  private final LogEndMarker endMarker;
 
   /** Oldest first. The committing thread changes it under {@code this}. */
   private final Deque<LogSegment> segments = new ArrayDeque<>();
@@ -97,6 +99,7 @@ final class SegmentedLog implements LogStore {
     this.segmentBytes = segmentBytes;
     try {
       spareFiles = new SpareFiles(directory, listFiles(SPARE_SUFFIX), segmentBytes, fillExecutor);
+      endMarker = new LogEndMarker(directory);
     } catch (IOException e) {
       throw createFailure(e);
     }
@@ -124,6 +127,7 @@ final class SegmentedLog implements LogStore {
       operations.addAll(batch);
       LogRecord record = LogRecord.encode(operations, firstNeeded.getStartPosition(), encodeBuffer);
       segment.append(record);
+      endMarker.writePosition(segment.getEndPosition());
       indexLastRecord(segment, record);
       while (segments.getFirst().getStartPosition() < record.getFirstPosition()) {
         removeFirstSegment();
@@ -142,6 +146,7 @@ final class SegmentedLog implements LogStore {
   public synchronized void close() {
     spareFiles.close();
     try {
+      endMarker.close();
       for (LogSegment segment : segments) {
         segment.close();
       }
@@ -188,25 +193,34 @@ final class SegmentedLog implements LogStore {
     if (segments.getFirst().getStartPosition() > firstNeededPosition) {
       throw createCorruption("lacks the segment at", firstNeededPosition);
     }
-    copyLastSegmentIfDamaged();
+    long endPosition = segments.getLast().getEndPosition();
+    if (endMarker.readPosition() > endPosition || hasRecordAfterDamage()) {
+      copyLastSegment();
+      // Otherwise the next recovery would replace the copy with the truncated segment.
+      endMarker.writePosition(endPosition);
+    }
     segments.getLast().truncateTail();
     DurableFiles.syncDirectory(directory);
   }
 
-  private void copyLastSegmentIfDamaged() throws IOException {
-    LogSegment last = segments.getLast();
+  private boolean hasRecordAfterDamage() throws IOException {
     long[] startPositions = segments.stream().mapToLong(LogSegment::getStartPosition).toArray();
-    if (last.hasRecordAfterDamage(position -> Arrays.binarySearch(startPositions, position) >= 0)) {
-      Path copy = getFile(last.getEndPosition(), DAMAGED_SUFFIX);
-      Files.copy(
-          getFile(last.getStartPosition(), SEGMENT_SUFFIX),
-          copy,
-          StandardCopyOption.REPLACE_EXISTING);
-      try (FileChannel channel = FileChannel.open(copy, StandardOpenOption.WRITE)) {
-        channel.force(true);
-      }
-      DurableFiles.syncDirectory(directory);
+    return segments
+        .getLast()
+        .hasRecordAfterDamage(position -> Arrays.binarySearch(startPositions, position) >= 0);
+  }
+
+  private void copyLastSegment() throws IOException {
+    LogSegment last = segments.getLast();
+    Path copy = getFile(last.getEndPosition(), DAMAGED_SUFFIX);
+    Files.copy(
+        getFile(last.getStartPosition(), SEGMENT_SUFFIX),
+        copy,
+        StandardCopyOption.REPLACE_EXISTING);
+    try (FileChannel channel = FileChannel.open(copy, StandardOpenOption.WRITE)) {
+      channel.force(true);
     }
+    DurableFiles.syncDirectory(directory);
   }
 
   private synchronized void indexLastRecord(LogSegment segment, LogRecord record) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentedLogTest {
   private static final int SEGMENT_BYTES = 1000;
@@ -75,6 +74,7 @@ class SegmentedLogTest {
       Map<Integer, byte[]> previousValues = new HashMap<>(expectedValues);
       List<Path> files = listFiles(".log");
       byte[] before = Files.readAllBytes(files.getLast());
+      byte[] previousMarker = Files.readAllBytes(getMarkerFile());
       commitRandomBatch();
       // After a change of the files, the commit may be known to be durable.
       if (files.equals(listFiles(".log")) && random.nextInt(10) == 0) {
@@ -86,6 +86,7 @@ class SegmentedLogTest {
           torn[j] = j < before.length ? before[j] : 0;
         }
         Files.write(files.getLast(), torn);
+        Files.write(getMarkerFile(), previousMarker);
         expectedValues = Arrays.equals(torn, after) ? expectedValues : previousValues;
         reopenLog();
         assertThat(log.hasLostCommits()).isFalse();
@@ -143,7 +144,6 @@ class SegmentedLogTest {
 
   /** After a reboot no sync marker exists, so only the log can report the loss. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsOrReportsACompletedCommitWhoseRecordIsTheLastAndIsDamaged() throws IOException {
     commitValue(1, 1);
     byte[] value = commitValue(2, 500);
@@ -155,6 +155,33 @@ class SegmentedLogTest {
     assertThat(log.hasLostCommits() || Arrays.equals(log.get(new byte[] {2}), value))
         .as("the last commit is readable or reported as lost")
         .isTrue();
+  }
+
+  @Test
+  void reportsTheLossOfTheLastSegmentUntilTheNextCommit() throws IOException {
+    fillThreeSegments();
+    Files.delete(listFiles(".log").getLast());
+
+    reopenLog();
+    reopenLog();
+
+    assertThat(log.hasLostCommits()).isTrue();
+    commitValue(2, 1);
+    reopenLog();
+    assertThat(log.hasLostCommits()).isFalse();
+  }
+
+  @Test
+  void reportsNoLossIfOnlyTheEndMarkerIsTorn() throws IOException {
+    fillThreeSegments();
+    byte[] marker = Files.readAllBytes(getMarkerFile());
+    marker[0] = 1;
+    Files.write(getMarkerFile(), marker);
+
+    reopenLog();
+
+    assertThat(log.hasLostCommits()).isFalse();
+    checkValues();
   }
 
   @Test
@@ -203,6 +230,10 @@ class SegmentedLogTest {
     DiskFaults.corruptFile(listFiles(".log").getFirst());
     assertThatThrownBy(() -> log.get(new byte[] {0})).isInstanceOf(CorruptionException.class);
     assertThatThrownBy(this::reopenLog).isInstanceOf(CorruptionException.class);
+  }
+
+  private Path getMarkerFile() {
+    return directory.resolve(LogEndMarker.FILE_NAME);
   }
 
   private void fillThreeSegments() {
