@@ -14,11 +14,13 @@ committed, and left a stock of 81 instead of 88. Now, on each shard, the commit'
 A shard keeps or loses its records of a commit together. Copying all resolutions into each record was rejected without a trial: a commit would
 grow with the product of its partitions and its resolutions. Field 12 of `PartitionWrite` became repeated, which encodes one resolution as before.
 
-**What remains.** A lost dismissal returns to the inbox. From reading the code, not reproduced: if a shard splits after such a commit, and the
-half with that record then loses it, the other half has only the first resolution.
+The first record was the wrong choice, as a model's reading suspected and the simulator then showed. A shard split after such a commit, and its lower half lost
+the split and the commit. The new shard had only the first resolution, and the stock was 81 again. The record with the highest key now carries them.
+
+**What remains.** A lost dismissal returns to the inbox.
 
 **Cost.** One resolution in each record of a retry. A transaction with several resolutions stores the others once more on each shard whose tree
 it changes, and these copies count towards the 47 MiB of its log entry.
 
 **Test.** The three cases of `ForcedRejoinScriptTest.keepsWorkResolvedIfItsRetryHasKeptEffects` failed before the first fix, and
-`appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second.
+`appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second. Its case with a split failed before the third.

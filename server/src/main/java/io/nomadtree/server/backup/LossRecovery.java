@@ -312,11 +312,19 @@ public final class LossRecovery {
           if (responses.stream().anyMatch(response -> response.getLoss().getCanLackHeaders())) {
             scheduleRetry(this::awaitHeaders);
           } else {
-            startScan(
-                LostEdges.Phase.DETACH,
-                () -> startScan(LostEdges.Phase.ATTACH, this::finishRecovery));
+            startScan(LostEdges.Phase.DETACH, this::startLastScan);
           }
         });
+  }
+
+  /** An override of another shard can have lost records that the earlier scans have found. */
+  private void startLastScan() {
+    record =
+        record.toBuilder()
+            .setRecoveryEpoch(state.getEpochs().getCurrent())
+            .setScanTerm(leadership.getTerm())
+            .build();
+    startScan(LostEdges.Phase.ATTACH, this::finishRecovery);
   }
 
   private void startScan(LostEdges.Phase phase, Runnable onEnd) {
@@ -387,8 +395,7 @@ public final class LossRecovery {
   private CompletableFuture<Void> applyPage(LossResponse page, List<PartitionWrite> records) {
     ShardEntry.Builder entry = ShardEntry.newBuilder();
     Set<TransactionId> ids =
-        new HashSet<>(
-            lostCommits.addPlaceholders(entry, page.getRecordsList(), record.getOverrideCount()));
+        new HashSet<>(lostCommits.addPlaceholders(entry, page.getRecordsList(), record));
     for (SurvivingResolution surviving : page.getResolutionsList()) {
       if (ids.add(surviving.getResolution().getTransaction())) {
         lostCommits.addLostResolution(entry, surviving);
@@ -399,11 +406,7 @@ public final class LossRecovery {
   }
 
   private void finishRecovery() {
-    LossRecord recovered =
-        record.toBuilder()
-            .setIsRecovered(true)
-            .setRecoveryEpoch(state.getEpochs().getCurrent())
-            .build();
+    LossRecord recovered = record.toBuilder().setIsRecovered(true).build();
     // Reads can have been served up to a ceiling that is lost too.
     ShardCounters.Builder counters =
         ShardCounters.newBuilder().setClock(leadership.issueTimestamp());

@@ -12,6 +12,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.CommitPart;
 import io.nomadtree.server.proto.CommitQuery;
+import io.nomadtree.server.proto.LossRecord;
 import io.nomadtree.server.proto.LossResponse;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.StoredChunk;
@@ -186,22 +187,19 @@ final class LostCommits {
    * verdict, and adds the records to its surviving part. Returns the IDs of all their transactions.
    */
   Set<TransactionId> addPlaceholders(
-      ShardEntry.Builder entry, List<SurvivingRecord> records, long overrideCount) {
+      ShardEntry.Builder entry, List<SurvivingRecord> records, LossRecord loss) {
     Map<TransactionId, List<SurvivingRecord>> recordsById = new LinkedHashMap<>();
     for (SurvivingRecord record : records) {
       TransactionId id =
           TransactionIds.create(record.getWriter().getHomeKey(), record.getWriter().getNonce());
       recordsById.computeIfAbsent(id, _ -> new ArrayList<>()).add(record);
     }
-    recordsById.forEach((id, ownRecords) -> addPlaceholder(entry, id, ownRecords, overrideCount));
+    recordsById.forEach((id, ownRecords) -> addPlaceholder(entry, id, ownRecords, loss));
     return recordsById.keySet();
   }
 
   private void addPlaceholder(
-      ShardEntry.Builder entry,
-      TransactionId id,
-      List<SurvivingRecord> records,
-      long overrideCount) {
+      ShardEntry.Builder entry, TransactionId id, List<SurvivingRecord> records, LossRecord loss) {
     List<SurvivingPart> parts =
         new ArrayList<>(records.stream().map(SurvivingRecord::getPart).toList());
     TransactionLocation location = transactions.loadLocation(id);
@@ -219,15 +217,22 @@ final class LostCommits {
               .setIndex(0)
               .setFailureTimestamp(timestamp)
               .build();
-    } else if (location.getSurvivingPart().getOverrideCount() == overrideCount) {
-      parts.add(location.getSurvivingPart());
+    } else if (location.getSurvivingPart().getOverrideCount() == loss.getOverrideCount()) {
+      SurvivingPart stored = location.getSurvivingPart();
+      parts.add(
+          stored.getScanTerm() == loss.getScanTerm()
+              ? stored
+              : SurvivingPart.newBuilder().setTimestamp(stored.getTimestamp()).build());
     } else {
       return;
     }
     SurvivingPart part = SurvivingParts.mergeParts(parts);
     TransactionLocation.Builder updated = location.toBuilder().clearSurvivingPart();
     if (part.getTimestamp() != 0) {
-      updated.setSurvivingPart(part.toBuilder().setOverrideCount(overrideCount));
+      updated.setSurvivingPart(
+          part.toBuilder()
+              .setOverrideCount(loss.getOverrideCount())
+              .setScanTerm(loss.getScanTerm()));
     }
     ShardState.addPut(entry.getWritesBuilder(), ShardKeys.getTransactionKey(id), updated.build());
   }

@@ -46,7 +46,8 @@ final class Completions {
             || context.request().getFailedNoncesList().contains(id.getNonce());
     // The recovery of another shard reports only the lost parts of commits.
     boolean canHaveLostPart =
-        context.epochs().getSharedThrough(loss.getRecoveryEpoch()) < part.getTimestamp();
+        part.getScanTerm() != loss.getScanTerm()
+            || context.epochs().getSharedThrough(loss.getRecoveryEpoch()) < part.getTimestamp();
     return canBeEnteredAgain
             || canHaveLostPart
             || resend.getEnvelope().hasFirstAttempt()

@@ -27,11 +27,11 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
 import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the log entry that makes the verdicts of a chunk final. */
@@ -105,13 +105,12 @@ final class DecisionEncoder {
     ByteString first = encodeResolutions(resolutions, 1);
     ByteString all =
         resolutions.size() > 1 ? encodeResolutions(resolutions, resolutions.size()) : first;
-    Set<Integer> coveredShardIds = new HashSet<>();
+    Map<Integer, EffectWriter.Part> carriersByShardId =
+        resolutions.size() > 1 ? findHighestParts(outcome.effects()) : Map.of();
     for (EffectWriter.Part part : outcome.effects()) {
-      // A shard keeps or loses its records of a commit together, so one copy per shard suffices.
       boolean carriesAll =
           resolutions.size() > 1
-              && new EncodedWrite(part.serialized()).changesTree()
-              && coveredShardIds.add(shardMap.getShardId(part.placementKey()));
+              && part.equals(carriersByShardId.get(shardMap.getShardId(part.placementKey())));
       // The concatenation of two serialized messages is their merge.
       ByteString suffix = carriesAll ? all : first;
       getWrites(part.placementKey())
@@ -136,6 +135,23 @@ final class DecisionEncoder {
           failed.marker(),
           failed.firstAttempt());
     }
+  }
+
+  /**
+   * Returns each shard's part with the highest key, of those that change the tree. It survives a
+   * forced rejoin if any of them does, because a split copies the upper keys to the new shard.
+   */
+  private Map<Integer, EffectWriter.Part> findHighestParts(List<EffectWriter.Part> parts) {
+    return parts.stream()
+        .filter(part -> new EncodedWrite(part.serialized()).changesTree())
+        .collect(
+            Collectors.toMap(
+                part -> shardMap.getShardId(part.placementKey()),
+                part -> part,
+                (left, right) ->
+                    Long.compareUnsigned(left.placementKey(), right.placementKey()) >= 0
+                        ? left
+                        : right));
   }
 
   private static ByteString encodeResolutions(Set<Resolution> resolutions, int maxCount) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Resolutions;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rep's home shard loses orders, and the shards of the products keep their debits. */
 final class CompletionScriptTest extends ForcedRejoinTestBase {
@@ -312,8 +312,7 @@ final class CompletionScriptTest extends ForcedRejoinTestBase {
 
   /** The home has scanned the debit, and repeats its scan only after the override of shard 3. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void completesNoOrderWhoseDebitIsLostDuringTheRecoveryOfItsHome() {
+  void appliesADebitAgainThatIsLostDuringTheRecoveryOfItsHome() {
     Set<WriterQuery> queries = new HashSet<>();
     dropCalls(
         call -> {
@@ -327,10 +326,13 @@ final class CompletionScriptTest extends ForcedRejoinTestBase {
 
     dropCalls(_ -> false);
     simulation.runFor(60_000);
+    TreeNode product = addSeller(1).getDevice().read(view -> view.getNode("/screws"));
+    assertThat(product.getDecimal("available")).isEqualByComparingTo("100");
+
     sync(rep);
 
-    assertThat(getNumber("/screws", "available")).isEqualTo(100);
-    assertInvalid(id, ErrorCode.PARTLY_LOST);
+    assertCommitted(id);
+    assertAvailable(95);
   }
 
   /** As {@link #loseOrder}, but the replica of shard 3 on node 3 lacks the debit. */

@@ -44,6 +44,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overrides that follow the loss of recent commits. */
@@ -447,12 +448,16 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     assertThat(getNumber("/stock", "available")).isEqualTo(95);
   }
 
-  @Test
-  void appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork() {
-    NodeId stock = insertNamed(1, "stock");
-    share(tx -> tx.set(stock, "available", 100));
+  /** With {@code hasSplit}, the commit survives only on the new shard of a lost split. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork(boolean hasSplit) {
     rep = addSeller();
     SimulatedDevice clerk = addSeller();
+    NodeId audit = insertNamed(LOST_SHARD_ID, "audit");
+    NodeId stock = insertNamed(hasSplit ? LOST_SHARD_ID : 1, "stock");
+    share(tx -> tx.set(stock, "available", 100));
+    sync(clerk);
     TransactionId firstId = queueRefused(tx -> tx.add(stock, "available", -5));
     sync(rep);
     commit(office, tx -> tx.set(west, "owner", "nobody"));
@@ -469,9 +474,14 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
         clerk,
         tx -> {
           tx.append(Resolutions.createResolve(firstId, false));
+          tx.set(audit, "isRepaired", true);
           tx.add(stock, "available", -5);
           repairSecond.accept(tx);
         });
+    if (hasSplit) {
+      splitShard(LOST_SHARD_ID, stock.placementKey());
+      simulation.runFor(20_000);
+    }
 
     loseMajorityAndOverride();
 

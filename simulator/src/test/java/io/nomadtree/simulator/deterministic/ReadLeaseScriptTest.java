@@ -125,6 +125,27 @@ class ReadLeaseScriptTest extends ScriptedTestBase {
     assertThatCode(() -> readComparison(2, oldest)).doesNotThrowAnyException();
   }
 
+  @Test
+  void endsALeaseAlthoughNoTermLastsForALeasePeriod() {
+    readComparison(2, to);
+
+    restartRepeatedly(2);
+    assertThatCode(() -> readComparison(2, to)).doesNotThrowAnyException();
+    restartRepeatedly(8);
+
+    assertThat(cluster.getReplicas())
+        .extracting(ReplicaStatus::getHorizon)
+        .anyMatch(horizon -> horizon > to);
+  }
+
+  private void restartRepeatedly(int restartCount) {
+    for (int index = 0; index < restartCount; index++) {
+      simulation.getNodes().forEach(SimulatedNode::kill);
+      simulation.getNodes().forEach(SimulatedNode::start);
+      simulation.runFor(25_000);
+    }
+  }
+
   @Override
   RetentionPolicy getRetention() {
     return new RetentionPolicy(Duration.ofSeconds(2), Duration.ofSeconds(2));
