@@ -3,6 +3,7 @@ package io.nomadtree.core;
 import io.nomadtree.protocol.TimeCorrection;
 import io.nomadtree.protocol.TimeCorrections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -94,6 +95,37 @@ public final class Timeline {
       result.removeCorrections(0);
     }
     return new Timeline(result.addCorrections(correction).build());
+  }
+
+  /**
+   * As {@link #addCorrection}, for clocks that have returned from a step at {@code stepTimestamp}.
+   * The corrections since that step are withdrawn.
+   */
+  public Timeline addReturn(long stepTimestamp, long firstTimestamp, long unixMillis) {
+    TimeCorrections earlier =
+        TimeCorrections.newBuilder()
+            .addAllCorrections(corrections.subList(0, findCorrectionIndex(stepTimestamp) + 1))
+            .build();
+    TimeCorrections.Builder result =
+        new Timeline(earlier)
+            .addCorrection(firstTimestamp, unixMillis, getVersion() + 1).message.toBuilder();
+    int lastIndex = result.getCorrectionsCount() - 1;
+    result.setCorrections(
+        lastIndex, result.getCorrections(lastIndex).toBuilder().setStepTimestamp(stepTimestamp));
+    return new Timeline(result.build());
+  }
+
+  /**
+   * Returns the correction of the return, if {@code timestamp} is between a step and its return.
+   */
+  public Optional<TimeCorrection> findReturn(long timestamp) {
+    return corrections.stream()
+        .filter(
+            correction ->
+                correction.getStepTimestamp() != 0
+                    && correction.getStepTimestamp() < timestamp
+                    && timestamp < correction.getFirstTimestamp())
+        .findFirst();
   }
 
   /** Returns -1 for a timestamp below all corrections. */

@@ -4,11 +4,13 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.TimeCorrection;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.time.ClusterTime;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,16 +42,22 @@ record InstantResolver(ShardRouter router, ClusterTime time) {
     if (!timeline.hasCorrectionAfter(unixMillis)) {
       return CompletableFuture.completedFuture(timestamp);
     }
-    return findNextVerdictTimestamp(timestamp)
+    Optional<TimeCorrection> clockReturn = timeline.findReturn(timestamp);
+    long returnTimestamp = clockReturn.map(TimeCorrection::getFirstTimestamp).orElse(0L);
+    return findNextVerdictTimestamp(
+            clockReturn.map(TimeCorrection::getStepTimestamp).orElse(timestamp))
         .thenApply(
             next -> {
-              if (next.isPresent() && timeline.isUndated(next.getAsLong())) {
+              if (next.isPresent()
+                  && (next.getAsLong() < returnTimestamp || timeline.isUndated(next.getAsLong()))) {
                 throw new NomadtreeException(
                     ErrorCode.HISTORY_PRUNED,
                     "the state at %s is unknown, because wrong clocks dated the commits before %s;"
                             .formatted(
                                 Instant.ofEpochMilli(unixMillis),
-                                Instant.ofEpochMilli(timeline.toUnixMillis(next.getAsLong())))
+                                Instant.ofEpochMilli(
+                                    timeline.toUnixMillis(
+                                        Math.max(next.getAsLong(), returnTimestamp))))
                         + " use a timestamp or a later instant");
               }
               return timestamp;

@@ -35,6 +35,7 @@ import java.util.List;
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
+ * 43                            ClockSteps, on the root's shard
  * 60                            Int64Value: the lowest read lease
  * </pre>
  */
@@ -173,6 +174,10 @@ public final class ShardKeys {
 
   public static byte[] getTimelineKey() {
     return new byte[] {42};
+  }
+
+  public static byte[] getClockStepsKey() {
+    return new byte[] {43};
   }
 
   public static byte[] getRetentionKey() {

@@ -2,6 +2,7 @@ package io.nomadtree.server.sync;
 
 import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.TimeCorrections;
+import io.nomadtree.server.proto.ClockSteps;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.shard.Leadership;
@@ -10,6 +11,7 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.time.CorrectionPlanner;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,11 +27,19 @@ final class TimelineKeeper {
   private final Leadership leadership;
   private final BooleanSupplier awaitsRestore;
   private final CorrectionPlanner planner;
+  private ClockSteps steps;
 
   TimelineKeeper(Leadership leadership, BooleanSupplier awaitsRestore) {
     this.leadership = leadership;
     this.awaitsRestore = awaitsRestore;
     planner = new CorrectionPlanner(leadership.getTime());
+    steps =
+        Objects.requireNonNullElse(
+            Messages.load(
+                ClockSteps.parser(),
+                leadership.getState().getStore(),
+                ShardKeys.getClockStepsKey()),
+            ClockSteps.getDefaultInstance());
   }
 
   static Timeline loadTimeline(KeyValueStore store) {
@@ -51,18 +61,21 @@ final class TimelineKeeper {
 
   private void checkTimeline() {
     planner
-        .planTimeline()
+        .planTimeline(steps)
         .ifPresentOrElse(
             this::saveTimeline, () -> leadership.schedule(this::checkTimeline, INTERVAL_MILLIS));
   }
 
-  private void saveTimeline(Timeline timeline) {
+  private void saveTimeline(CorrectionPlanner.Plan plan) {
+    Timeline timeline = plan.timeline();
+    steps = plan.steps();
     LOGGER.warn(
         "Saving version {} of the timeline; timestamps are {} ms ahead of the clocks",
         timeline.getVersion(),
         leadership.getTime().getLeadMillis());
     ShardWrites.Builder writes = ShardWrites.newBuilder();
     ShardState.addPut(writes, ShardKeys.getTimelineKey(), timeline.toMessage());
+    ShardState.addPut(writes, ShardKeys.getClockStepsKey(), steps);
     leadership.whenDone(
         leadership.append(ShardEntry.newBuilder().setWrites(writes)),
         () -> {

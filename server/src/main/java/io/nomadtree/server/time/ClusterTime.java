@@ -4,6 +4,7 @@ import io.nomadtree.core.Timeline;
 import io.nomadtree.server.runtime.Environment;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's view of the cluster's time, on which a majority of the wall clocks agrees, and of its
@@ -14,10 +15,24 @@ public final class ClusterTime {
   /** Timestamps that lead the time by more need a correction. It exceeds the lead of a ceiling. */
   static final long MAX_LEAD_MILLIS = 2000;
 
+  /**
+   * A change of the time by over {@link #MAX_LEAD_MILLIS}, as this process has seen it.
+   *
+   * @param timestamp that of the last time before it that a majority has confirmed
+   * @param maxTimestamp an upper bound of {@code timestamp} on the other nodes
+   */
+  record Step(long timestamp, long maxTimestamp, long deltaMillis) {}
+
+  private record Confirmation(long timestamp, long maxTimestamp, long offsetMillis) {}
+
   private final Environment environment;
   private final AtomicLong highestTimestamp = new AtomicLong();
   private volatile Timeline timeline = Timeline.UNCORRECTED;
   private volatile ClockEstimator.Estimate estimate = ClockEstimator.Estimate.UNKNOWN;
+  private volatile @Nullable Step lastStep;
+
+  /** Confined to the scheduler of the {@link ClockExchange}. */
+  private @Nullable Confirmation lastConfirmation;
 
   public ClusterTime(Environment environment) {
     this.environment = environment;
@@ -99,7 +114,26 @@ public final class ClusterTime {
     return estimate;
   }
 
+  @Nullable Step getLastStep() {
+    return lastStep;
+  }
+
   void setEstimate(ClockEstimator.Estimate latest) {
+    if (latest.isConfirmed() && latest.hasMajority()) {
+      long offsetMillis = latest.offsetMillis().orElseThrow();
+      long unixMillis = environment.getMonotonicMillis() + offsetMillis;
+      Confirmation previous = lastConfirmation;
+      if (previous != null && Math.abs(offsetMillis - previous.offsetMillis) > MAX_LEAD_MILLIS) {
+        lastStep =
+            new Step(
+                previous.timestamp, previous.maxTimestamp, offsetMillis - previous.offsetMillis);
+      }
+      lastConfirmation =
+          new Confirmation(
+              timeline.toTimestamp(unixMillis),
+              timeline.toTimestamp(unixMillis + ClockEstimator.STEP_DELAY_MILLIS),
+              offsetMillis);
+    }
     estimate = latest;
   }
 

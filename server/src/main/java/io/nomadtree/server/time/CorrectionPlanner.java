@@ -2,64 +2,84 @@ package io.nomadtree.server.time;
 
 import io.nomadtree.core.Timeline;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.proto.ClockSteps;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the {@link Timeline} changes. Not thread-safe.
+ * Decides when the {@link Timeline} changes.
  *
- * <p>When a majority of the clocks steps back, it is unknown whether they were wrong before or are
- * wrong now, and a correction follows in either case. If they went below every earlier value and
- * later return, the step was the fault, and the dates before it become valid again.
+ * <p>When a majority of the clocks steps, it is unknown whether they were wrong before or are wrong
+ * now, and a step back gets a correction in either case. If they later return, the step was the
+ * fault: the dates before it are valid, and those since are not.
  */
 public final class CorrectionPlanner {
   /** Exceeds the time in which all nodes follow a step. */
   private static final long STEP_MARGIN_MILLIS = 2 * ClockEstimator.STEP_DELAY_MILLIS;
 
-  /** The state before a step back that has no precedent. */
-  private record Checkpoint(long offsetMillis, Timeline timeline) {}
+  private static final int MAX_STEP_COUNT = 100;
+
+  /** What the root's shard has to log in one entry. */
+  public record Plan(Timeline timeline, ClockSteps steps) {}
 
   private final ClusterTime time;
-  private long lowestOffsetMillis = Long.MAX_VALUE;
-  private @Nullable Checkpoint previous;
-  private @Nullable Checkpoint beforeStep;
 
   public CorrectionPlanner(ClusterTime time) {
     this.time = time;
   }
 
-  /** Returns the next version of the timeline if one is due. Call it several times a second. */
-  public Optional<Timeline> planTimeline() {
+  /**
+   * Returns the change that is due, given the {@code logged} steps. Call it several times a second.
+   */
+  public Optional<Plan> planTimeline(ClockSteps logged) {
+    // A step is published before its estimate, so the estimate must be read first.
     ClockEstimator.Estimate estimate = time.getEstimate();
     if (!estimate.isConfirmed() || !estimate.hasMajority()) {
       return Optional.empty();
     }
-    Timeline timeline = time.getTimeline();
-    long offsetMillis = estimate.offsetMillis().orElseThrow();
-    if (beforeStep == null && offsetMillis < lowestOffsetMillis - ClusterTime.MAX_LEAD_MILLIS) {
-      beforeStep = previous;
-    }
-    previous = new Checkpoint(offsetMillis, timeline);
-    if (beforeStep == null) {
-      lowestOffsetMillis = Math.min(lowestOffsetMillis, offsetMillis);
-    } else if (Math.abs(offsetMillis - beforeStep.offsetMillis) <= ClusterTime.MAX_LEAD_MILLIS) {
-      Timeline earlier = beforeStep.timeline;
-      beforeStep = null;
-      if (earlier.getVersion() < timeline.getVersion()) {
-        // Nodes already issue timestamps by the current timeline, so these keep their dates.
-        long returnMillis = time.estimateUnixMillis() - STEP_MARGIN_MILLIS;
-        return Optional.of(
-            earlier.addCorrection(
-                timeline.toTimestamp(returnMillis), returnMillis, timeline.getVersion() + 1));
-      }
+    ClusterTime.Step step = time.getLastStep();
+    if (step != null && step.timestamp() > logged.getCountedThrough()) {
+      return Optional.of(planStep(logged, step));
     }
     if (!time.needsCorrection()) {
       return Optional.empty();
     }
+    Timeline timeline = time.getTimeline();
     return Optional.of(
-        timeline.addCorrection(
-            Timestamps.getNext(time.getHighestTimestamp(), 0),
-            time.estimateUnixMillis(),
-            timeline.getVersion() + 1));
+        new Plan(
+            timeline.addCorrection(
+                getNextTimestamp(), time.estimateUnixMillis(), timeline.getVersion() + 1),
+            logged));
+  }
+
+  private Plan planStep(ClockSteps logged, ClusterTime.Step step) {
+    ClockSteps.Builder steps = ClockSteps.newBuilder().setCountedThrough(step.maxTimestamp());
+    // Even on an idle cluster, the correction of a step back then begins above the step.
+    time.observeTimestamp(step.maxTimestamp());
+    for (ClockSteps.Step earlier : logged.getStepsList()) {
+      long totalMillis = earlier.getTotalMillis() + step.deltaMillis();
+      if (Math.abs(totalMillis) <= ClusterTime.MAX_LEAD_MILLIS) {
+        return new Plan(planReturn(earlier.getTimestamp(), step.deltaMillis() > 0), steps.build());
+      }
+      steps.addSteps(earlier.toBuilder().setTotalMillis(totalMillis));
+    }
+    if (steps.getStepsCount() == MAX_STEP_COUNT) {
+      steps.removeSteps(0);
+    }
+    steps.addStepsBuilder().setTimestamp(step.timestamp()).setTotalMillis(step.deltaMillis());
+    return new Plan(time.getTimeline(), steps.build());
+  }
+
+  private Timeline planReturn(long stepTimestamp, boolean isForward) {
+    Timeline timeline = time.getTimeline();
+    if (!isForward) {
+      return timeline.addReturn(stepTimestamp, getNextTimestamp(), time.estimateUnixMillis());
+    }
+    // Nodes already issue timestamps by the current timeline, so these keep their dates.
+    long returnMillis = time.estimateUnixMillis() - STEP_MARGIN_MILLIS;
+    return timeline.addReturn(stepTimestamp, timeline.toTimestamp(returnMillis), returnMillis);
+  }
+
+  private long getNextTimestamp() {
+    return Timestamps.getNext(time.getHighestTimestamp(), 0);
   }
 }

@@ -189,7 +189,6 @@ class ClockScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void readsNoOldValueAfterAnOffsetThatLastedLongerThanItsSize() {
     setClockOffsets(20_000);
     Commit misdated = commitStock();
@@ -208,7 +207,6 @@ class ClockScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void restoresDatesIfTheLeaderChangesWhileAllClocksAreInThePast() {
     Commit earlier = commitStock();
     setClockOffsets(-DAY_MILLIS);
@@ -225,6 +223,63 @@ class ClockScriptTest extends ScriptedTestBase {
         .as("the snapshot of an instant before the commit")
         .isLessThan(earlier.timestamp);
     assertDated(2, earlier);
+  }
+
+  /** The root's leader dies {@code killDelayMillis} after each step, and all nodes between them. */
+  @ParameterizedTest
+  @CsvSource({
+    "20000, 0",
+    "20000, 1200",
+    "20000, 1500",
+    "-20000, 0",
+    "-20000, 1200",
+    "-20000, 1500"
+  })
+  void refusesOnlyTheInstantsBetweenAStepAndItsReturn(long offsetMillis, long killDelayMillis) {
+    Commit earlier = commitStock();
+    stepAndRestartLeader(offsetMillis, killDelayMillis);
+    Commit misdated = commitStock();
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(60_000);
+    stepAndRestartLeader(0, killDelayMillis);
+
+    assertAllDated(List.of(earlier, commitStock()));
+    assertReadFails(2, misdated.startMillis - 100, ErrorCode.HISTORY_PRUNED);
+    assertReadFails(2, misdated.endMillis + 1000, ErrorCode.HISTORY_PRUNED);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void readsNoLaterValueIfTheClocksReturnWhileAllNodesAreStopped() {
+    Commit earlier = commitStock();
+    setClockOffsets(-DAY_MILLIS);
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    setClockOffsets(0);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(10_000);
+
+    assertThat(readAt(2, earlier.startMillis - 100).getTimestamp()).isLessThan(earlier.timestamp);
+  }
+
+  @Test
+  void resolvesTheInstantsOfAnOffsetWithoutCommits() {
+    setClockOffsets(20_000);
+    long instantMillis = getTrueMillis();
+    setClockOffsets(0);
+    Commit later = commitStock();
+
+    assertThat(readAt(2, instantMillis).getTimestamp())
+        .isBetween(commits.getFirst().timestamp, later.timestamp - 1);
+  }
+
+  private void stepAndRestartLeader(long offsetMillis, long killDelayMillis) {
+    simulation.getNodes().forEach(node -> node.setClockOffset(offsetMillis));
+    simulation.runFor(killDelayMillis);
+    simulation.getNode(1).kill();
+    simulation.runFor(3000);
+    simulation.getNode(1).start();
+    simulation.runFor(10_000);
   }
 
   @Test
