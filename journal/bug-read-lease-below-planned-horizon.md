@@ -13,9 +13,15 @@ Until its first plan, a new leader does so for every timestamp before its term.
 
 Refusing all leases below the plan's bound was rejected, because another shard's pin can keep that history for months.
 
-**What remains.** If the root's shard does not answer, the page is served with the local lease alone. A horizon that is already on its way can then pass it.
+**Second fix.** If the root's shard did not answer, the page was served with the local lease alone, and a horizon that was already on its way passed it.
+The planner now proposes the exact horizon after it has the pins, and each shard logs how far it agrees. That replaces the bound in the request for the pins.
+A lease at or above the agreed horizon needs no other shard. One below it needs the root's shard, and fails with `UNAVAILABLE` without it. That range is empty
+once the horizon has arrived. It costs one more call and at most one log entry for each shard and plan, and saves the call for each page below.
+
+Letting the shard ignore a horizon above its own lease was not built. It would pass the former test, but the next page can need a shard that has pruned.
 
 **Cost.** One more call for each page of a read that is older than the retention period. The peer protocol has three more fields.
 
 **Test.** `ReadLeaseScriptTest.keepsALeaseThatBeginsWhileAHorizonIsPlanned`, which failed without the fix.
-`keepsALeaseThatBeginsWhileTheRootShardIsUnreachable` shows what remains, and is expected to fail.
+`grantsNoLeaseBelowAHorizonThatHasNotArrived` has the faults of the former expected failure. That one asked for both pages to succeed, although the root's shard had
+already passed the snapshot. `keepsALeaseThatBeginsWhileTheRootShardIsUnreachable` now covers an outage that begins before the proposal.

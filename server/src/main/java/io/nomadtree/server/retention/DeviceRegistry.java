@@ -45,7 +45,6 @@ public final class DeviceRegistry {
    * raises the shard's clock, so that every later pin and watermark is at least the floor.
    */
   public CompletableFuture<Long> getLowestPin(PinsRequest request) {
-    gate.recordPlannedHorizon(request.getMaxHorizon());
     long lowestInUse = gate.getLowestTimestampInUse();
     return leadership
         .append(
@@ -87,6 +86,11 @@ public final class DeviceRegistry {
     return device.getSyncedAt() >= request.getExpiry()
         ? Math.max(device.getPin(), device.getSyncedAt() - request.getMaxWatermarkAge())
         : NodeHistory.LATEST;
+  }
+
+  /** See {@link ReadGate#proposeHorizon}. */
+  public CompletableFuture<Long> proposeHorizon(long horizon) {
+    return gate.proposeHorizon(horizon);
   }
 
   /** Returns the lowest pin that {@link #getLowestPin} last found, or 0. Thread-safe. */

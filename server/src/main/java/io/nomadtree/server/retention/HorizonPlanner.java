@@ -93,17 +93,17 @@ public final class HorizonPlanner {
     PinsRequest.Builder request =
         PinsRequest.newBuilder()
             .setFloor(timestamp)
-            .setMaxHorizon(oldestRetained)
             .setMaxWatermarkAge(maxWatermarkAge)
             .setExpiry(getTimestampAtAge(pinLifetimeMillis));
     Futures.onComplete(
-        router.callAll(ShardRequest.newBuilder().setPins(request)),
+        collectMinimum(ShardRequest.newBuilder().setPins(request))
+            .thenCompose(
+                pin ->
+                    collectMinimum(
+                        ShardRequest.newBuilder()
+                            .setProposeHorizon(Math.min(pin, oldestRetained)))),
         leadership.getExecutor(),
-        pins -> {
-          long horizon =
-              pins.stream()
-                  .mapToLong(ShardResponse::getTimestamp)
-                  .reduce(oldestRetained, Math::min);
+        horizon -> {
           Futures.onComplete(
               addSample(timestamp).thenCombine(advanceOwnHorizon.apply(horizon), (_, own) -> own),
               leadership.getExecutor(),
@@ -111,6 +111,14 @@ public final class HorizonPlanner {
               _ -> start());
         },
         _ -> start());
+  }
+
+  private CompletableFuture<Long> collectMinimum(ShardRequest.Builder request) {
+    return router
+        .callAll(request)
+        .thenApply(
+            responses ->
+                responses.stream().mapToLong(ShardResponse::getTimestamp).min().orElseThrow());
   }
 
   /**

@@ -165,9 +165,9 @@ public final class ReadGate {
         : renewLease(timestamp).thenRun(() -> leadership.getState().checkRetained(timestamp));
   }
 
-  /** Call it before the planner of a horizon up to {@code maxHorizon} gets this shard's leases. */
-  public void recordPlannedHorizon(long maxHorizon) {
-    leases.recordPlannedHorizon(maxHorizon);
+  /** Completes with {@code horizon} or a lower lease, once this shard has durably agreed to it. */
+  public CompletableFuture<Long> proposeHorizon(long horizon) {
+    return leases.proposeHorizon(horizon);
   }
 
   /** As {@link #renewLease}, on the root's shard and between two advances of its horizon. */

@@ -1,25 +1,29 @@
 package io.nomadtree.server.shard;
 
-import com.google.protobuf.Int64Value;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.proto.StoredLeases;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.NodeHistory;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The history that paged reads need for their next pages. The lowest lease is logged, and the next
- * leader renews it. Confined to the shard's scheduler.
+ * leader renews it once. Confined to the shard's scheduler.
  */
 final class ReadLeases {
   /** A paged read holds its history for at least this long after each page. */
   private static final long LEASE_MILLIS = 60_000;
+
+  /** A term that is shorter does not count toward the expiry of inherited leases. */
+  private static final long COUNTDOWN_INTERVAL_MILLIS = 2000;
 
   private final Leadership leadership;
   private final ShardRouter router;
@@ -27,47 +31,84 @@ final class ReadLeases {
   /** The lowest timestamp read in each of the last two lease periods. */
   private final NavigableMap<Long, Long> lowestReadByPeriod = new TreeMap<>();
 
-  private long loggedTimestamp;
+  private final StoredLeases.Builder stored;
   private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
 
   /** No horizon that was planned without this shard's later leases exceeds it. */
   private long maxPlannedHorizon;
 
-  private boolean hasSeenPlan;
-
   ReadLeases(Leadership leadership, ShardRouter router) {
     this.router = router;
-    // Each plan that an earlier leader has answered raised the clock above its horizon.
+    // A forced rejoin can have lost an agreement.
     maxPlannedHorizon = leadership.getState().getCounters().getClock();
     this.leadership = leadership;
-    Int64Value stored =
+    StoredLeases previous =
         Messages.load(
-            Int64Value.parser(), leadership.getState().getStore(), ShardKeys.getReadLeaseKey());
-    loggedTimestamp = stored == null ? NodeHistory.LATEST : stored.getValue();
-    lowestReadByPeriod.put(expireLeases(), loggedTimestamp);
+            StoredLeases.parser(), leadership.getState().getStore(), ShardKeys.getReadLeaseKey());
+    stored = previous == null ? StoredLeases.newBuilder() : previous.toBuilder();
+    if (previous != null && previous.getTimestamp() != NodeHistory.LATEST) {
+      stored
+          .addInheritedBuilder()
+          .setTimestamp(previous.getTimestamp())
+          .setRemainingMillis(LEASE_MILLIS);
+    }
+    stored.setTimestamp(NodeHistory.LATEST);
+    scheduleCountdown();
   }
 
-  void recordPlannedHorizon(long maxHorizon) {
-    maxPlannedHorizon = hasSeenPlan ? Math.max(maxPlannedHorizon, maxHorizon) : maxHorizon;
-    hasSeenPlan = true;
+  private void scheduleCountdown() {
+    if (stored.getInheritedCount() > 0) {
+      leadership.schedule(this::shortenInheritedLeases, COUNTDOWN_INTERVAL_MILLIS);
+    }
+  }
+
+  private void shortenInheritedLeases() {
+    List<StoredLeases.Lease> leases = List.copyOf(stored.getInheritedList());
+    stored.clearInherited();
+    for (StoredLeases.Lease lease : leases) {
+      long remainingMillis = lease.getRemainingMillis() - COUNTDOWN_INTERVAL_MILLIS;
+      if (remainingMillis > 0) {
+        stored.addInherited(lease.toBuilder().setRemainingMillis(remainingMillis));
+      }
+    }
+    logLeases();
+    scheduleCountdown();
+  }
+
+  CompletableFuture<Long> proposeHorizon(long horizon) {
+    long agreed = Math.min(horizon, updateLowestLease());
+    if (agreed > stored.getAgreedHorizon()) {
+      stored.setAgreedHorizon(agreed);
+      logLeases();
+    }
+    maxPlannedHorizon = stored.getAgreedHorizon();
+    return lastAppend.thenApply(_ -> agreed);
   }
 
   /**
    * A plan in progress can have missed the lease, so the root's shard, which logs each horizon
-   * first, gets it too. If it comes too late there, this shard adopts that horizon.
+   * first, gets it too. If it comes too late there, this shard adopts that horizon. Without an
+   * answer, a lease below the agreed horizon fails with {@code UNAVAILABLE}.
    */
   CompletableFuture<Void> renewLease(long timestamp) {
     CompletableFuture<Void> logged = renewLocalLease(timestamp);
     if (timestamp >= maxPlannedHorizon) {
       return logged;
     }
+    boolean needsRoot =
+        timestamp < stored.getAgreedHorizon()
+            && timestamp >= leadership.getState().getCounters().getHorizon();
     ShardRequest.Builder request =
         ShardRequest.newBuilder()
             .setInspection(InspectionRequest.newBuilder().setReadLease(timestamp));
     return router
         .callOwner(NodeId.ROOT.placementKey(), request)
-        // The read does not need that shard. Its next leader collects the leases again.
-        .handle((response, error) -> error == null ? response.getInspection().getHorizon() : 0L)
+        .thenApply(response -> response.getInspection().getHorizon())
+        .exceptionallyCompose(
+            error ->
+                needsRoot
+                    ? CompletableFuture.failedFuture(error)
+                    : CompletableFuture.completedFuture(0L))
         .thenComposeAsync(leadership::advanceHorizon, leadership.getExecutor())
         .thenCompose(_ -> logged);
   }
@@ -78,8 +119,9 @@ final class ReadLeases {
       return CompletableFuture.completedFuture(null);
     }
     lowestReadByPeriod.merge(expireLeases(), timestamp, Math::min);
-    if (timestamp < loggedTimestamp) {
-      logLease(timestamp);
+    if (timestamp < stored.getTimestamp()) {
+      stored.setTimestamp(timestamp);
+      logLeases();
     }
     return lastAppend;
   }
@@ -88,16 +130,18 @@ final class ReadLeases {
   long updateLowestLease() {
     expireLeases();
     long lowest = lowestReadByPeriod.values().stream().reduce(NodeHistory.LATEST, Math::min);
-    if (lowest > loggedTimestamp) {
-      logLease(lowest);
+    if (lowest > stored.getTimestamp()) {
+      stored.setTimestamp(lowest);
+      logLeases();
     }
-    return lowest;
+    return stored.getInheritedList().stream()
+        .mapToLong(StoredLeases.Lease::getTimestamp)
+        .reduce(lowest, Math::min);
   }
 
-  private void logLease(long timestamp) {
-    loggedTimestamp = timestamp;
+  private void logLeases() {
     ShardWrites.Builder writes = ShardWrites.newBuilder();
-    ShardState.addPut(writes, ShardKeys.getReadLeaseKey(), Int64Value.of(timestamp));
+    ShardState.addPut(writes, ShardKeys.getReadLeaseKey(), stored.build());
     lastAppend = leadership.append(ShardEntry.newBuilder().setWrites(writes));
   }
 

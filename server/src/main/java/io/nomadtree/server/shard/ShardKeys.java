@@ -36,7 +36,7 @@ import java.util.List;
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
  * 43                            ClockSteps, on the root's shard
- * 60                            Int64Value: the lowest read lease
+ * 60                            StoredLeases
  * </pre>
  */
 public final class ShardKeys {

@@ -275,6 +275,10 @@ final class ShardLeader {
           devices
               .getLowestPin(request.getPins())
               .thenApply(pin -> response.setTimestamp(pin).build());
+      case PROPOSE_HORIZON ->
+          devices
+              .proposeHorizon(request.getProposeHorizon())
+              .thenApply(agreed -> response.setTimestamp(agreed).build());
       case SET_HORIZON -> pruner.setHorizon(request.getSetHorizon()).thenApply(_ -> EMPTY);
       case INSPECTION ->
           inspection

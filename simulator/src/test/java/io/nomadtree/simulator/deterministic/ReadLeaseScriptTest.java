@@ -2,7 +2,9 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.backup.BackupFormat;
@@ -13,6 +15,7 @@ import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.storage.Messages;
@@ -23,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page keeps the history for the next one, also across a change of leader. */
 class ReadLeaseScriptTest extends ScriptedTestBase {
@@ -103,26 +105,47 @@ class ReadLeaseScriptTest extends ScriptedTestBase {
     assertLeased(oldest);
   }
 
-  /** The root's shard becomes unreachable before its new horizon has reached shard 2. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsALeaseThatBeginsWhileTheRootShardIsUnreachable() {
-    simulation.runFor(10_000);
-    dropRpcMessages(message -> message.getRequest().hasSetHorizon());
-    simulation.runFor(1000);
-    dropRpcMessages(message -> message.getRequest().hasSetHorizon() || message.getShardId() == 1);
-    long oldest =
-        cluster.getReplicas().stream()
-            .filter(replica -> replica.getShardId() == 2)
-            .mapToLong(ReplicaStatus::getHorizon)
-            .max()
-            .orElseThrow();
-
+    long oldest = isolateRootShard(ShardRequest::hasProposeHorizon);
     readComparison(2, oldest);
     dropRpcMessages(_ -> false);
     simulation.runFor(30_000);
 
-    assertThatCode(() -> readComparison(2, oldest)).doesNotThrowAnyException();
+    assertThatCode(() -> readComparison(3, oldest)).doesNotThrowAnyException();
+    assertLeased(oldest);
+  }
+
+  /** The root's shard has already pruned that snapshot, so no next page could read it there. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void grantsNoLeaseBelowAHorizonThatHasNotArrived(boolean hasNewLeader) {
+    long oldest = isolateRootShard(ShardRequest::hasSetHorizon);
+    if (hasNewLeader) {
+      simulation.getNode(2).kill();
+      simulation.getNode(2).start();
+      simulation.runFor(20_000);
+    }
+
+    assertThatThrownBy(() -> readComparison(2, oldest))
+        .satisfies(
+            error ->
+                assertThat(Futures.toError(error).getCode())
+                    .isIn(ErrorCode.UNAVAILABLE, ErrorCode.HISTORY_PRUNED));
+    dropRpcMessages(_ -> false);
+  }
+
+  /** Stops the planner at the request that {@code isDropped} selects. Returns shard 2's horizon. */
+  private long isolateRootShard(Predicate<ShardRequest> isDropped) {
+    simulation.runFor(10_000);
+    dropRpcMessages(message -> isDropped.test(message.getRequest()));
+    simulation.runFor(1000);
+    dropRpcMessages(message -> isDropped.test(message.getRequest()) || message.getShardId() == 1);
+    return cluster.getReplicas().stream()
+        .filter(replica -> replica.getShardId() == 2)
+        .mapToLong(ReplicaStatus::getHorizon)
+        .max()
+        .orElseThrow();
   }
 
   @Test
