@@ -428,6 +428,7 @@ test("revokes, reinstates and retires a device, which stays listed", async () =>
   await saveScreenshot("devices");
   expect(await runListing("devices", "list", REP_NAME)).toMatchObject([{ revoked: true }]);
 
+  const reinstatement = page.waitForRequest("**/v1/devices/update");
   await row.getByRole("button", { name: "Reinstate" }).click();
   await expectText(row, "active");
   await row.getByRole("button", { name: "Retire" }).click();
@@ -436,6 +437,10 @@ test("revokes, reinstates and retires a device, which stays listed", async () =>
   await saveScreenshot("retired");
   await row.getByRole("button", { name: "Revoke" }).click();
   await expectText(row, "revoked");
+
+  const lateCopy = await page.request.fetch(await reinstatement);
+  expect(await lateCopy.json()).toMatchObject({ code: "SEQUENCE_EXPIRED" });
+  expect(await runListing("devices", "list", REP_NAME)).toMatchObject([{ revoked: true }]);
 });
 
 test("revokes a device that has never downloaded", async () => {
