@@ -19,20 +19,23 @@ searches the rest of the last segment for a record whose checksum follows from t
 record proves that the damaged one had been durable. The log then reports the loss, and keeps a copy of the
 segment.
 
-## What remains
+## The last record
 
-After a reboot, damage to the last record, or to the header before it, still looks like a torn write.
-
-That can lose an acknowledged commit without a warning. On real files (`RocksCluster`), one byte of the last of 21 acknowledged entries was
+After a reboot, damage to the last record, or to the header before it, still looked like a torn write.
+That could lose an acknowledged commit without a warning. On real files (`RocksCluster`), one byte of the last of 21 acknowledged entries was
 inverted, and the marker deleted. A group of one replica then led with 20 entries, and with 21 without the damage. A group of three
 kept all 21, because a rebooted node rejoins, and another holder had the entry. So every holder of the commit must lose it.
-`SegmentedLogTest.keepsOrReportsACompletedCommitWhoseRecordIsTheLastAndIsDamaged` is expected to fail.
+`SegmentedLogTest.keepsOrReportsACompletedCommitWhoseRecordIsTheLastAndIsDamaged` was expected to fail.
 
 No change of the recovery alone can fix it. A commit is one write and one sync. Let a power loss leave the bytes B of an unacknowledged
 write, and let damage turn the same write into B after its acknowledgement. After the reboot both disks are equal, and neither has a marker. So a sole
 replica either continues in both cases, and loses the commit, or waits for an operator in both, which is after an ordinary power loss.
 
-A second sync to another sector before each acknowledgement would tell them apart. It would report the loss, not prevent it, and was not attempted.
+So each commit now also syncs its end position to another file, `LogEndMarker`, before it is acknowledged. That reports the loss, and does not prevent it.
+It also reports a truncated or missing last segment. A torn marker is ignored, because its record is durable.
+
+Writing the marker without a sync was not chosen: a power loss would drop it, and damage is likeliest then.
+`recoversTheStateBeforeOrAfterATornCommit` tears a commit after it has completed, so it now also restores the earlier marker.
 
 ## Cost
 

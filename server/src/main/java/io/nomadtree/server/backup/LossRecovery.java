@@ -32,6 +32,7 @@ import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.LostEdges;
 import io.nomadtree.server.tree.WriterScanner;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -396,7 +397,9 @@ public final class LossRecovery {
     ShardEntry.Builder entry = ShardEntry.newBuilder();
     Set<TransactionId> ids =
         new HashSet<>(lostCommits.addPlaceholders(entry, page.getRecordsList(), record));
-    for (SurvivingResolution surviving : page.getResolutionsList()) {
+    List<SurvivingResolution> resolutions = new ArrayList<>(page.getResolutionsList());
+    resolutions.sort(Comparator.comparingInt(copy -> -copy.getResolution().getRedirectsCount()));
+    for (SurvivingResolution surviving : resolutions) {
       if (ids.add(surviving.getResolution().getTransaction())) {
         lostCommits.addLostResolution(entry, surviving);
       }

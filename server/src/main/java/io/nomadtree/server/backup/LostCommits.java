@@ -241,7 +241,11 @@ final class LostCommits {
   void addLostResolution(ShardEntry.Builder entry, SurvivingResolution surviving) {
     Resolution resolution = surviving.getResolution();
     TransactionId id = resolution.getTransaction();
-    if (transactions.loadResolution(id) != null) {
+    Resolution stored = transactions.loadResolution(id);
+    // Only some copies have the redirects.
+    if (stored != null
+        && (resolution.getRedirectsCount() == 0
+            || !stored.equals(resolution.toBuilder().clearRedirects().build()))) {
       return;
     }
     TransactionLocation location = transactions.loadLocation(id);

@@ -3,7 +3,6 @@ package io.nomadtree.server.commit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.protocol.Omission;
-import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
@@ -11,7 +10,6 @@ import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.Finish;
-import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.RemoteFinish;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
@@ -29,9 +27,8 @@ import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the log entry that makes the verdicts of a chunk final. */
@@ -101,18 +98,12 @@ final class DecisionEncoder {
   }
 
   private void addEffects(Evaluator.Outcome outcome) {
-    Set<Resolution> resolutions = outcome.verdictTimestampsByResolution().keySet();
-    ByteString first = encodeResolutions(resolutions, 1);
-    ByteString all =
-        resolutions.size() > 1 ? encodeResolutions(resolutions, resolutions.size()) : first;
-    Map<Integer, EffectWriter.Part> carriersByShardId =
-        resolutions.size() > 1 ? findHighestParts(outcome.effects()) : Map.of();
+    Function<EffectWriter.Part, ByteString> suffixes =
+        ResolutionCopies.planCopies(
+            outcome.verdictTimestampsByResolution().keySet(), outcome.effects(), shardMap);
     for (EffectWriter.Part part : outcome.effects()) {
-      boolean carriesAll =
-          resolutions.size() > 1
-              && part.equals(carriersByShardId.get(shardMap.getShardId(part.placementKey())));
       // The concatenation of two serialized messages is their merge.
-      ByteString suffix = carriesAll ? all : first;
+      ByteString suffix = suffixes.apply(part);
       getWrites(part.placementKey())
           .addPartitionWrites(
               suffix.isEmpty()
@@ -135,32 +126,6 @@ final class DecisionEncoder {
           failed.marker(),
           failed.firstAttempt());
     }
-  }
-
-  /**
-   * Returns each shard's part with the highest key, of those that change the tree. It survives a
-   * forced rejoin if any of them does, because a split copies the upper keys to the new shard.
-   */
-  private Map<Integer, EffectWriter.Part> findHighestParts(List<EffectWriter.Part> parts) {
-    return parts.stream()
-        .filter(part -> new EncodedWrite(part.serialized()).changesTree())
-        .collect(
-            Collectors.toMap(
-                part -> shardMap.getShardId(part.placementKey()),
-                part -> part,
-                (left, right) ->
-                    Long.compareUnsigned(left.placementKey(), right.placementKey()) >= 0
-                        ? left
-                        : right));
-  }
-
-  private static ByteString encodeResolutions(Set<Resolution> resolutions, int maxCount) {
-    return resolutions.isEmpty()
-        ? ByteString.EMPTY
-        : PartitionWrite.newBuilder()
-            .addAllResolutions(resolutions.stream().limit(maxCount).toList())
-            .build()
-            .toByteString();
   }
 
   private void addTransactions(List<Evaluator.Outcome> outcomes) {

@@ -13,6 +13,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
@@ -446,6 +447,38 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
         .doesNotContain(firstId);
     sync(rep);
     assertThat(getNumber("/stock", "available")).isEqualTo(95);
+  }
+
+  /** A copy of the redirects in each partition would exceed the limit of a log entry. */
+  @Test
+  void commitsARetryWithManyRedirectsAndPartitionsAndKeepsItsRedirects() {
+    int childCount = 1100;
+    NodeId deleted = insertNamed(1, "deleted");
+    NodeId target = insertNamed(1, "target");
+    rep = addSeller();
+    commit(office, tx -> tx.delete(deleted));
+    TransactionId firstId =
+        queue(
+            tx -> {
+              for (int index = 0; index < childCount; index++) {
+                tx.insert(tx.ensure(deleted, "child" + index), "account", Map.of(), Placement.NEAR);
+              }
+            });
+    sync(rep);
+    stopReplication();
+    assertCommitted(queueRetry(createRetry(firstId).redirect(deleted, target)));
+    List<Redirect> expected = listResolutionRedirects(firstId);
+
+    loseMajorityAndOverride();
+
+    assertThat(listResolutionRedirects(firstId)).hasSizeGreaterThan(childCount).isEqualTo(expected);
+  }
+
+  private List<Redirect> listResolutionRedirects(TransactionId id) {
+    return listTransactions(/* isUnresolvedOnly= */ false).stream()
+        .filter(record -> record.getTransaction().getId().equals(id))
+        .flatMap(record -> record.getResolution().getRedirectsList().stream())
+        .toList();
   }
 
   /** With {@code hasSplit}, the commit survives only on the new shard of a lost split. */
