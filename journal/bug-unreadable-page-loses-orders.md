@@ -30,6 +30,10 @@ had lost all entries has a new home key, so the server cannot repeat a verdict; 
 **Cost.** One more read of `device.sqlite`, or of each replaced file, for each open with an unresolved placeholder. Replaced files
 keep their space. No format changes. No time was measured.
 
+**Check on real processes.** A preloaded library failed the reads of one or two adjacent pages with `EIO`, during one open with a save and a sync.
+The stores had up to 24 orders, of which about half had committed. In all 22 runs on `device.sqlite` and all 20 on LevelDB's files, each order
+had committed exactly once after the retries. That included stores that had lost every entry.
+
 **Test.** "recovers the orders of pages that fail during one open", "opens once most pages of a log have failed for over ten minutes" and
 "opens with the writes of the log if a small table has two bad sectors" in `log-recovery.test.ts`;
 `DamagedStoreTest.recoversTheOrdersOfAPageThatFailsDuringOneOpen`; `FailingDiskTest.opensOnceManyPagesHaveFailedForOverTenMinutes`.

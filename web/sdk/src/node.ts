@@ -121,6 +121,10 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     return (await this.#copies.readRange(name, `${name}\0`))[0];
   }
 
+  async listCopyKeys(): Promise<string[]> {
+    return (await this.#copies.listKeys()).map(decodeURIComponent);
+  }
+
   readReplacedRecords(): Promise<StoredRecord[]> {
     return readReplacedRecords(this.directory);
   }

@@ -11,7 +11,8 @@ import {
 import { link, open, readFile, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
-import { afterEach, expect, test, vi } from "vitest";
+import { afterEach, expect, inject, test, vi } from "vitest";
+import { issueToken } from "../../test-support/cluster.js";
 import { DirectoryStorage } from "../src/node.js";
 import { createTree, listNodes, openDevice, readField, syncDevice } from "./fixtures.js";
 import { createDirectory } from "./store-files.js";
@@ -401,6 +402,30 @@ test.for([
     expect(rep.getRefusals().flatMap(({ transaction }) => transaction.operations)).toEqual([]);
   },
 );
+
+test("recovers the last orders of another subject than the one that met the failure", async () => {
+  const { openRep, acme, path } = await createTree();
+  const directory = await createDirectory();
+  const issueRepToken = (subject: string) =>
+    issueToken(inject("cluster"), subject, "--write", path);
+  const [ana, ben] = await Promise.all([issueRepToken("sector-ana"), issueRepToken("sector-ben")]);
+  const openAs = async (token: string) =>
+    openRep({ token }, await DirectoryStorage.open(directory));
+  await (await openAs(ben)).close();
+  const author = await openAs(ana);
+  const { id } = await author.transact((tx) =>
+    tx.insert(acme, "order", { note: "x".repeat(5000) }),
+  );
+  await author.close();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex > 0);
+  await (await openAs(ben)).close();
+  vi.mocked(readFile).mockReset();
+  vi.mocked(open).mockReset();
+
+  const refusals = (await openAs(ana)).getRefusals();
+
+  expect(refusals.at(-1)).toMatchObject({ transaction: { id, operations: [{ name: "order" }] } });
+});
 
 test.each([
   ["all pages fail", () => true, /10 of the 10 pages/],

@@ -9,7 +9,7 @@ import { clearLog, discardStagedChunks, replayChunks } from "../store/replica-lo
 import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
 import type { Storage } from "../store/storage.js";
 import { readIndexes, replayLog, writeIndexes } from "../store/stored-indexes.js";
-import { openSubjectStore, recordLastSubject } from "../store/subject-stores.js";
+import { listStoreNames, openSubjectStore, recordLastSubject } from "../store/subject-stores.js";
 import { LocalView } from "../view/local-view.js";
 import { OverlayReader } from "../view/tree-reader.js";
 import { Listeners, type Dispatcher } from "./listeners.js";
@@ -201,6 +201,12 @@ export class LocalState {
       return;
     }
     const isSameSubject = store.name === this.store.name;
+    // The lost write can be that of any subject.
+    for (const name of this.storage.hasLostLastWrite ? await listStoreNames(this.storage) : []) {
+      if (name !== store.name) {
+        await loadRepairedOutbox(await DeviceStore.load(this.storage, name), true);
+      }
+    }
     const outbox = await loadRepairedOutbox(store, this.storage.hasLostLastWrite ?? false);
     this.storage.hasLostLastWrite &&= false;
     if (!wasLoaded || !isSameSubject) {

@@ -78,6 +78,8 @@ export interface Storage {
 
   readCopy?(key: string): Promise<Uint8Array | undefined>;
 
+  listCopyKeys?(): Promise<string[]>;
+
   /** Returns what is readable now of the files that a repair has replaced, with outdated values. */
   readReplacedRecords?(): Promise<StoredRecord[]>;
 

@@ -6,6 +6,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Subscription } from "../generated/nomadtree/v1/tree_pb.js";
 import { DeviceStore, ignoreStoreFailure } from "./device-store.js";
+import { callStorage } from "./storage-errors.js";
 import type { Storage } from "./storage.js";
 
 /**
@@ -46,6 +47,12 @@ export async function recordLastSubject(storage: Storage, store: DeviceStore): P
   if (first.state.lastSubject !== lastSubject) {
     await first.write({ state: { lastSubject } });
   }
+}
+
+/** Returns the names of the stores whose identity has a copy. */
+export async function listStoreNames(storage: Storage): Promise<string[]> {
+  const keys = (await callStorage("read", async () => storage.listCopyKeys?.())) ?? [];
+  return keys.flatMap((key) => /^(.*?)\/?identity$/.exec(key)?.[1] ?? []);
 }
 
 function formatStoreName(subject: string): string {

@@ -305,7 +305,8 @@ final class SqliteDatabase implements AutoCloseable {
       // A row parser throws IOException.
       return cause instanceof IOException ? StoreException.Kind.DAMAGED : StoreException.Kind.OTHER;
     }
-    if (e.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_READ) {
+    if (e.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_READ
+        || e.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_CORRUPTFS) {
       return StoreException.Kind.DAMAGED;
     }
     return switch (SQLiteErrorCode.getErrorCode(e.getErrorCode())) {

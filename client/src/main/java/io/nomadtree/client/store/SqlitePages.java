@@ -54,9 +54,13 @@ final class SqlitePages implements AutoCloseable {
 
   /**
    * Writes a header and an empty schema, and pads a truncated last page. The other pages stay, and
-   * are not free, so SQLite does not overwrite them. The database must be closed.
+   * are not free, so SQLite does not overwrite them. The database must be closed. It throws while a
+   * failure to read that page counts as temporary.
    */
   void resetFirstPage(int userVersion) {
+    if (!isReadable(0) && !hasOutageExpired()) {
+      throw new StoreException("cannot read " + path, null);
+    }
     // The offsets are those of https://sqlite.org/fileformat.html. The page count 0 is unknown.
     ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).put(MAGIC).put((byte) 0);
     page.putChar((char) PAGE_BYTES)

@@ -78,9 +78,7 @@ class FailingDiskTest {
     Files.write(file, content);
     String injection = "--inject=read:error=EIO:when=2.." + content.length / PAGE_BYTES / 2;
     assertThat(runSaver(1, SqliteStore.FILE_NAME, injection)).contains("failed");
-    Path marker = directory.resolve("read-outage");
-    long startMillis = Files.getLastModifiedTime(marker).toMillis() - 11 * 60_000;
-    Files.setLastModifiedTime(marker, FileTime.fromMillis(startMillis));
+    Path marker = backdateOutageMarker();
 
     assertThat(runSaver(1, SqliteStore.FILE_NAME, injection)).contains("saved");
 
@@ -107,6 +105,31 @@ class FailingDiskTest {
       assertThat(replicaFile).exists();
       assertThat(store.readState().getCursor()).isEqualTo(synced.getCursor());
     }
+  }
+
+  /** The injection ends where the repair writes the page, as a disk then remaps its sector. */
+  @Test
+  void opensOnceTheFirstPageHasFailedForOverTenMinutes() throws Exception {
+    List<OutboxEntry> expected = saveEntries();
+    String injection = "--inject=read,pread64:error=EIO:when=1";
+    assertThat(runSaver(1, SqliteStore.FILE_NAME, injection)).contains("failed");
+    backdateOutageMarker();
+
+    assertThat(runSaver(1, SqliteStore.FILE_NAME, injection)).contains("saved");
+
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.readEntries(1, ENTRY_COUNT)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void opensBesideAReplicaWhoseFirstPageFails() throws Exception {
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      store.applyDownload(STATE, List.of(), /* clearsReplica= */ true);
+    }
+    String fileName = getReplicaFile().getFileName().toString();
+
+    assertThat(runSaver(1, fileName, "--inject=pread64:error=EIO")).contains("saved");
   }
 
   @Test
@@ -156,6 +179,13 @@ class FailingDiskTest {
       assertThat(store.readEntries(ENTRY_COUNT + 1, Integer.MAX_VALUE))
           .hasSize((int) output.stream().filter(line -> line.equals("saved")).count());
     }
+  }
+
+  private Path backdateOutageMarker() throws IOException {
+    Path marker = directory.resolve("read-outage");
+    long startMillis = Files.getLastModifiedTime(marker).toMillis() - 11 * 60_000;
+    Files.setLastModifiedTime(marker, FileTime.fromMillis(startMillis));
+    return marker;
   }
 
   private Path getReplicaFile() throws IOException {
