@@ -84,7 +84,7 @@ final class ReadGateTest {
   }
 
   /** Acknowledges every entry at once, and applies none. */
-  private static final class ImmediateLog implements ReplicatedLog {
+  static final class ImmediateLog implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> append(long term, ByteString entry) {
       return CompletableFuture.completedFuture(null);

@@ -1,0 +1,104 @@
+package io.nomadtree.server.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.RuleTree;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.LeaderHint;
+import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.rpc.LocalReplica;
+import io.nomadtree.server.shard.LeaderFixture;
+import io.nomadtree.server.simulation.MemoryStore;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.TreeFixture;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+/** Sources of copies whose values have 1 MB each. */
+class SourceCacheTest {
+  private static final String FIELD = "photo";
+  private static final Value PHOTO = Values.ofText("x".repeat(1_000_000));
+  private static final long TIMESTAMP = 1000;
+
+  private final List<NodeId> products = new ArrayList<>();
+  private LeaderFixture leader;
+
+  @Test
+  void prefetchesNeighborsOnlyUpToAByteLimit() {
+    SourceCache cache = createCache(20);
+
+    loadPhoto(cache, products.getFirst());
+
+    assertThat(countCachedPhotos(cache)).isBetween(2L, 6L);
+  }
+
+  @Test
+  void evictsEntriesAboveAByteLimit() {
+    SourceCache cache = createCache(160);
+
+    products.forEach(product -> loadPhoto(cache, product));
+
+    assertThat(countCachedPhotos(cache)).isBetween(1L, 140L);
+  }
+
+  private void loadPhoto(SourceCache cache, NodeId product) {
+    SourceCache.Key key = new SourceCache.Key(product, FIELD, TIMESTAMP);
+    Map<SourceCache.Key, RuleTree.Source> results = new ConcurrentHashMap<>();
+    leader.awaitResult(cache.load(List.of(key), TIMESTAMP, results));
+    assertThat(results.get(key).value()).isEqualTo(PHOTO);
+  }
+
+  private long countCachedPhotos(SourceCache cache) {
+    return products.stream().filter(node -> cache.find(node, FIELD, TIMESTAMP) != null).count();
+  }
+
+  /** The products are neighbors, because one transaction inserts them. */
+  private SourceCache createCache(int productCount) {
+    MemoryStore store = new MemoryStore();
+    TreeFixture tree = new TreeFixture(store, 1 << 20);
+    PartitionWrite.Builder insert = TreeFixture.createRecord(1, 1);
+    for (int ordinal = 0; ordinal < productCount; ordinal++) {
+      products.add(new NodeId(1, 1, ordinal));
+      TreeFixture.addHeader(
+          insert, products.getLast(), OperationKind.INSERT, NodeId.ROOT, "p" + ordinal);
+    }
+    tree.apply(insert.clearEdges());
+    tree.storeIndex(1);
+    for (NodeId product : products) {
+      PartitionWrite.Builder write = TreeFixture.createRecord(1, 2L + product.ordinal());
+      TreeFixture.addField(write, new Cell(product, FIELD), OperationKind.SET, 0).setOperand(PHOTO);
+      tree.apply(write);
+    }
+    leader = LeaderFixture.startLeader(store, TIMESTAMP);
+    leader.router().addReplica(1, new SourceReplica());
+    return new SourceCache(leader.router());
+  }
+
+  private final class SourceReplica implements LocalReplica {
+    @Override
+    public LeaderHint getLeaderHint() {
+      return LeaderHint.newBuilder().setNodeId(1).setTerm(1).build();
+    }
+
+    @Override
+    public CompletableFuture<ShardResponse> handle(ShardRequest request) {
+      return SourceReader.readSources(
+              leader.leadership(), leader.gate(), request.getInspection().getSources())
+          .thenApply(
+              answer ->
+                  ShardResponse.newBuilder()
+                      .setInspection(InspectionResponse.newBuilder().setSources(answer))
+                      .build());
+    }
+  }
+}
