@@ -306,6 +306,32 @@ class RulesTest extends OfficeTestBase {
   }
 
   @Test
+  void insertedNodeWithTheNameOfTheRulesIsRenamed() {
+    setRules("");
+    admin.commit("{'op':'delete','node':'/.rules'}");
+    admin.commit("{'op':'insert','parent':'/','name':'.rules','fields':{'note':'kept'}}");
+    String id = admin.get("/v1/tree?node=/.rules").at("/node/id").textValue();
+
+    JsonNode rules = setRules("{'path':'~/west','sealed':true}");
+
+    assertThat(admin.get("/v1/rules")).isEqualTo(rules);
+    assertThat(admin.get("/v1/tree?node=/.rules-%s", id).at("/node/fields/note").textValue())
+        .isEqualTo("kept");
+  }
+
+  @Test
+  void mergeOfTheRulesNodeDoesNotForwardTheNextVersion() {
+    setRules("");
+    admin.commit("{'op':'merge','node':'/.rules','into':'~/west/acme'}");
+
+    setRules("{'path':'~/east','sealed':true}");
+
+    assertThat(readField("document")).doesNotContain("sealed");
+    assertThat(admin.get("/v1/tree?node=/.rules").at("/node/fields/document").textValue())
+        .contains("sealed");
+  }
+
+  @Test
   void onlyAnAdministratorSetsRulesAndNoRuleStopsOne() {
     assertFails(() -> west.post("/v1/rules/set", "{'rules':[]}"), "NOT_AUTHORIZED");
     setRules("{'path':'/.rules','sealed':true}");

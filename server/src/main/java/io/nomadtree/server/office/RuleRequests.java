@@ -18,6 +18,7 @@ import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
@@ -110,6 +111,17 @@ final class RuleRequests {
     int installedVersion = getNewest(listInstalled(cluster)).getRules().getVersion();
     DraftTree tree = new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
     ServerDraft draft = new ServerDraft(cluster, id, tree);
+    NodeId namesake = tree.findChild(NodeId.ROOT, RuleParser.NODE_NAME);
+    if (namesake != null && !namesake.equals(RuleParser.NODE)) {
+      // Until the first rules exist, any writer of the root can give a node that name.
+      draft.append(
+          Operation.newBuilder()
+              .setRename(
+                  Rename.newBuilder()
+                      .setNode(namesake.toBytes())
+                      .setName(RuleParser.NODE_NAME + "-" + namesake))
+              .build());
+    }
     draft.append(
         Operation.newBuilder()
             .setEnsure(
