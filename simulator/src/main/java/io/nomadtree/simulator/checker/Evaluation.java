@@ -37,8 +37,8 @@ final class Evaluation {
    * A grant that the operation needs.
    *
    * @param childName the child of {@code node} on which it is needed, or null for the node itself.
-   * @param alternative for the target of forwarding, the same grant on the first passed node whose
-   *     merge is above the base. With a pin, that suffices
+   * @param alternative for the target of forwarding, the same grant on {@link
+   *     Forwarding#findUnseenMerge}. With a pin, that suffices
    */
   record Requirement(
       ModelNode node,
@@ -580,15 +580,9 @@ final class Evaluation {
       addFailure(FailedGuard.ofError(ErrorCode.BASE_LOST));
     }
     if (failure == null) {
+      ModelNode unseen = forwarding.findUnseenMerge(chain.getAuthorizationBase());
       Requirement alternative =
-          forwarding.passedNodes().stream()
-              .filter(
-                  passed ->
-                      Objects.requireNonNull(passed.getPosition().ending()).write().getTimestamp()
-                          > chain.getAuthorizationBase())
-              .findFirst()
-              .map(passed -> new Requirement(passed, childName, permission))
-              .orElse(null);
+          unseen == null ? null : new Requirement(unseen, childName, permission);
       requirements.add(new Requirement(target, childName, permission, alternative));
     }
     merges.add(ending.write());

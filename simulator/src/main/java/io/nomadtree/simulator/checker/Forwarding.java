@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,27 @@ record Forwarding(@Nullable ModelNode target, ModelNode blocker, Set<ModelNode> 
       node = isNamed ? ending.into() : null;
     }
     return new Forwarding(null, start, passedNodes);
+  }
+
+  /**
+   * Returns the first passed node whose merge is above {@code base}, unless an older merge then
+   * leads out of the subtree that the merges above {@code base} have reached.
+   */
+  @Nullable ModelNode findUnseenMerge(long base) {
+    ModelNode first = null;
+    ModelNode reached = null;
+    for (ModelNode passed : passedNodes) {
+      Position.Ending ending = Objects.requireNonNull(passed.getPosition().ending());
+      if (ending.write().getTimestamp() > base) {
+        first = first == null ? passed : first;
+        reached = ending.into();
+      } else if (!Stream.iterate(ending.into(), Objects::nonNull, ModelNode::getParent)
+          .toList()
+          .contains(reached)) {
+        first = null;
+      }
+    }
+    return first;
   }
 
   /** Returns the live holder of the name, or the last one if it lost it by its own tombstone. */
