@@ -141,15 +141,31 @@ final class NodeResolver {
         own -> own.getKind() == OperationKind.ENSURE && !own.getSubject().equals(node));
   }
 
-  /** Returns the first of {@code mergedNodes} whose merge is above the base, or null. */
+  /**
+   * Returns the first of {@code mergedNodes} whose merge is above the base, or null. The search
+   * begins again after an older merge that leads out of the survivor of such a merge.
+   */
   private @Nullable NodeId findFirstUnseenMerge(List<NodeId> mergedNodes) {
+    NodeId first = null;
+    NodeId survivor = null;
     for (NodeId node : mergedNodes) {
       Header end = findMerge(node);
       if (end != null && end.writer().timestamp() > access.getPinnedBase()) {
-        return node;
+        first = first == null ? node : first;
+        survivor = end.mergedInto();
+      } else if (end != null && first != null && !isInSubtree(end.mergedInto(), survivor)) {
+        first = null;
       }
     }
-    return null;
+    return first;
+  }
+
+  private boolean isInSubtree(@Nullable NodeId node, @Nullable NodeId root) {
+    NodeId current = node;
+    while (current != null && !current.equals(root)) {
+      current = current.isRoot() ? null : tree.getHeader(current).parent();
+    }
+    return current != null;
   }
 
   /** The ID that a forwarded ensure asked for counts as merged with its parent. */

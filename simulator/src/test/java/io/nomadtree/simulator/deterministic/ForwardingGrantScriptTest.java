@@ -44,6 +44,29 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void deniesWorkThatANewMergeLeadsToADownloadedMergeOutOfTheGrant() {
+    share(tx -> tx.merge(acme, bolt));
+    commit(rep, tx -> tx.insert(tx.insert(west, "scratch", Map.of()), "acme", Map.of()));
+    NodeId scratch = findId("/west/scratch");
+    NodeId namesake = findId("/west/scratch/acme");
+    TransactionId credit = queue(tx -> tx.add(namesake, "stock", 1000));
+    TransactionId order = queue(tx -> tx.insert(namesake, "order", Map.of()));
+    commit(addDevice(rep.getPrincipal()), tx -> tx.merge(scratch, west));
+
+    assertInvalid(credit, ErrorCode.NOT_AUTHORIZED);
+    assertInvalid(order, ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void forwardsThroughEarlierMergeWithinTheSurvivor() {
+    share(tx -> tx.merge(tx.insert(bolt, "contact", Map.of()), tx.insert(bolt, "buyer", Map.of())));
+    TransactionId note = queue(tx -> tx.insert(contact, "note", Map.of()));
+    commit(office, tx -> tx.merge(acme, bolt));
+
+    assertCommitted(note);
+  }
+
+  @Test
   void forwardsThroughEarlierMergeWithinTheGrant() {
     share(tx -> tx.insert(west, "cole", Map.of()));
     NodeId cole = findId("/west/cole");
