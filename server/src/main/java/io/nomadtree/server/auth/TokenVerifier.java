@@ -137,6 +137,10 @@ public final class TokenVerifier {
     if (expiry != null && !clock.instant().isBefore(expiry.toInstant())) {
       throw new BadJOSEException("Expired at " + expiry.toInstant());
     }
+    // The library converts a number to text, and rounds a large one. The SDKs read no such subject.
+    if (jwt.getPayload().toJSONObject().get("sub") instanceof Number) {
+      throw new BadJOSEException("the claim sub must be a JSON string, not a number");
+    }
     try {
       return processor.process(jwt, null);
     } catch (RateLimitReachedException e) {

@@ -8,6 +8,8 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,6 +167,18 @@ class OidcTest {
         signToken(generateKey("first"), createClaims()),
         ErrorCode.UNAUTHENTICATED,
         "signature");
+  }
+
+  @Test
+  void rejectsNumericSubject() throws Exception {
+    Map<String, Object> claims = createClaims().build().toJSONObject();
+    claims.put("sub", 17);
+    JWSObject token =
+        new JWSObject(
+            SignedJWT.parse(signToken(KEY, createClaims())).getHeader(), new Payload(claims));
+    token.sign(new RSASSASigner(KEY));
+
+    assertRejected(verifier, token.serialize(), ErrorCode.UNAUTHENTICATED, "must be a JSON string");
   }
 
   @Test
