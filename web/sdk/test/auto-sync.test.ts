@@ -46,6 +46,29 @@ test("reports an outage and a rejected token, and recovers from both", async () 
   expect(rep.getPendingTransactions()).toEqual([]);
 });
 
+test("reopens a rejected stream once a sync has completed with a new token", async () => {
+  const { office, openRep, acme } = await createTree();
+  let token = inject("cluster").token;
+  let rejectionCount = 0;
+  const countRejections: typeof fetch = async (input, init) => {
+    const response = await fetch(input, init);
+    rejectionCount += response.url.endsWith("/v1/watch") && !response.ok ? 1 : 0;
+    return response;
+  };
+  const rep = await openRep({ fetch: countRejections, token: () => token });
+  token = "expired";
+  const { states } = recordStates(rep);
+  await expect.poll(() => [states, rejectionCount > 0]).toEqual([["failed"], true]);
+  token = inject("cluster").token;
+  await rep.transact((tx) => tx.add(acme, "total", 1));
+  await expect.poll(() => states).toEqual(["failed", "online"]);
+
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "2"));
+
+  // Without a stream, the next sync is 30 s away.
+  await expect.poll(() => readField(rep, acme, "phone"), { timeout: 20_000 }).toBe("2");
+});
+
 test("leaves saves to a manual sync once it is stopped", async () => {
   const { openRep, acme } = await createTree();
   const link = new FaultyLink();

@@ -40,6 +40,10 @@ export class AutoSync {
   #syncRequest = new AbortController();
   /** Aborted to open the stream anew. */
   #stream = new AbortController();
+  /** Aborted to end the delay after a rejected stream. */
+  #streamDelay = new AbortController();
+  /** Since the last frame of a stream. */
+  #streamRejectionCount = 0;
   #isWaitingForStream = false;
   #subscriptions: unknown;
 
@@ -102,6 +106,10 @@ export class AutoSync {
       let delayMillis = Infinity;
       try {
         if ((await this.synchronizer.sync(options, reportOutage)).isComplete) {
+          // The token works again. A stream that alone keeps failing has to wait.
+          if (this.#status.state === "failed" || this.#streamRejectionCount === 1) {
+            this.#streamDelay.abort();
+          }
           this.#setStatus({ state: "online" });
         }
         if (this.local.outbox.unresolved.length > 0 || this.#isWaitingForStream) {
@@ -141,8 +149,10 @@ export class AutoSync {
         signal,
       });
     } catch {
+      this.#streamRejectionCount++;
+      this.#streamDelay = new AbortController();
       requestSync();
-      await sleep(FAILURE_DELAY_MILLIS, signal);
+      await sleep(FAILURE_DELAY_MILLIS, signal, this.#streamDelay.signal);
     }
   }
 
@@ -157,6 +167,7 @@ export class AutoSync {
       // The next stream again gets the shortest timeout for its first frame.
       failover.timeoutCount = 0;
       failover.recordProgress();
+      this.#streamRejectionCount = 0;
       const timestamp = kind.value?.timestamp;
       if (timestamp === 0n || (timestamp ?? 0n) > this.local.store.state.watermark) {
         this.#syncRequest.abort();
