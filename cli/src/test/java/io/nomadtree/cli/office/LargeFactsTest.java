@@ -34,6 +34,19 @@ class LargeFactsTest extends LargeDataTestBase {
     return createOptions(640);
   }
 
+  /** The effect of each {@code max} has a copy of the field's previous value. */
+  @Test
+  void transactionWhoseEffectsExceedHeapGetsItsVerdict() {
+    commitTransaction(device, transaction -> transaction.set(top, "photo", createPhoto(0)));
+    device.transact(
+        transaction -> IntStream.range(0, 1500).forEach(_ -> transaction.max(top, "photo", " ")));
+
+    commitTransaction(device, transaction -> transaction.insert(top, "order", Map.of()));
+
+    assertThat(device.getRefusals().getFirst().getVerdict().getError().getCode())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
   @Test
   void transactionThatOverwritesMoreThanOneMessageCommits() {
     Device rep = openDevice(2);

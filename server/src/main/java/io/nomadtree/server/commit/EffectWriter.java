@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.shard.CommitLimit;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodePacker;
@@ -107,6 +108,8 @@ final class EffectWriter {
       if (unpackingBytes > 0) {
         part.addVarint(PartitionWrite.UNPACKING_BYTES_FIELD_NUMBER, unpackingBytes);
       }
+      encodedByteCount += part.getSize();
+      CommitLimit.EFFECTS.checkSize(encodedByteCount);
       parts.add(new Part(placementKey, part.copyContent()));
     }
 
@@ -130,6 +133,9 @@ final class EffectWriter {
   private final List<Part> parts = new ArrayList<>();
   private int openCount;
   private @Nullable Partition lastPartition;
+
+  /** Of the closed parts of all transactions. */
+  private long encodedByteCount;
 
   /** Starts the next transaction, whether or not the last one was finished. */
   void begin(Writer writer) {

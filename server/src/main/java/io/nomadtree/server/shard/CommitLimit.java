@@ -17,6 +17,9 @@ public enum CommitLimit {
   /** Of one round on one shard, which has to fit in a log entry. */
   LOCKS("bytes of locks", 40 << 20),
 
+  /** Of one evaluation. No log entry holds more, so encoding can stop there. */
+  EFFECTS("bytes of effects", 48 << 20),
+
   /** Of one evaluation, which holds its locks. A guard can read all headers of a node. */
   HEADER_READS("reads of past parents and names", 200_000_000);
 
