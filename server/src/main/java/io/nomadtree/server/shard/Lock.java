@@ -24,9 +24,18 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
   /** Set in the encoded mode if {@link Escrow#isExtended}. */
   private static final int EXTENDED_ESCROW_FLAG = 64;
 
+  /**
+   * A longer operand locks its field alone. Applying it copies it into each version of the later
+   * holders, whose limit on effects has counted only the value that they read.
+   */
+  private static final int MAX_SHARED_TEXT_BYTES = 128;
+
   /** Returns the lock that {@code access} needs on its field, under the token's {@code rules}. */
   public static Lock forField(DecodedOperation.FieldAccess access, CompiledRules rules) {
     boolean isText = access.operand().hasText();
+    if (isText && access.operand().getSerializedSize() > MAX_SHARED_TEXT_BYTES) {
+      return EXCLUSIVE;
+    }
     return switch (access.kind()) {
       case ADD ->
           createEscrow(access, rules.getCounterConstraint(access.field(), access.operand()));

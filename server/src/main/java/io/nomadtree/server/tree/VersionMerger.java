@@ -5,12 +5,14 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /**
  * Turns field writes into serialized {@link StoredFieldVersion}s, each with its absolute value.
- * Writes under a shared lock can arrive out of timestamp order, so a write also recomputes the few
+ * Writes under a shared lock can arrive out of timestamp order, so a write also recomputes the
  * versions that follow it.
  */
 final class VersionMerger {
@@ -27,32 +29,39 @@ final class VersionMerger {
   static List<ByteString> merge(List<ByteString> stored, List<EncodedFieldWrite> writes) {
     List<ByteString> versions = new ArrayList<>(stored.size() + writes.size());
     versions.addAll(stored);
+    // The versions above the current write. Each is rebased when it returns to versions.
+    Deque<ByteString> later = new ArrayDeque<>(0);
     int firstChanged = Integer.MAX_VALUE;
     for (EncodedFieldWrite write : writes) {
-      int index = versions.size();
+      while (!later.isEmpty() && new EncodedVersion(later.getFirst()).compareTo(write) <= 0) {
+        appendVersion(versions, later.removeFirst(), firstChanged);
+      }
       EncodedVersion previous = null;
-      for (; index > 0; index--) {
-        previous = new EncodedVersion(versions.get(index - 1));
+      while (!versions.isEmpty()) {
+        previous = new EncodedVersion(versions.getLast());
         if (previous.compareTo(write) <= 0) {
           break;
         }
         previous = null;
+        later.addFirst(versions.removeLast());
       }
-      if (previous != null && previous.compareTo(write) == 0) {
-        continue;
-      }
-      versions.add(index, write.encodeVersion(previous));
-      firstChanged = Math.min(firstChanged, index);
-      for (int i = index + 1; i < versions.size(); i++) {
-        versions.set(
-            i,
-            parse(versions.get(i))
-                .rebase(parse(versions.get(i - 1)).value())
-                .toStored()
-                .toByteString());
+      if (previous == null || previous.compareTo(write) != 0) {
+        firstChanged = Math.min(firstChanged, versions.size());
+        versions.add(write.encodeVersion(previous));
       }
     }
+    for (ByteString version : later) {
+      appendVersion(versions, version, firstChanged);
+    }
     return versions.subList(Math.min(firstChanged, versions.size()), versions.size());
+  }
+
+  private static void appendVersion(
+      List<ByteString> versions, ByteString version, int firstChanged) {
+    versions.add(
+        versions.size() <= firstChanged
+            ? version
+            : parse(version).rebase(parse(versions.getLast()).value()).toStored().toByteString());
   }
 
   /** Returns the {@code stored} argument of {@link #merge}, from an index. */

@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.OperationKind;
@@ -9,6 +10,7 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.storage.WriteBatch;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,30 @@ class TreeStoreTest {
     }
     tree.apply(record);
     tree.applyDueUpdates(timestamp, 0);
+  }
+
+  /** Each recomputed version is allocated, so the allocation counts that work. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recomputesLaterVersionsOnceForManyEarlierAdditions(boolean isIndexed) {
+    if (isIndexed) {
+      tree.storeIndex(0);
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+    for (long timestamp : new long[] {20, 10}) {
+      PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
+      for (int i = 0; i < 2000; i++) {
+        TreeFixture.addField(record, BALANCE, OperationKind.ADD, 1)
+            .setPreviousValue(TreeFixture.createNumber(i));
+      }
+      tree.apply(record);
+      assertThat(readBalances(timestamp)).containsExactly("2000");
+    }
+
+    assertThat(readBalances(20)).containsExactly("4000");
+    assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(256L << 20);
   }
 
   @ParameterizedTest

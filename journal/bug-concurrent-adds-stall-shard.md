@@ -1,0 +1,13 @@
+# Concurrent large transactions on one counter stalled its shard
+
+Script: `core/concurrent_adds_stall_shard`. Found by a model's testing of the core server.
+
+**How it showed.** 100,000 additions to one counter, beside transactions with 2,000, kept two replicas from applying their log for over 60 s.
+
+**Cause.** Writes under a shared lock can arrive out of timestamp order. `VersionMerger` recomputed all later versions for each earlier write.
+
+**Fix.** It merges both sequences in one pass, so each later version is recomputed once for a log entry.
+
+**Cost.** None was measured. Each further concurrent entry still recomputes the later versions once.
+
+**Test.** `TreeStoreTest.recomputesLaterVersionsOnceForManyEarlierAdditions`, which counts allocated bytes.
