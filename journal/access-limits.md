@@ -1,6 +1,8 @@
 # Known gaps in access control that break no promise
 
-A model compared each with docs/security.md and docs/rules.md. Only K52 was run; the others are judged by reading.
+A model compared each with docs/security.md and docs/rules.md. The script `access/k28_k30_k31_documented_gaps`, in
+[experiments/script-corrections](../experiments/script-corrections), shows K28, K30 and K31 on real processes, and checks that none is wider than the docs
+state. It found [one bug](bug-namesake-blocks-rules.md). K29 and K52 have tests. The last row is judged by reading.
 
 | Gap | Why it stays |
 |---|---|
@@ -9,6 +11,6 @@ A model compared each with docs/security.md and docs/rules.md. Only K52 was run;
 | K30: `copyOf` takes any past price | An offline order must commit at the price that its tablet showed, and the server cannot know when that was |
 | K30: a delete needs no permission for descendants, and a failed `rules set` leaves two versions | Both are the documented rules. `rules show` reports the second, and a repeat repairs it |
 | K30: a writer of `/` can write `/.rules` before the first `rules set` | Shards enforce only the copies that they have logged, and `rules set` ignores an implausible version |
-| K31: transactions without a store secret | The promise covers stores of the SDKs, which send one |
+| K31: transactions without a store secret | The promise covers stores of the SDKs, which send one. Without it, a right guess of the content gets the verdict, and a claimed predecessor counts as seen. The successor still needs its own grant |
 | K52: a sync without the home shard records no grants | It runs only with the grants of its cursor, which extends them at the next sync. `DeadShardScriptTest` now commits an order after grants A, B, A, an outage and a withdrawal. An ended pin is promised nothing |
 | A rule checks the operand of a `max` or `min` that writes nothing | The verdict so does not depend on concurrent writes. docs/rules.md now says it |

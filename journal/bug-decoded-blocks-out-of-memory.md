@@ -17,7 +17,7 @@ blocks, whatever their size.
 `DecodedBlocks` holds at most 8 MiB. The headers of a block above 64 KiB are cached without its fields, so that a
 walk to an ancestor does not decompress it again.
 
-By reading, the same mistake was in three more places, which have no test of their own. A scan counted only the
+By reading, the same mistake was in three more places. A scan counted only the
 compressed size of shared pages. A download's page took a relative write's value at the watermark, which can be far
 larger than its record. The sources of copy rules were prefetched and cached by count.
 
@@ -27,4 +27,5 @@ Speed was not measured.
 
 ## Test
 
-`SmallHeapTest`.
+`SmallHeapTest`. `ScanTest` and `SourceCacheTest` cover the three other places. With each bound removed, a page of 16 KiB held
+20 MB in both ways, one load cached 20 of 20 photos, and the cache kept 160 of 160.

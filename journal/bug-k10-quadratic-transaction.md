@@ -23,3 +23,5 @@ Two new limits. An operation still takes time in proportion to all earlier moves
 ## Test
 
 `LargeNodeTest.transactionThatReopensOneNodeThousandsOfTimesIsInvalid` and `workOnNodeWithLongHistoryIsLimited`.
+The [corrected script](../experiments/script-corrections) asserts the refusal. It also has 0.2.0 commit 3,000 pairs, and then reads, deletes and
+reopens that node after the upgrade.

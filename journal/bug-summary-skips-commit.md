@@ -21,9 +21,10 @@ Refusing the summary to the older download was rejected: it would read the whole
 |---|---|
 | `StepCache` entries, plans and field pages | Their keys and ranges end at or below the caller's watermark |
 | Rows, logs and derived indexes | They compare batch numbers before they keep what was read |
-| Walk pages, `EquivalentWatermarks` | They compared with the horizon before reading the change log, so pruning in between could hide a change. They now compare afterwards. This was not reproduced on a cluster, and only the second has a test |
+| Walk pages, `EquivalentWatermarks` | They compared with the horizon before reading the change log, so pruning in between could hide a change. They now compare afterwards. This was not reproduced on a cluster |
 
 **Cost.** One more reader for each extension downward.
 
-**Tests.** `ConcurrentSummaryTest`, with two threads on RocksDB, and
-`EquivalentWatermarksTest.keepsWatermarkIfChangeInBetweenIsPrunedDuringTheRead`.
+**Tests.** `ConcurrentSummaryTest`, with two threads on RocksDB,
+`EquivalentWatermarksTest.keepsWatermarkIfChangeInBetweenIsPrunedDuringTheRead`, and
+`ScanTest.revalidatesNoPageWhoseChangeIsPrunedDuringTheScan`, which returns the old price without the fix.

@@ -1,0 +1,13 @@
+# A node named .rules kept the administrator from setting rules
+
+Script: `access/k28_k30_k31_documented_gaps`. Found by a model's reproduction of K30.
+
+**How it showed.** Before the first `rules set`, a writer of `/` inserted `/.rules`. Every `rules set` then failed with `GUARD_FALSE_AT_BASE`.
+
+**Cause.** The request ensures its node, and an `ensure` fails if an ordinary node has the name.
+
+**Fix.** The same commit first renames that node to `.rules-ID`, so nothing is lost. A merge of the rules' node was tried too, and forwards nothing.
+
+**Cost.** One more lookup in `rules set`.
+
+**Test.** `RulesTest.insertedNodeWithTheNameOfTheRulesIsRenamed`.
