@@ -244,6 +244,24 @@ class RestoreTest extends RestoreTestBase {
   }
 
   @Test
+  void repeatedJsonTransactionGivesItsNodesTheSameIds() throws Exception {
+    String[] inserts = {
+      "{'op':'insert','parent':'/','name':'north','placement':'spread'}",
+      "{'op':'insert','parent':'/north','name':'cole','placement':'near'}"
+    };
+    Path backup = createBackup("backup");
+    commitJsonTransaction(inserts);
+    rep.sync();
+    rep.commit("{'op':'insert','parent':'/north/cole','name':'order','fields':{'total':5}}");
+    restoreCluster(backup, LAYOUT);
+
+    commitJsonTransaction(inserts);
+    rep.sync();
+
+    assertThat(rep.getField("/north/cole/order", "total")).isEqualTo("5");
+  }
+
+  @Test
   void restoredCopyDoesNotCountAsABackup() throws IOException {
     Path older = createBackup("older");
     rep.commit(formatAdd(1));

@@ -1,6 +1,7 @@
 package io.nomadtree.server.office;
 
 import io.nomadtree.core.FallbackRestriction;
+import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
@@ -10,6 +11,7 @@ import io.nomadtree.core.Operations;
 import io.nomadtree.core.ReferenceTrial;
 import io.nomadtree.core.Replayer;
 import io.nomadtree.core.TransactionFormat;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
@@ -19,7 +21,8 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.json.OperationSink;
-import java.security.SecureRandom;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * operations observe, on the base snapshot with the earlier operations applied. Not thread-safe.
  */
 final class ServerDraft implements OperationSink, Replayer.Draft {
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Grants grants;
   private final DraftTree tree;
@@ -109,9 +111,13 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
         NodeNames.selectSpelling(name, spelling -> tree.findChild(parent, spelling) != null));
   }
 
+  /** A request that is repeated after a restore has the same ID, and must yield the same nodes. */
   @Override
   public long nextRandomLong() {
-    return RANDOM.nextLong();
+    String seed =
+        TransactionIds.format(transaction.getId()) + "/" + transaction.getOperationsCount();
+    return ByteBuffer.wrap(Hashes.createSha256().digest(seed.getBytes(StandardCharsets.UTF_8)))
+        .getLong();
   }
 
   @Override
