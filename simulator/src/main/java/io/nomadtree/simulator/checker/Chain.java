@@ -145,7 +145,7 @@ final class Chain {
   }
 
   /** Returns the base that the work had when it was pending at a restore, or 0. */
-  private long getPendingBase() {
+  long getPendingBase() {
     return entry.listPresentedReceipts().stream()
         .mapToLong(Receipt::getPendingBase)
         .reduce(isFromOtherEpoch() ? transaction.getBase() : 0, Math::max);
@@ -331,7 +331,7 @@ final class Chain {
         .anyMatch(predecessor -> isWaiting(predecessor) && condition.test(predecessor.getId()));
   }
 
-  private static boolean isWaiting(TransactionEntry failed) {
+  static boolean isWaiting(TransactionEntry failed) {
     Verdict verdict = failed.getVerdict();
     return verdict.hasReceipt() || verdict.getError().getCode() == ErrorCode.BASE_LOST;
   }

@@ -221,6 +221,15 @@ final class Evaluation {
     }
   }
 
+  /** Returns whether a follower has overwritten {@code fact}. */
+  private boolean checkFollowers(GuardFailure kind, Fact fact) {
+    FollowerRule rule = FollowerRule.evaluateWrite(tree, chain, fact);
+    if (rule == FollowerRule.CONFLICTS) {
+      addFailure(new FailedGuard(kind, List.of(), null, ErrorCode.BASE_LOST));
+    }
+    return rule == FollowerRule.SUPERSEDES;
+  }
+
   private void checkResentPosition(Fact fact) {
     reliesOnReceipt = resend != null && resend.keepsGuard(fact);
     if (!reliesOnReceipt) {
@@ -277,6 +286,10 @@ final class Evaluation {
   private Operation evaluateSet(SetField set) throws InapplicableException {
     ModelNode node = requireLive(findGranted(set.getNode(), null, Permission.WRITE));
     Fact fact = Fact.ofField(node.getId(), set.getField());
+    isSuperseded = checkFollowers(GuardFailure.VALUE_CHANGED, fact);
+    if (isSuperseded) {
+      return operation;
+    }
     if (resend != null) {
       isSuperseded = resend.isOverwrittenLater(fact);
       if (isSuperseded) {
@@ -327,8 +340,12 @@ final class Evaluation {
             ? resolveNode(named, null, getPermission())
             : requireLive(named);
     Fact fact = Fact.ofField(node.getId(), field.field());
+    boolean isOverwritten =
+        !operation.hasExpect()
+            && (resend != null || node.equals(named))
+            && checkFollowers(GuardFailure.VALUE_CHANGED, fact);
     if (resend != null && !operation.hasExpect()) {
-      isSuperseded = resend.isOverwrittenLater(fact);
+      isSuperseded = isOverwritten || resend.isOverwrittenLater(fact);
       if (!isSuperseded) {
         checkNotOvertaken(GuardFailure.VALUE_CHANGED, fact);
       }
@@ -344,6 +361,7 @@ final class Evaluation {
     if (!runsFallback && kind != null) {
       addFailure(FailedGuard.of(kind, List.of(fact)));
     }
+    isSuperseded |= isOverwritten && kind == null;
     if (resend != null && kind == null && !isSuperseded && !operation.hasExpect()) {
       Value value = node.getField(field.field()).getValue();
       checkNoSuccessor(
@@ -363,6 +381,11 @@ final class Evaluation {
 
   private Operation evaluateMove(Move move) throws InapplicableException {
     ModelNode node = requireLive(findGranted(move.getNode(), null, Permission.WRITE));
+    isSuperseded =
+        checkFollowers(GuardFailure.POSITION_CHANGED, Fact.of(node.getId(), Aspect.PARENT));
+    if (isSuperseded) {
+      return operation;
+    }
     checkResentPosition(Fact.of(node.getId(), Aspect.PARENT));
     ModelNode parent = resolveParent(move.getParent(), node.getName());
     ModelNode oldParent = Objects.requireNonNull(node.getParent());
@@ -383,6 +406,11 @@ final class Evaluation {
   private Operation evaluateRename(Rename rename) throws InapplicableException {
     ModelNode node = requireLive(findGranted(rename.getNode(), null, Permission.WRITE));
     ModelNode parent = Objects.requireNonNull(node.getParent());
+    isSuperseded =
+        checkFollowers(GuardFailure.POSITION_CHANGED, Fact.of(node.getId(), Aspect.NAME));
+    if (isSuperseded) {
+      return operation;
+    }
     checkResentPosition(Fact.of(node.getId(), Aspect.NAME));
     if (failure == null) {
       requirements.add(new Requirement(parent, rename.getName(), Permission.WRITE));

@@ -100,6 +100,8 @@ final class ExpectedVerdict {
       } else if (outcome.isRecomputed(chain.getOperation())) {
         commit.addRecomputedIndexes(chain.getIndex());
       }
+    } else if (failedGuard.error() == ErrorCode.BASE_LOST) {
+      failure = createGuardVerdict(new CauseSearch.NoCause());
     } else if (failedGuard.error() != null) {
       addError(failedGuard.error(), /* isCertain= */ true);
     } else if (isBaseLost()) {
@@ -110,7 +112,9 @@ final class ExpectedVerdict {
   }
 
   private boolean isBaseLost() {
-    return chain.hasLostView() || chain.getResendRules() != null;
+    return chain.hasLostView()
+        || chain.getResendRules() != null
+        || (failedGuard != null && failedGuard.error() == ErrorCode.BASE_LOST);
   }
 
   private void addMissingGrant(Certainty isAllowed) {

@@ -55,6 +55,10 @@ record ReceiptChecker(Epochs epochs, Findings findings) {
         && receipt.getFallbackIndexesList().stream()
             .map(index -> index + offset)
             .toList()
-            .equals(verdict.getFallbackIndexesList());
+            .equals(verdict.getFallbackIndexesList())
+        && receipt.getSupersededIndexesList().stream()
+            .map(index -> index + offset)
+            .toList()
+            .equals(verdict.getSupersededIndexesList());
   }
 }

@@ -32,6 +32,10 @@ record ResendRules(ModelTree tree, Chain chain, Receipt receipt, long backupTime
     return receipt.getFallbackIndexesList().contains(getReceiptIndex());
   }
 
+  boolean wasSuperseded() {
+    return receipt.getSupersededIndexesList().contains(getReceiptIndex());
+  }
+
   @Nullable ByteString findDiscardedHash() {
     return receipt.getDiscardsList().stream()
         .filter(discard -> discard.getOperationIndex() == getReceiptIndex())
