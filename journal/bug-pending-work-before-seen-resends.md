@@ -7,7 +7,7 @@ The tests of what is open are in `PendingWorkGapScriptTest`.
 
 | How it showed | State |
 |---|---|
-| An automatic retry overwrote the user's later edit | [Fixed, except behind an order](bug-retry-overwrites-own-edit.md) |
+| An automatic retry overwrote the user's later edit | [Fixed](bug-retry-overwrites-own-edit.md) |
 | An order landed in the target of an old merge | [Fixed](bug-order-follows-seen-merge.md) |
 | A resent `ensure` undid a pending delete, and a resent delete a pending `ensure` | [Partly fixed](bug-resend-undoes-pending-ensure.md) |
 | An order lost its grant after a rename and a move, or a merge | [Fixed](bug-waiting-order-loses-grant.md) |

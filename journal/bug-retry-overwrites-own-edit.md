@@ -10,11 +10,13 @@ it back to 10. That edit committed. The order's automatic retry then found the 1
 **Fix.** An edit that does not find its observed value depends on a waiting predecessor that was to write the fact. Both are retried automatically, and their observed values
 order them. Work with a lost view always behaved so. The rule also covers moves, renames, and a `set` behind a waiting `add`.
 
-**Not built.** Leaving the retry's write without effect needs the store's chain, which `retry-base-lost` does not have.
-
-**Open.** The waiting work may never commit, and must not take a day of orders with it. So a transaction with an `insert` waits only if the fact already has its new value.
-If it writes a third value, it commits, and a further edit back to the first value lets the retry pass, as equality does after any writer.
+**Orders.** The waiting work may never commit, and must not take a day of orders with it. So a transaction with an `insert` waits only if the fact already has its new value.
+If it writes a third value, it commits, and a further edit back to the first value let the retry pass. A waiting `add` was also applied to the order's value.
+So the retry checks it too. `QueueOrder` finds the *followers* that have written the fact: later work of the store that had the waiting work in its view. Behind a follower's overwrite, the retry's write has no effect. The SDKs still send no retry whose `set` conflicts with their view, so that one waits for a person as before.
+Its receipt lists that in the new `superseded_indexes`, or else a second restore would apply it. `retry-base-lost` has no chain that shows what later work had seen, so it leaves such work to the device.
+A retry reads the versions of each fact that it overwrites, and those of a counter that has another kind of write since the restore. It omits the check if they exceed a commit's limits. Speed was not measured.
 
 **Cost.** Such an edit needs a person if the waiting work is dismissed.
 
 **Test.** `SuccessorScriptTest`, of which five tests failed without this fix. `orderThatSetsAnotherValueDoesNotWait` holds the exception.
+`automaticRetryDoesNotOverwriteAValueThatWasChangedBackAfterAnOrder` failed without `QueueOrder`. `waitingOrderHasNoEffectOnWhatALaterOrderOverwroteAlsoAfterASecondRestore` covers the `add` and the receipt.

@@ -5,6 +5,7 @@ import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
@@ -164,6 +165,7 @@ public final class Chain {
 
   private final Map<Long, Link> linksByNonce = new HashMap<>();
   private final Map<Long, Attempts.Attempt> storedAttemptsByNonce = new HashMap<>();
+  private final Map<TransactionId, List<Integer>> waitingPositionsByWork = new HashMap<>();
   private final OperationIndex allOperations = new OperationIndex(this, _ -> true);
 
   /** The operations that failed or can be mispredicted. A guard that passes scans no others. */
@@ -217,6 +219,7 @@ public final class Chain {
     link.redirects.clear();
     link.failure = verdict;
     failedLinks.addLast(link);
+    indexFailure(link);
   }
 
   public Link getCurrent() {
@@ -487,11 +490,33 @@ public final class Chain {
     if (writer.timestamp() == current.timestamp) {
       return current;
     }
-    if (writer.homeKey() != current.envelope.getId().getHomeKey()) {
+    return findLink(TransactionIds.create(writer.homeKey(), writer.nonce()), writer.timestamp());
+  }
+
+  /** As {@link #findLink(Writer)}, for a transaction whose verdict has {@code timestamp}. */
+  @Nullable Link findLink(TransactionId id, long timestamp) {
+    if (id.getHomeKey() != getCurrent().envelope.getId().getHomeKey()) {
       return null;
     }
-    loadWhile(oldest -> oldest.timestamp > writer.timestamp());
-    return linksByNonce.get(writer.nonce());
+    loadWhile(oldest -> oldest.timestamp > timestamp);
+    return linksByNonce.get(id.getNonce());
+  }
+
+  /** Returns whether a pending predecessor of {@code link} is a waiting attempt of {@code work}. */
+  boolean wasWaitingInView(TransactionId work, Link link) {
+    long oldestPosition =
+        link.position - Integer.toUnsignedLong(link.envelope.getPendingPredecessorCount());
+    loadWhile(oldest -> oldest.position > oldestPosition);
+    return waitingPositionsByWork.getOrDefault(work, List.of()).stream()
+        .anyMatch(position -> position >= oldestPosition && position < link.position);
+  }
+
+  private void indexFailure(Link link) {
+    if (link.failure != null && Resolutions.isBaseLost(link.failure)) {
+      waitingPositionsByWork
+          .computeIfAbsent(Resolutions.getFirstAttempt(link.envelope), _ -> new ArrayList<>())
+          .add(link.position);
+    }
   }
 
   /** Returns the operation of {@code writer} if it is in the chain, or else null. */
@@ -645,6 +670,7 @@ public final class Chain {
       }
       if (link.failure != null) {
         failedLinks.addFirst(link);
+        indexFailure(link);
       } else if (link.operations.isEmpty()) {
         lastPrunedTimestamp = Math.max(lastPrunedTimestamp, link.timestamp);
       }

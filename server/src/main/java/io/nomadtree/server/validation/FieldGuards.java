@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,13 @@ record FieldGuards(
         field.kind() == OperationKind.EXPECT
             ? ResendOrder.Position.LAST
             : order.locateFieldWrite(cell, field.kind());
-    if (position == ResendOrder.Position.SUPERSEDED) {
+    // No view showed a forwarded write, or an addition in place of its predicted fallback.
+    boolean isSuperseded =
+        field.kind() != OperationKind.EXPECT
+            && cell.node().equals(field.node())
+            && !Objects.equals(field.predictsFallback(), true)
+            && order.queue.isSuperseded(Fact.ofField(cell.node(), cell.name()));
+    if (position == ResendOrder.Position.SUPERSEDED || (isSuperseded && field.isOverwrite())) {
       order.resend.recordSuperseded();
       return;
     }
@@ -78,7 +85,9 @@ record FieldGuards(
 
     GuardFailure failure = checkGuard(field, cell, current);
     if (failure == null) {
-      if (field.kind() != OperationKind.EXPECT) {
+      if (isSuperseded) {
+        order.resend.recordSuperseded();
+      } else if (field.kind() != OperationKind.EXPECT) {
         if (order.resend.hasReceipt() && changesValue(field, current, operand)) {
           order.requireNoSuccessor(cell, field.kind());
         }

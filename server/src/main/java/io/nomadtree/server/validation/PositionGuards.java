@@ -204,12 +204,14 @@ record PositionGuards(
   }
 
   private ResendOrder.Position locateWrite(Fact fact, Writer writer) {
-    if (!order.resend.hasReceipt()) {
+    if (!order.resend.hasReceipt() && !order.resend.wasPendingAtRestore()) {
       return ResendOrder.Position.LAST;
     }
     boolean isLive = resolver.findEnd(fact.node(), Grants.Right.WRITE, "") == null;
     if (isLive) {
-      return order.locatePositionWrite(fact, writer.kind());
+      return order.queue.isSuperseded(fact)
+          ? ResendOrder.Position.SUPERSEDED
+          : order.locatePositionWrite(fact, writer.kind());
     }
     return order.isEndedLater(fact.node())
         ? ResendOrder.Position.SUPERSEDED

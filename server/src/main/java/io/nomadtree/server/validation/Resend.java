@@ -18,6 +18,7 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,7 @@ public final class Resend {
     commit
         .getFallbackIndexesList()
         .forEach(index -> created.addFallbackIndexes(index - getFirstIndex()));
+    supersededIndexes.forEach(index -> created.addSupersededIndexes(index - getFirstIndex()));
     discardedHashes.forEach(
         (index, hash) ->
             created.addDiscards(Discard.newBuilder().setOperationIndex(index).setHash(hash)));
@@ -150,7 +152,7 @@ public final class Resend {
 
   /** Adds the operations that the original order has changed to the verdict of their commit. */
   public void addOutcomes(Verdict.Builder commit) {
-    if (receipt != null) {
+    if (receipt != null || !supersededIndexes.isEmpty()) {
       commit.addAllSupersededIndexes(supersededIndexes).addAllRecomputedIndexes(recomputedIndexes);
     }
   }
@@ -238,6 +240,12 @@ public final class Resend {
   /** Returns whether the current operation ran its {@code otherwise} at the first commit. */
   boolean hasRunFallback() {
     return !fallbackIndexes.isEmpty() && fallbackIndexes.contains(getReceiptIndex());
+  }
+
+  /** Returns whether a follower had superseded the current operation at the first commit. */
+  boolean wasSuperseded() {
+    return receipt != null
+        && Collections.binarySearch(receipt.getSupersededIndexesList(), getReceiptIndex()) >= 0;
   }
 
   /** Returns the {@link Discard#getHash} of the current operation, or null. */

@@ -52,12 +52,14 @@ public final class ResendOrder {
   private final FactHistory history;
   private final Chain chain;
   final Resend resend;
+  final QueueOrder queue;
 
   public ResendOrder(TreeFacts tree, Chain chain, Resend resend) {
     this.tree = tree;
     this.chain = chain;
     this.resend = resend;
     history = new FactHistory(tree);
+    queue = new QueueOrder(tree, history, chain, this);
   }
 
   public boolean isSigned() {
@@ -251,7 +253,9 @@ public final class ResendOrder {
       return Position.LAST;
     }
     List<Writer> writers = listOtherWriters(cell, kind);
-    if (hasLater(writers, later -> later == OperationKind.SET || later == OperationKind.REPOINT)) {
+    if (resend.wasSuperseded()
+        || hasLater(
+            writers, later -> later == OperationKind.SET || later == OperationKind.REPOINT)) {
       return Position.SUPERSEDED;
     }
     if (resend.isSigned()
@@ -278,7 +282,7 @@ public final class ResendOrder {
       return Position.LAST;
     }
     List<Writer> writers = listWriters(fact, _ -> true);
-    if (hasLater(writers, later -> later == kind)) {
+    if (resend.wasSuperseded() || hasLater(writers, later -> later == kind)) {
       return Position.SUPERSEDED;
     }
     if (resend.isSigned() && areOrdered(writers)) {
@@ -387,7 +391,10 @@ public final class ResendOrder {
    * their representatives.
    */
   private List<Writer> listOtherWriters(Cell cell, OperationKind kind) {
-    long since = resend.getBackupTimestamp();
+    return listOtherWriters(cell, kind, resend.getBackupTimestamp());
+  }
+
+  List<Writer> listOtherWriters(Cell cell, OperationKind kind, long since) {
     if (!FieldRules.isRelative(kind)) {
       return summarizeWriters(cell, since, OperationKind.OPERATION_KIND_UNSPECIFIED);
     }

@@ -14,30 +14,6 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void automaticRetryDoesNotOverwriteAValueThatWasChangedBackAfterAnOrder() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    restoreBackup(backup);
-    upload(rep);
-    queueDuringSync(
-        tx -> {
-          tx.insert(account, "4711", Map.of());
-          tx.set(acme, "note", "a");
-        });
-    queue(
-        tx -> {
-          tx.insert(acme, "4712", Map.of());
-          tx.set(acme, "note", "b");
-        });
-    queue(tx -> tx.set(acme, "note", null));
-
-    List.of(rep, office, rep, rep).forEach(this::sync);
-
-    assertThat(getNode("/west/acme").getText("note")).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void pendingOrderFollowsADownloadedMergeOfItsEnsuredParent() {
     NodeId orders = shareEnsured(acme, "orders");
     BackupOperator.Backup backup = createBackup();
@@ -47,23 +23,6 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
     restoreAndSyncInOrder(backup, office, rep);
 
     assertThat(findId("/east/bolt/4711")).isNotNull();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void maximumFollowsAnOwnWaitingAddition() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    queue(
-        tx -> {
-          tx.insert(account, "4711", Map.of());
-          tx.add(acme, "stock", -2);
-        });
-    queue(tx -> tx.max(acme, "stock", 20));
-
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
   }
 
   @Test
@@ -163,25 +122,6 @@ class PendingWorkGapScriptTest extends ScriptedTestBase {
     restoreAndSyncInOrder(backup, rep, office);
 
     assertThat(findId("/west/acme/orders/contact")).isEqualTo(contact);
-  }
-
-  @Test
-  void retryIntervalElapsesInAnIdleCluster() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    queue(tx -> tx.insert(account, "4711", Map.of()));
-    commit(office, tx -> tx.mergeWithChildren(account, bolt));
-    restoreBackup(backup);
-    for (int syncCount = 0; syncCount < 8; syncCount++) {
-      simulation.runFor(2000);
-      sync(rep);
-    }
-    sync(office);
-
-    simulation.runFor(60_000);
-    List.of(rep, rep).forEach(this::sync);
-
-    assertThat(findId("/east/bolt/4711")).isNotNull();
   }
 
   @Test

@@ -217,13 +217,110 @@ class SuccessorScriptTest extends ScriptedTestBase {
     assertThat(office.getDevice().getRefusals()).hasSize(1);
   }
 
+  @Test
+  void automaticRetryDoesNotOverwriteAValueThatWasChangedBackAfterAnOrder() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> account = tx.insert(acme, "branch", Map.of()));
+    restoreBackup(backup);
+    upload(rep);
+    queueDuringSync(
+        tx -> {
+          tx.insert(account, "4711", Map.of());
+          tx.set(acme, "note", "a");
+        });
+    queue(
+        tx -> {
+          tx.insert(acme, "4712", Map.of());
+          tx.set(acme, "note", "b");
+        });
+    queue(tx -> tx.set(acme, "note", null));
+
+    List.of(rep, office, rep, rep).forEach(this::sync);
+
+    assertThat(getNode("/west/acme").getText("note")).isNull();
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void maximumFollowsAnOwnWaitingAddition() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> account = tx.insert(acme, "branch", Map.of()));
+    queue(
+        tx -> {
+          tx.insert(account, "4711", Map.of());
+          tx.add(acme, "stock", -2);
+        });
+    queue(tx -> tx.max(acme, "stock", 20));
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
+    assertThat(rep.getDevice().getRefusals()).hasSize(1);
+  }
+
+  @Test
+  void retryIntervalElapsesInAnIdleCluster() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> account = tx.insert(acme, "branch", Map.of()));
+    queue(tx -> tx.insert(account, "4711", Map.of()));
+    commit(office, tx -> tx.mergeWithChildren(account, bolt));
+    restoreBackup(backup);
+    for (int syncCount = 0; syncCount < 8; syncCount++) {
+      simulation.runFor(2000);
+      sync(rep);
+    }
+    sync(office);
+
+    simulation.runFor(60_000);
+    List.of(rep, rep).forEach(this::sync);
+
+    assertThat(findId("/east/bolt/4711")).isNotNull();
+  }
+
+  @Test
+  void waitingOrderHasNoEffectOnWhatALaterOrderOverwroteAlsoAfterASecondRestore() {
+    BackupOperator.Backup backup =
+        queueWaitingOrder(
+            tx -> {
+              tx.set(acme, "note", "a");
+              tx.add(acme, "visits", 1);
+            });
+    queue(
+        tx -> {
+          tx.insert(acme, "4712", Map.of());
+          tx.set(acme, "note", "b");
+          tx.set(acme, "visits", 100);
+        });
+    queue(tx -> tx.set(acme, "note", null));
+
+    syncWaitingOrder();
+    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertThat(getNode("/west/acme").getText("note")).isNull();
+    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
+  }
+
+  @Test
+  void editThatHasNotSeenAWaitingAdditionDoesNotSupersedeIt() {
+    queueWaitingOrder(tx -> tx.add(acme, "stock", -5));
+    sync(rep);
+    queue(tx -> tx.set(acme, "stock", 100));
+
+    syncWaitingOrder();
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(95);
+  }
+
   /** Queues an order for a lost account, with {@code edit}. Later work has the new epoch. */
-  private void queueWaitingOrder(Consumer<TransactionBuilder> edit) {
+  private BackupOperator.Backup queueWaitingOrder(Consumer<TransactionBuilder> edit) {
     BackupOperator.Backup backup = createBackup();
     share(tx -> account = tx.insert(acme, "branch", Map.of()));
     restoreBackup(backup);
     upload(rep);
     queueDuringSync(edit.andThen(tx -> tx.insert(account, "4711", Map.of())));
+    return backup;
   }
 
   private void syncWaitingOrder() {
