@@ -4,6 +4,8 @@ import io.nomadtree.cli.bulk.DraftStore.Draft;
 import io.nomadtree.cli.bulk.DraftStore.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedMap;
@@ -16,7 +18,7 @@ import java.util.function.Consumer;
  * reference must be in the insert. Used once.
  */
 final class UnitSorter {
-  /** Bounds the heap. A longer chain of references to later rows is broken like a cycle. */
+  /** Bounds the heap. Of a longer chain of references, only every 64th root index is kept. */
   private static final int MAX_WAITING_UNIT_COUNT = 64;
 
   private final DraftStore drafts;
@@ -25,7 +27,20 @@ final class UnitSorter {
   /** Each waits for the next, through the first of its edges. */
   private final List<WaitingUnit> stack = new ArrayList<>();
 
+  /**
+   * The first root of each stack that overflowed. Each waits for the next, and the last for {@code
+   * stack}.
+   */
+  private final Deque<Long> suspendedIndexes = new ArrayDeque<>();
+
+  /** All roots of the stacks that overflowed. Without a cycle, no overflow needs one of them. */
+  private final BitSet overflowedIndexes = new BitSet();
+
   private record WaitingUnit(long rootIndex, boolean hasDescendants, Queue<Link> edges) {
+    boolean waitsAtRootForEarlierRow() {
+      return waitsAtRoot() && edges.element().targetIndex() < rootIndex;
+    }
+
     boolean waitsAtRoot() {
       return edges.element().sourceIndex() == rootIndex;
     }
@@ -43,10 +58,26 @@ final class UnitSorter {
         index != null;
         index = drafts.findNextUnscheduled(index)) {
       visitUnit(index, drafts.isSmallSubtree(index));
-      while (!stack.isEmpty()) {
-        advanceUnit(stack.getLast());
+      while (!stack.isEmpty() || !suspendedIndexes.isEmpty()) {
+        if (stack.isEmpty()) {
+          resumeUnit(suspendedIndexes.removeLast());
+        } else {
+          advanceUnit(stack.getLast());
+        }
       }
     }
+  }
+
+  private void resumeUnit(long rootIndex) {
+    if (drafts.findScheduled(rootIndex) == null) {
+      visitUnit(rootIndex, drafts.isSmallSubtree(rootIndex));
+    }
+  }
+
+  private void suspendStack() {
+    suspendedIndexes.addLast(stack.getFirst().rootIndex());
+    stack.forEach(unit -> overflowedIndexes.set(Math.toIntExact(unit.rootIndex())));
+    stack.clear();
   }
 
   private void visitUnit(long rootIndex, boolean hasDescendants) {
@@ -81,6 +112,12 @@ final class UnitSorter {
       return;
     }
     int cycleStart = stack.stream().map(WaitingUnit::rootIndex).toList().indexOf(neededIndex);
+    if (cycleStart < 0
+        && stack.size() == MAX_WAITING_UNIT_COUNT
+        && (!overflowedIndexes.get(Math.toIntExact(neededIndex))
+            || stack.stream().allMatch(WaitingUnit::waitsAtRootForEarlierRow))) {
+      suspendStack();
+    }
     if (cycleStart < 0 && stack.size() < MAX_WAITING_UNIT_COUNT) {
       visitUnit(neededIndex, drafts.isSmallSubtree(neededIndex));
     } else {
@@ -97,7 +134,7 @@ final class UnitSorter {
   private void breakCycle(int cycleStart) {
     for (int position = stack.size() - 1; position >= cycleStart; position--) {
       WaitingUnit unit = stack.get(position);
-      if (unit.waitsAtRoot() && unit.edges().element().targetIndex() >= unit.rootIndex()) {
+      if (unit.waitsAtRoot() && !unit.waitsAtRootForEarlierRow()) {
         stack.subList(position + 1, stack.size()).clear();
         drafts.markLate(unit.edges().remove());
         return;

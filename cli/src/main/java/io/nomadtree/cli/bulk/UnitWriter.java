@@ -9,13 +9,12 @@ import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * several. Used once.
  */
 final class UnitWriter {
-  /** Bounds the recursion along references. */
-  private static final int MAX_VISITING_COUNT = 256;
-
   private final DraftStore drafts;
   private final Batcher batcher;
   private final SequencedMap<Long, Draft> unit;
@@ -34,7 +30,8 @@ final class UnitWriter {
   /** The targets that precede the unit, by the {@code rowId} of their link. */
   private final Map<Long, ScheduledNode> outsideTargets = new HashMap<>();
 
-  private final Set<Long> visitingIndexes = new HashSet<>();
+  /** The stack of a depth-first search: the unvisited links of each draft that waits. */
+  private final SequencedMap<Long, Iterator<Link>> linksByWaitingIndex = new LinkedHashMap<>();
 
   UnitWriter(DraftStore drafts, Batcher batcher, SequencedMap<Long, Draft> unit) {
     this.drafts = drafts;
@@ -85,25 +82,37 @@ final class UnitWriter {
    * Creates the parent and the targets of {@code draft}, and then {@code draft} unless its parent
    * waits for it.
    */
-  private void createNode(@Nullable Draft draft, Batcher.Batch batch) {
-    if (draft == null
-        || nodesByIndex.containsKey(draft.index())
-        || visitingIndexes.size() == MAX_VISITING_COUNT
-        || !visitingIndexes.add(draft.index())) {
-      return;
+  private void createNode(Draft draft, Batcher.Batch batch) {
+    pushWithAncestors(draft.index());
+    while (!linksByWaitingIndex.isEmpty()) {
+      Map.Entry<Long, Iterator<Link>> top = linksByWaitingIndex.lastEntry();
+      Draft waiting = Objects.requireNonNull(unit.get(top.getKey()));
+      ScheduledNode parent = nodesByIndex.get(waiting.parentIndex());
+      if (parent != null && top.getValue().hasNext()) {
+        pushWithAncestors(top.getValue().next().targetIndex());
+        continue;
+      }
+      linksByWaitingIndex.pollLastEntry();
+      if (parent != null) {
+        Placement placement = waiting.placement();
+        nodesByIndex.put(
+            waiting.index(),
+            placement == null
+                ? batch.addEnsure(parent, waiting.content().getName())
+                : batch.addInsert(parent, createInsert(waiting), placement));
+      }
     }
-    createNode(unit.get(draft.parentIndex()), batch);
-    ScheduledNode parent = nodesByIndex.get(draft.parentIndex());
-    if (parent != null) {
-      draft.links().forEach(link -> createNode(unit.get(link.targetIndex()), batch));
-      Placement placement = draft.placement();
-      nodesByIndex.put(
-          draft.index(),
-          placement == null
-              ? batch.addEnsure(parent, draft.content().getName())
-              : batch.addInsert(parent, createInsert(draft), placement));
+  }
+
+  /** Stops at a draft that is outside the unit, is created, or already waits. */
+  private void pushWithAncestors(long index) {
+    for (Draft draft = unit.get(index);
+        draft != null
+            && !nodesByIndex.containsKey(draft.index())
+            && !linksByWaitingIndex.containsKey(draft.index());
+        draft = unit.get(draft.parentIndex())) {
+      linksByWaitingIndex.put(draft.index(), draft.links().iterator());
     }
-    visitingIndexes.remove(draft.index());
   }
 
   /** Moves the references whose targets exist from {@code draft} to the insert. */

@@ -14,7 +14,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of the rows decides neither what a pinned reference shows nor whether rules hold. */
 class ImportOrderTest extends BulkTestBase {
@@ -59,19 +58,18 @@ class ImportOrderTest extends BulkTestBase {
     assertThat(readSubtree(target + "/orders")).hasSize(3001);
   }
 
-  @Test
-  void importsShortChainOfRequiredReferences() throws IOException {
-    assertChainIsImported(60);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void importsLongChainOfRequiredReferences() throws IOException {
-    assertChainIsImported(70);
-  }
-
-  /** Each row refers to the next one. The rule does not apply to the last row. */
-  private void assertChainIsImported(int referenceCount) throws IOException {
+  /**
+   * Each row refers to the next one. The rule does not apply to the last row. Below an inserted
+   * parent, the chain is in one transaction.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'path': ['{group}']",
+        "{'type': 'group', 'shared': true, 'name': '{group}'}, {'parent': {'type': 'group', 'key': '{group}'}"
+      })
+  void importsLongChainOfRequiredReferences(String nodesPrefix) throws IOException {
+    int referenceCount = 300;
     String rules =
         """
         {"rules": [{"path": "%s/chain/*", "fields": {"next": {"type": "reference", "required": true}}}]}
@@ -82,9 +80,10 @@ class ImportOrderTest extends BulkTestBase {
         "mapping.json",
         """
         {"tables": [{"file": "rows.csv", "columns": {"group": "text", "id": "text", "next": "text"},
-          "nodes": [{"type": "row", "path": ["{group}"], "name": "{id}",
+          "nodes": [%s, "type": "row", "name": "{id}",
                      "references": {"next": {"type": "row", "key": "{next}"}}}]}]}
-        """);
+        """
+            .formatted(nodesPrefix.replace('\'', '"')));
     StringBuilder rows = new StringBuilder("group,id,next\n");
     for (int index = 0; index < referenceCount; index++) {
       rows.append("chain,row%d,row%d\n".formatted(index, index + 1));
