@@ -1,12 +1,14 @@
-# An export with a sum of over 100 characters cannot be imported
+# An export with a sum of over 100 characters could not be imported
 
-Found by a model's testing of the operator's tools. Open.
+Found by a model's testing of the operator's tools.
 
-**How it shows.** After two additions of 100 nines to one field, `export` succeeds. `import` reports the node as a bad row, and exits
-with 1 before it writes.
+**How it showed.** After two additions of 100 nines to one field, `export` succeeded. `import` reported the node as a bad row, and exited
+with 1 before it wrote.
 
 **Cause.** A sum has any length, but a decimal in an operation has at most 100 characters.
 
-**Possible fix.** The importer would have to write such a value as several additions, which rules and the feed would see as such. Not attempted.
+**Fix.** The insert or `set` writes a first addend, and the same transaction adds the others. The fraction is its own addend, so the scale stays.
 
-**Test.** `ExportTest.importsSumThatIsLongerThanAnOperand`, expected to fail.
+**Cost.** Rules and the feed see those additions. A value that needs over 10,000 of the longest addends is a bad row, which bounds the transaction.
+
+**Test.** `ExportTest.importsSumThatIsLongerThanAnOperand`.

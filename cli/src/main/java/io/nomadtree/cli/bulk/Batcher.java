@@ -133,6 +133,7 @@ final class Batcher {
       Insert insert = builder.setParent(parent.id().toBytes()).build();
       NodeId id = NodeId.ofInserted(transaction.getId(), operationIndex, insert);
       addOperation(Operation.newBuilder().setInsert(insert).build());
+      byteCount += LongSums.computeExtraBytes(insert.getFieldsList());
       return new ScheduledNode(id, index, wave);
     }
 
@@ -149,6 +150,7 @@ final class Batcher {
         addOperation(NodeContent.createExpect(node, field.getName(), expected));
       }
       addOperation(NodeContent.createSet(node, field));
+      byteCount += LongSums.computeExtraBytes(field.getValue());
       return new ScheduledNode(node, index, wave);
     }
 

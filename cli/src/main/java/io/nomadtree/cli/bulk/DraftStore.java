@@ -96,10 +96,11 @@ final class DraftStore {
             .addAllFields(content.fields())
             .build();
     long fieldCount = (long) content.fields().size() + content.references().size();
+    long insertBytes = insert.getSerializedSize() + LongSums.computeExtraBytes(content.fields());
     boolean hasFieldsInInsert =
         placement != null
             && fieldCount <= Limits.MAX_FIELDS_PER_INSERT
-            && insert.getSerializedSize() <= Batcher.MAX_UNIT_WEIGHT;
+            && insertBytes <= Batcher.MAX_UNIT_WEIGHT;
     // A field that is not in the insert takes an expect and a set.
     long operationCount = 1 + (hasFieldsInInsert ? 0 : 2 * fieldCount);
     long referenceBytes =
@@ -109,7 +110,7 @@ final class DraftStore {
     store.update(
         "INSERT INTO drafts VALUES (?, ?, FALSE, ?, ?, ?, ?)",
         parent.index(),
-        operationCount * Batcher.OPERATION_WEIGHT + insert.getSerializedSize() + referenceBytes,
+        operationCount * Batcher.OPERATION_WEIGHT + insertBytes + referenceBytes,
         placement == null ? "" : placement.name(),
         hasFieldsInInsert,
         location,

@@ -22,7 +22,7 @@ record NodeContent(List<Field> fields, List<KeyReference> references, List<Strin
 
   /** Throws {@code NomadtreeException} if the server would reject a name or a value. */
   NodeContent {
-    fields.forEach(field -> checkField(field.getName(), field.getValue()));
+    fields.forEach(field -> checkField(field.getName(), LongSums.getFirstAddend(field.getValue())));
     references.forEach(reference -> checkField(reference.field(), Values.ABSENT));
   }
 

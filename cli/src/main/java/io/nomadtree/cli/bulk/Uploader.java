@@ -296,6 +296,7 @@ final class Uploader {
     Transaction.Builder transaction = planned.toBuilder().setBase(base);
     transaction.getMetadataBuilder().setLabel("import");
     updatePins(transaction, /* isExported= */ false, pin -> pin.setPinnedTimestamp(base));
+    LongSums.splitSums(transaction);
     return transaction.build();
   }
 

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportTest extends BulkTestBase {
   private final String copy = target + "-copy";
@@ -46,11 +45,17 @@ class ExportTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsSumThatIsLongerThanAnOperand() throws IOException {
     BigDecimal operand = new BigDecimal("9".repeat(Limits.MAX_DECIMAL_LENGTH));
     commitEdit(tx -> tx.add(tx.ensure(NodeId.ROOT, target.substring(1)), "total", operand));
-    commitEdit(tx -> tx.add(tx.resolve(target), "total", operand));
+    commitEdit(
+        tx -> {
+          tx.add(tx.resolve(target), "total", operand);
+          BigDecimal lowest = new BigDecimal("-" + "9".repeat(Limits.MAX_DECIMAL_LENGTH - 1));
+          NodeId child = tx.insert(tx.resolve(target), "child", Map.of("debt", lowest));
+          tx.add(child, "debt", lowest);
+          tx.add(child, "debt", BigDecimal.TEN.movePointLeft(Limits.MAX_DECIMAL_LENGTH - 2));
+        });
     Path file = directory.resolve("tree.jsonl");
     assertExitCode(runOnCluster("export", target, file), 0);
 
