@@ -15,8 +15,8 @@ lack, or a last row with the total of the file.
 The first fix also required both signs in the columns that a suspected row leaves empty. A model's test of it added an optional fee, and
 five of eight files were refused. Only the columns of the last suspected row now count. Two of the eight still have the cost below.
 
-**Open.** Short subtotals of signed amounts, with unrelated labels and no grand total, are data again, as in 0.2.0. Nothing tells
-`a,5`, `b,-2`, `North,3`, `c,4`, `d,1`, `South,5` from six movements.
+**Open.** Short subtotals of signed amounts, with unrelated labels and no grand total, are data again, as in 0.2.0. Unless
+[their labels differ in kind](bug-import-short-totals.md) from the names, nothing tells them from movements.
 
 **Cost.** A file whose last row equals the sum of all others by chance still needs `keepTotalRows`.
 

@@ -12,9 +12,14 @@ A missed subtotal also counted as data, so it hid all later ones.
 group, so sums of any length stop the import if at most one row follows the last of them. They are not skipped, since they can be data.
 After a coincidence in a long file, the sums do not match again, and the file is imported.
 
-**Open.** No fix is possible for the only subtotal of a file without a total. `a,1`, `b,2`, `Razem,3`, `d,4`, `e,5` differs from five
-ranks in one name alone, and [an earlier attempt](ambiguous-import-input.md) that refused both was undone.
+**Second fix.** That missed the only subtotal of a file without a total, and subtotals of signed amounts. Their numbers are no evidence, but their labels
+often are. For each of four traits, the detector adds up the table as if exactly the rows with that trait held totals: no digit, a capital initial, a final colon, and a word for totals
+in one of about 20 languages. One such row without sums refutes the trait. If a trait is left at the end, the import stops and names the row.
+Labels in capitals were rejected on paper as a trait: `Apple,1`, `Google,2`, `IBM,3` is a list of ranks.
 
-**Cost.** A file with a chance sum in one of its last two rows, such as the ranks 1 to 4, needs `keepTotalRows`.
+**Open.** No fix is possible if the label resembles the names. `Apples,1`, `Pears,2`, `Fruit,3`, `Nails,4`, `Screws,5` is also a valid file of five
+ranks, byte for byte, and [an earlier attempt](ambiguous-import-input.md) that refused both was undone.
+
+**Cost.** A file with a chance sum in one of its last two rows, such as the ranks 1 to 4, or in its only row with such a trait, needs `keepTotalRows`.
 
 **Test.** `ImportInputTest.rejectsShortSumsInTheLastRow`, and the `rejects` tests of `ImportKnownIssuesTest`.

@@ -4,12 +4,15 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,20 @@ final class TotalRowDetector {
 
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
 
+  /** Names of products have these words too, so they count only in a row with sums. */
+  private static final Pattern TOTAL_WORD =
+      Pattern.compile(
+          "total|totaal|summ[ae]|gesamt|\\b(sum|suma|somm?[ae]|razem|ogółem|celkem|součet|spolu|összesen|ukupno|skupaj|yhteensä|kokku|i alt|toplam|jumlah|tổng|итого?|всего|разом|всього|общо|σύνολο)\\b"
+              + "|[合小总總][計计]|[합소]계|مجموع|إجمالي",
+          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
+
+  /** What can set the labels of totals apart from names or codes, in any language. */
+  private static final List<Predicate<String>> LABEL_TRAITS =
+      List.of(
+          label -> label.chars().noneMatch(Character::isDigit),
+          label -> !label.isEmpty() && Character.isUpperCase(label.codePointAt(0)),
+          label -> label.endsWith(":"));
+
   private final Mapping.Table table;
   private final List<String> amountColumns;
   private final Sums tableSums = new Sums();
@@ -42,8 +59,14 @@ final class TotalRowDetector {
 
   private ShortSums shortSums = new ShortSums(new Sums());
 
+  /** One for each trait that only rows with sums have had so far. */
+  private final List<MarkedRows> markedRows = new ArrayList<>();
+
   TotalRowDetector(Mapping.Table table) {
     this.table = table;
+    markedRows.add(new MarkedRows((row, _) -> hasTotalWord(row)));
+    LABEL_TRAITS.forEach(
+        trait -> markedRows.add(new MarkedRows((_, label) -> label != null && trait.test(label))));
     filledColumns = new HashSet<>(table.columns().keySet());
     Set<String> keyColumns =
         table.nodes().stream()
@@ -74,6 +97,7 @@ final class TotalRowDetector {
     }
     if (isTotalRow(row, amounts)) {
       groupSums = new Sums();
+      markedRows.forEach(MarkedRows::endGroup);
       if (shortSums.matches(amounts)) {
         shortSums.endGroup(/* isConfirmed= */ true);
       } else {
@@ -83,6 +107,7 @@ final class TotalRowDetector {
       throw new BadRowException(MESSAGE);
     }
     String label = findLabel(row);
+    markedRows.removeIf(marked -> !marked.addRow(row, label, amounts, location));
     boolean matchesAllRows = tableSums.matches(amounts) || groupSums.matches(amounts);
     if (label != null && (matchesAllRows || shortSums.matches(amounts))) {
       shortSums.addSuspectedRow(location, label, amounts.keySet(), matchesAllRows);
@@ -96,7 +121,8 @@ final class TotalRowDetector {
 
   /**
    * Throws if sums that were too short to reject their rows end each group of the table, except a
-   * last group of one row. They are then as likely totals as a coincidence.
+   * last group of one row. They are then as likely totals as a coincidence. So are sums whose
+   * labels have a trait that no other row has.
    */
   void checkEndOfTable() throws IOException {
     if (shortSums.suspectedCount > 0
@@ -111,6 +137,19 @@ final class TotalRowDetector {
                   : " (such rows: %d, the last at %s)"
                       .formatted(shortSums.suspectedCount, shortSums.lastLocation)));
     }
+    for (MarkedRows marked : markedRows) {
+      if (marked.firstLocation != null) {
+        throw new IOException(
+            marked.firstLocation
+                + ": "
+                + MESSAGE
+                + " (it has the sums of the rows above, and its label differs in kind from theirs)");
+      }
+    }
+  }
+
+  private boolean hasTotalWord(Map<String, Value> row) {
+    return row.values().stream().anyMatch(cell -> TOTAL_WORD.matcher(cell.getText()).find());
   }
 
   /** Returns the only text cell, which can be empty, or null if there are several. */
@@ -139,6 +178,45 @@ final class TotalRowDetector {
 
   private static boolean hasManyDigits(BigDecimal amount) {
     return amount.stripTrailingZeros().precision() >= MIN_SIGNIFICANT_DIGIT_COUNT;
+  }
+
+  /**
+   * The sums of the table under the assumption that exactly the rows with one trait hold totals.
+   */
+  private static final class MarkedRows {
+    private final BiPredicate<Map<String, Value>, @Nullable String> hasTrait;
+    private final Sums tableSums = new Sums();
+    private Sums groupSums = new Sums();
+    private @Nullable String firstLocation;
+
+    MarkedRows(BiPredicate<Map<String, Value>, @Nullable String> hasTrait) {
+      this.hasTrait = hasTrait;
+    }
+
+    /** Returns false if {@code row} has the trait and no sums, which refutes the assumption. */
+    boolean addRow(
+        Map<String, Value> row,
+        @Nullable String label,
+        Map<String, BigDecimal> amounts,
+        String location) {
+      if (!hasTrait.test(row, label)) {
+        tableSums.addRow(amounts);
+        groupSums.addRow(amounts);
+        return true;
+      }
+      boolean hasSums = tableSums.matches(amounts) || groupSums.matches(amounts);
+      if (hasSums && firstLocation == null) {
+        firstLocation = location;
+      }
+      // The subtotal of one row is no evidence for the assumption, and none against it.
+      boolean isConsistent = hasSums || groupSums.matches(amounts, 1);
+      endGroup();
+      return isConsistent;
+    }
+
+    void endGroup() {
+      groupSums = new Sums();
+    }
   }
 
   /** The sums of the table under the assumption that each row with short sums holds totals. */

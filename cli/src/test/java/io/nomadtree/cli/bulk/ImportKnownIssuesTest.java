@@ -230,7 +230,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsTheOnlySubtotalOfAFileWithoutATotal() throws IOException {
     writeInput("'name': '{id}'", "a,1\nb,2\nRazem,3\nd,4\ne,5\n");
 
@@ -238,9 +237,37 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsSubtotalsOfSignedAmountsWithUnrelatedLabels() throws IOException {
     writeInput("'name': '{id}'", "a,5\nb,-2\nNorth,3\nc,4\nd,1\nSouth,5\n");
+
+    assertExitCode(runImport(), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "A-1,10\nA-2,25\nFruit,35\nB-1,4\nB-2,5\n",
+        "Apples,10\nPears,25\nFruit:,35\nNails,4\nScrews,5\n",
+        "Яблоки,10\nГруши,25\nИТОГО за май,35\nГвозди,4\nВинты,5\n"
+      })
+  void rejectsTheOnlySubtotalIfItsLabelDiffersInKind(String rows) throws IOException {
+    writeInput("'name': '{id}'", rows);
+
+    assertThat(assertExitCode(runImport(), 1))
+        .contains("rows.csv:4: the row appears to hold totals");
+  }
+
+  @Test
+  void importsRanksWhoseNamesShareATrait() throws IOException {
+    writeInput("'name': '{id}'", "Shell,1\nBP,2\nTotal Gas,3\nEni,4\nTotal Oil,5\n");
+
+    assertExitCode(runImport(), 0);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsTheOnlySubtotalWhoseLabelResemblesTheNames() throws IOException {
+    writeInput("'name': '{id}'", "Apples,1\nPears,2\nFruit,3\nNails,4\nScrews,5\n");
 
     assertExitCode(runImport(), 1);
   }
