@@ -9,10 +9,11 @@ K55. Found by reading.
 **Fix.** A failure of an earlier run is followed by a retry, which keeps the node IDs and resolves the first
 attempt. The IDs of the retries derive from their index, so each run walks the same sequence and adds one
 attempt. A part whose `path` keys select other nodes has [its own entry](bug-part-cannot-resume-after-path-change.md).
-One case stays open: a transaction that the inbox has dismissed cannot be retried.
-`ImportCompletenessTest.resumesAfterARefusedTransactionIsDismissed` is expected to fail: the rerun exits with 1 and names a missing node.
-A run with `--update` then exited with 0.
+
+A dismissed transaction has no retry, so each rerun exited with 1 and named a missing node. The importer now asks for the resolution of resolved work.
+After a dismissal it sends the same transaction under the next home key of a derived sequence. A node's ID has the nonce and not the home key, so the
+later transactions of the plan stay valid.
 
 **Cost.** A run resends each failed attempt. Not measured.
 
-**Test.** `ImportCompletenessTest.resumesAfterTheCauseOfARefusalIsRemoved`.
+**Test.** `ImportCompletenessTest.resumesAfterTheCauseOfARefusalIsRemoved` and `resumesAfterARefusedTransactionIsDismissed`.

@@ -41,6 +41,11 @@ interface ImportTarget {
    */
   long begin(Uploader uploader) throws InterruptedException;
 
+  /** Returns whether a later run sends the same transactions. */
+  default boolean isResumable() {
+    return true;
+  }
+
   /** Returns whether batch 0 must have its verdict before another batch is uploaded. */
   default boolean needsFirstVerdict() {
     return false;

@@ -55,7 +55,7 @@ record InputImporter(
         throw new IOException(
             "all transactions of this input are decided, but the tree lacks "
                 + differences.endedNode()
-                + ": it was deleted or merged, or its transaction was dismissed"
+                + ": it was deleted or merged, or a retry has skipped it"
                 + advice);
       }
       if (differences.editedNode() != null && !hasWritten) {
@@ -99,7 +99,7 @@ record InputImporter(
       }
       long timestamp;
       try {
-        timestamp = uploader.uploadPlan(store, batcher, target, verifier);
+        timestamp = uploader.uploadPlan(server, store, batcher, target, verifier);
       } catch (ExecutionException e) {
         // The verdict of a failed guard does not name the listed node.
         if (updater != null && e.getCause() instanceof IllegalStateException) {

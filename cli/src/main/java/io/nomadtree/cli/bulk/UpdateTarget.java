@@ -81,6 +81,11 @@ final class UpdateTarget implements ImportTarget {
                 key -> Batcher.deriveTransactionId(deriveSeed(key), 0, homeShardKey)));
   }
 
+  @Override
+  public boolean isResumable() {
+    return false;
+  }
+
   /** A later run detects a used seed only by the verdict of batch 0. */
   @Override
   public boolean needsFirstVerdict() {

@@ -1,24 +1,30 @@
 package io.nomadtree.cli.bulk;
 
+import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Placement;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -72,14 +79,20 @@ final class Uploader {
    * Returns a timestamp at which the whole import is visible. {@code verifier} receives what
    * earlier runs have committed.
    */
-  long uploadPlan(PlanStore store, Batcher batcher, ImportTarget target, TreeVerifier verifier)
+  long uploadPlan(
+      ServerClient server,
+      PlanStore store,
+      Batcher batcher,
+      ImportTarget target,
+      TreeVerifier verifier)
       throws InterruptedException, ExecutionException {
     long highestTimestamp = target.begin(this);
     List<AtomicInteger> urlIndexes =
         Stream.generate(this::createUrlIndex).limit(settings.parallelism()).toList();
     try (ExecutorService executor = Executors.newFixedThreadPool(settings.parallelism())) {
       for (int i = 0; i < batcher.getWaveCount(); i++) {
-        Wave wave = new Wave(i, highestTimestamp, batcher.getBatchCount(), target, verifier);
+        Wave wave =
+            new Wave(i, highestTimestamp, batcher.getBatchCount(), server, target, verifier);
         if (i == 0 && target.needsFirstVerdict()) {
           Future<Long> firstBatch =
               executor.submit(() -> uploadBatches(store, wave, urlIndexes.getFirst(), 1));
@@ -144,16 +157,26 @@ final class Uploader {
     return permitCount;
   }
 
-  /** Returns a timestamp at which {@code batch} has committed. It is the same in every run. */
+  /**
+   * Returns a timestamp at which {@code batch} has committed. It is the same in every run, unless a
+   * forced rejoin has lost that commit.
+   */
   private long commitBatch(PlanStore.StoredBatch batch, Wave wave, AtomicInteger urlIndex)
       throws InterruptedException {
     long startTimestamp = wave.target().getSnapshot().getTimestamp();
     Transaction.Builder transaction = batch.transaction().toBuilder();
     transaction.getMetadataBuilder().setBusinessKey(wave.target().getBusinessKey());
     Verdict verdict = uploadOrRetry(transaction.build(), wave.base(), startTimestamp, urlIndex);
-    // Only the tree shows whether the inbox has retried the transaction or dismissed it.
-    boolean isResolved = verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
-    if (verdict.getStatus() != VerdictStatus.COMMITTED && !isResolved) {
+    // Only the tree shows what a retry from the inbox, or a completion, has left out.
+    boolean needsVerification =
+        verdict.getStatus() != VerdictStatus.COMMITTED || verdict.getTimestamp() <= startTimestamp;
+    if (!isResolved(verdict)
+        && epoch != Epochs.INITIAL.getCurrent()
+        && wave.target().isResumable()) {
+      transaction.getIdBuilder().setHomeKey(verdict.getTransaction().getHomeKey());
+      verdict = completeBatch(transaction.build(), verdict, wave, urlIndex);
+    }
+    if (!isResolved(verdict)) {
       throw new IllegalStateException(
           "the import is incomplete, in the rows from %s on: %s; %s"
               .formatted(
@@ -161,13 +184,42 @@ final class Uploader {
                   describeFailure(verdict),
                   wave.target().getAdviceAfterRefusal()));
     }
-    if (isResolved || verdict.getTimestamp() <= startTimestamp) {
+    if (needsVerification) {
       wave.verifier().expectEffects(batch, verdict);
-    } else {
+    }
+    if (verdict.getStatus() == VerdictStatus.COMMITTED && verdict.getTimestamp() > startTimestamp) {
       hasWritten = true;
     }
     wave.target().checkCommit(this, verdict.getTimestamp());
     return verdict.getTimestamp();
+  }
+
+  private static boolean isResolved(Verdict verdict) {
+    return verdict.getStatus() == VerdictStatus.COMMITTED
+        || verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
+  }
+
+  /**
+   * Commits what a forced rejoin has lost of {@code planned}, or returns {@code failure} if nothing
+   * shows an earlier commit. That changes the base of the later waves, which get {@code ID_REUSED}.
+   */
+  private Verdict completeBatch(
+      Transaction planned, Verdict failure, Wave wave, AtomicInteger urlIndex)
+      throws InterruptedException {
+    // Its content depends on the tree, so no other run may use its ID.
+    BatchCompletion completion =
+        new BatchCompletion(wave.server(), createRetry(planned, new SecureRandom().nextLong()));
+    if (!completion.hasSurvivingEffects() && failure.getError().getCode() != ErrorCode.ID_REUSED) {
+      return failure;
+    }
+    if (completion.hasMissingEffects() || failure.getError().getCode() != ErrorCode.ID_REUSED) {
+      return upload(completion.getTransaction(), wave.base(), urlIndex);
+    }
+    // The batch can have committed with its former base, and then has no failure to resolve.
+    return Verdict.newBuilder()
+        .setGuardFailure(GuardFailure.ALREADY_RESOLVED)
+        .setTimestamp(Math.max(wave.base(), wave.target().getSnapshot().getTimestamp()))
+        .build();
   }
 
   /**
@@ -186,7 +238,30 @@ final class Uploader {
     for (int index = 0; index < MAX_RETRY_COUNT && isRetryable(verdict, startTimestamp); index++) {
       verdict = upload(createRetry(planned, index), base, urlIndex);
     }
-    return verdict;
+    return verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED
+            && isDismissed(planned.getId(), urlIndex)
+        ? uploadOrRetry(createReplacement(planned), base, startTimestamp, urlIndex)
+        : verdict;
+  }
+
+  private boolean isDismissed(TransactionId id, AtomicInteger urlIndex)
+      throws InterruptedException {
+    return sendUntilAnswered(createRequest(id).addUnresolvedNonces(id.getNonce()).build(), urlIndex)
+        .getResolutionsList()
+        .stream()
+        .anyMatch(Resolution::getDismissed);
+  }
+
+  /**
+   * Dismissed work has no retry. A node's ID has the nonce of its transaction and not the home key,
+   * so the replacement inserts the same IDs.
+   */
+  private static Transaction createReplacement(Transaction dismissed) {
+    TransactionId id = dismissed.getId();
+    long homeKey =
+        Placement.NEAR.createKey(
+            id.getHomeKey(), new Hasher().addLong(id.getHomeKey()).computeLong());
+    return dismissed.toBuilder().setId(TransactionIds.create(homeKey | 1, id.getNonce())).build();
   }
 
   private static boolean isRetryable(Verdict verdict, long startTimestamp) {
@@ -197,7 +272,7 @@ final class Uploader {
   }
 
   /** A retry keeps the IDs of the inserted nodes, so the rest of the plan stays valid. */
-  private static Transaction createRetry(Transaction planned, int retryIndex) {
+  private static Transaction createRetry(Transaction planned, long retryIndex) {
     TransactionId id = planned.getId();
     long nonce = new Hasher().addLong(id.getNonce()).addLong(retryIndex).computeLong();
     Transaction.Builder retry =
@@ -230,14 +305,22 @@ final class Uploader {
 
   private Verdict upload(Transaction planned, long base, AtomicInteger urlIndex)
       throws InterruptedException {
-    SyncRequest request =
-        SyncRequest.newBuilder()
-            .setProtocolVersion(Limits.PROTOCOL_VERSION)
-            .setHomeKey(planned.getId().getHomeKey())
-            .addTransactions(applyBase(planned, base))
-            .setEpoch(epoch)
-            .setSkipDownload(true)
-            .build();
+    return sendUntilAnswered(
+            createRequest(planned.getId()).addTransactions(applyBase(planned, base)).build(),
+            urlIndex)
+        .getVerdicts(0);
+  }
+
+  private SyncRequest.Builder createRequest(TransactionId id) {
+    return SyncRequest.newBuilder()
+        .setProtocolVersion(Limits.PROTOCOL_VERSION)
+        .setHomeKey(id.getHomeKey())
+        .setEpoch(epoch)
+        .setSkipDownload(true);
+  }
+
+  private VerdictBatch sendUntilAnswered(SyncRequest request, AtomicInteger urlIndex)
+      throws InterruptedException {
     Failover failover = new Failover(settings.options(), urlIndex, settings.timeout());
     for (Call call = failover.createCall(); call != null; call = failover.createCall()) {
       try {
@@ -268,8 +351,9 @@ final class Uploader {
         : "transaction " + id + " is invalid: " + verdict.getError().getMessage();
   }
 
-  private Verdict send(Call call, SyncRequest request) throws IOException {
-    List<Verdict> verdicts = new ArrayList<>();
+  private VerdictBatch send(Call call, SyncRequest request) throws IOException {
+    VerdictBatch.Builder verdicts = VerdictBatch.newBuilder();
+    AtomicBoolean hasEnded = new AtomicBoolean();
     settings
         .options()
         .connection()
@@ -280,12 +364,14 @@ final class Uploader {
               if (frame.hasError()) {
                 throw new NomadtreeException(frame.getError());
               }
-              verdicts.addAll(frame.getVerdicts().getVerdictsList());
+              verdicts.mergeFrom(frame.getVerdicts());
+              hasEnded.set(frame.hasEnd());
             });
-    if (verdicts.isEmpty()) {
+    if (verdicts.getVerdictsCount() == 0
+        && (request.getTransactionsCount() > 0 || !hasEnded.get())) {
       throw new IOException("the reply ended before the verdict");
     }
-    return verdicts.getFirst();
+    return verdicts.build();
   }
 
   /**
@@ -321,5 +407,10 @@ final class Uploader {
   }
 
   private record Wave(
-      int index, long base, long planBatchCount, ImportTarget target, TreeVerifier verifier) {}
+      int index,
+      long base,
+      long planBatchCount,
+      ServerClient server,
+      ImportTarget target,
+      TreeVerifier verifier) {}
 }

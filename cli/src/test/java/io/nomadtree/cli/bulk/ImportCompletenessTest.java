@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import exits with 0 only if every row is in the tree once, and it overwrites no edit. */
 class ImportCompletenessTest extends BulkTestBase {
@@ -122,9 +121,8 @@ class ImportCompletenessTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resumesAfterARefusedTransactionIsDismissed() throws IOException {
-    writeFile("items.csv", "id,next\n" + createLines(2500, "item#,"));
+    writeFile("items.csv", "id,next\n" + createLines(2500, "item#,") + "last,item2400\n");
     Throwable refusal =
         catchThrowable(
             () -> runImportWithEdit(3, tx -> tx.insert(tx.resolve(items), "item2400", Map.of())));
@@ -139,8 +137,9 @@ class ImportCompletenessTest extends BulkTestBase {
     commitEdit(tx -> tx.delete(tx.resolve(items + "/item2400")));
 
     assertExitCode(runImport(), 0);
+    assertExitCode(runImport(), 0);
 
-    assertThat(readSubtree(items)).hasSize(2501);
+    assertThat(describeSubtree(items)).hasSize(2502).contains("./last {next=live ./item2400}");
   }
 
   /** Upload 2 claims the name of the part, and upload 3 has its rows. */
