@@ -13,10 +13,13 @@ A shard looked for the resolution only in its own store. Pruning removed the ope
 ## Fix
 
 `RetryResolutions` asks the first attempt's shard. Pruning keeps the created IDs of a transaction of `/v1/transact`. The bound is now 65,536 characters,
-which 256 levels could already have. A longer path is still null: without a bound, the event of one deep chain would take quadratic space.
-What an earlier release has pruned stays without `nodes`. That is a known issue: an ID needs the placement key of the parent that the
-request's path selected at its base, and both that snapshot and the operations are gone.
-`ReleasedFormatsTest.resendReturnsTheNodesOfATransactionThatTheSecondReleaseHasPruned` shows it on a backup that 0.2.0 wrote.
+which 256 levels could already have. A longer path was still null, which in a `move` also means "outside the subtree". Without a bound, the event of one deep chain would take
+quadratic space. So an event now has 16 million characters of longer paths in full, and further ones relative to the parent's ID.
+
+What an earlier release had pruned still had empty `nodes`. An ID needs the placement key of the parent that the request's path selected at its base, and both
+that snapshot and the operations are gone. `PrunedCreations` now derives a candidate from the node that has or last had the path, and accepts it if its header names
+this operation as its creator. That misses an unnamed node with a random placement key, one whose parent's path another node has taken, and an `ensure` of an existing node
+below a path. No index leads from a transaction to its nodes, and the last case wrote nothing. Those labels are null, and no longer missing.
 
 ## Cost
 
@@ -24,5 +27,5 @@ request's path selected at its base, and both that snapshot and the operations a
 
 ## Test
 
-`InboxRetryTest.showsResolutionOnFailedRetriesOfStoresOnOtherShards`, `PrunedResendTest`, and `ChangeFeedTest.reportsAnOperationUnderPathThatIsTooDeepToShow`.
-`ChangeFeedTest.reportsThePathOfAnOperationAtAnyDepth` is expected to fail, for the null path.
+`InboxRetryTest.showsResolutionOnFailedRetriesOfStoresOnOtherShards`, `PrunedResendTest`,
+`ChangeFeedTest.reportsThePathOfAnOperationAtAnyDepth` and `ReleasedFormatsTest.resendReturnsTheNodesOfATransactionThatTheSecondReleaseHasPruned`.

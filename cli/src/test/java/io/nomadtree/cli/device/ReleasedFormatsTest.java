@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Today's code reads every {@linkplain FormatFixtures released format}, with the same content. */
 class ReleasedFormatsTest {
@@ -108,7 +107,6 @@ class ReleasedFormatsTest {
 
   /** Commit 6cee6fea decided the JSON request, pruned its operations, and wrote this backup. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resendReturnsTheNodesOfATransactionThatTheSecondReleaseHasPruned() throws Exception {
     Path files = FormatFixtures.extract("release-2-pruned", directory.resolve("files"));
     Path clusterDirectory = directory.resolve("cluster");

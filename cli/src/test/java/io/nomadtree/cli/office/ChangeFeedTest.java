@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest extends OfficeTestBase {
   private static final String[] EFFECT = {
@@ -81,23 +80,7 @@ class ChangeFeedTest extends OfficeTestBase {
   }
 
   @Test
-  void reportsAnOperationUnderPathThatIsTooDeepToShow() {
-    JsonNode effects = commitEffectsOnLongPaths();
-
-    assertThat(west.summarize(effects, "/op", "/path", "/field"))
-        .hasSize(2)
-        .startsWith("set null a");
-    assertThat(effects.at("/1/path").asText()).endsWith("0269");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsThePathOfAnOperationAtAnyDepth() {
-    assertThat(commitEffectsOnLongPaths().requiredAt("/0/path").asText()).endsWith("0299");
-  }
-
-  /** Returns two effects from the feed. Only the first one's path has over 65,536 characters. */
-  private JsonNode commitEffectsOnLongPaths() {
     Device rep = openDevice(west);
     List<NodeId> nodes = new ArrayList<>();
     rep.transact(
@@ -110,11 +93,19 @@ class ChangeFeedTest extends OfficeTestBase {
     rep.sync(SYNC_TIMEOUT);
     admin.commit(formatMove(nodes.get(200).toString(), nodes.get(199).toString()));
     String movedAt = admin.commit(formatMove(nodes.get(100).toString(), nodes.get(99).toString()));
-    admin.commit(
-        formatSet(nodes.getLast().toString(), "a", 1),
-        formatSet(nodes.get(269).toString(), "b", 1));
+    rep.sync(SYNC_TIMEOUT);
+    rep.transact(
+        tx ->
+            IntStream.range(0, 250).forEach(index -> tx.set(nodes.getLast(), "field" + index, 1)));
+    rep.sync(SYNC_TIMEOUT);
 
-    return west.get("/v1/feed?from=%s&path=~/west", movedAt).at("/events/0/effects");
+    JsonNode effects = west.get("/v1/feed?from=%s&path=~/west", movedAt).at("/events/0/effects");
+
+    assertThat(effects.at("/0/path").asText())
+        .startsWith("/")
+        .hasSizeGreaterThan(65_536)
+        .endsWith("0299");
+    assertThat(effects.at("/249/path").asText()).isEqualTo("(%s)/%0230d", nodes.get(298), 299);
   }
 
   @Test

@@ -20,6 +20,7 @@ import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
+import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.ShardRequest;
@@ -132,6 +133,15 @@ record ClusterAccess(
         : Instant.ofEpochMilli(reads.clock().getTime().getDateMillis(timestamp)).toString();
   }
 
+  /** Returns the timestamp above which every shard has its events. */
+  long readFeedHorizon() {
+    FeedQuery.Builder query = FeedQuery.newBuilder().setThrough(getLatestTimestamp());
+    return callAll(InspectionRequest.newBuilder().setFeed(query)).stream()
+        .mapToLong(response -> response.getFeed().getAfter())
+        .max()
+        .orElseThrow();
+  }
+
   long checkPast(long timestamp) {
     return await(reads.clock().requirePast(timestamp));
   }
@@ -199,22 +209,27 @@ record ClusterAccess(
     }
     NodeId holder = NodeId.ROOT;
     for (String name : checkReadable(node)) {
-      ChildQuery.Builder query =
-          ChildQuery.newBuilder()
-              .addParents(holder.toBytes())
-              .addNames(name)
-              .setTimestamp(timestamp)
-              .setIncludesFormerChildren(true);
-      ByteString child =
-          callOwner(holder.placementKey(), InspectionRequest.newBuilder().setChildren(query))
-              .getChildren()
-              .getChildren(0);
-      if (child.isEmpty()) {
+      holder = findLastHolder(holder, name, timestamp);
+      if (holder == null) {
         throw createNoPath(node);
       }
-      holder = NodeId.of(child);
     }
     return holder;
+  }
+
+  /** Returns the child that has {@code name} or had it last, or null. Checks no grants. */
+  @Nullable NodeId findLastHolder(NodeId parent, String name, long timestamp) {
+    ChildQuery.Builder query =
+        ChildQuery.newBuilder()
+            .addParents(parent.toBytes())
+            .addNames(name)
+            .setTimestamp(timestamp)
+            .setIncludesFormerChildren(true);
+    ByteString child =
+        callOwner(parent.placementKey(), InspectionRequest.newBuilder().setChildren(query))
+            .getChildren()
+            .getChildren(0);
+    return child.isEmpty() ? null : NodeId.of(child);
   }
 
   static NomadtreeException createNoPath(String path) {

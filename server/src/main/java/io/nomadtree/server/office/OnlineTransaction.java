@@ -167,7 +167,11 @@ final class OnlineTransaction {
   private ObjectNode formatResult(List<ByteString> createdNodes, Verdict verdict) {
     ObjectNode reply = TransactionJson.formatVerdict(verdict);
     ObjectNode nodes = reply.putObject("nodes");
-    if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+    if (verdict.getStatus() == VerdictStatus.COMMITTED && createdNodes.isEmpty()) {
+      new PrunedCreations(cluster, verdict)
+          .findNodes(operations)
+          .forEach((label, node) -> nodes.put(label, Objects.toString(node, null)));
+    } else if (verdict.getStatus() == VerdictStatus.COMMITTED) {
       List<JsonNode> creations =
           operations.stream()
               .filter(operation -> CREATING_KINDS.contains(operation.path("op").asText()))

@@ -27,6 +27,9 @@ final class OperationFormatter {
   /** A chain through partitions has no depth limit, and its paths would take quadratic space. */
   private static final int MAX_PATH_LENGTH = 1 << 16;
 
+  /** The total length of one event's absolute paths that exceed {@link #MAX_PATH_LENGTH}. */
+  private static final int MAX_LONG_PATH_CHARS = 16 << 20;
+
   private record Position(NodeId parent, String name) {}
 
   private record Location(NodePath path, int depth, long length, boolean isVisible) {}
@@ -40,6 +43,8 @@ final class OperationFormatter {
 
   /** A cache, until a position changes. */
   private Map<NodeId, Location> locations = Map.of();
+
+  private long longPathCharCount;
 
   /** {@code positions} has the nodes of {@link #addNodes}, up to {@code timestampBefore}. */
   OperationFormatter(NodePositions positions, long timestampBefore, List<String> subtree) {
@@ -148,8 +153,20 @@ final class OperationFormatter {
     }
   }
 
-  private static @Nullable String formatPath(@Nullable Location location) {
-    return location == null || location.length > MAX_PATH_LENGTH ? null : location.path.format();
+  /** Past {@link #MAX_LONG_PATH_CHARS}, a long path is relative to the ID of the node's parent. */
+  private @Nullable String formatPath(@Nullable Location location) {
+    if (location == null) {
+      return null;
+    }
+    if (location.length > MAX_PATH_LENGTH) {
+      longPathCharCount += location.length;
+      if (longPathCharCount > MAX_LONG_PATH_CHARS) {
+        return "(%s)/%s"
+            .formatted(
+                Objects.requireNonNull(location.path.parent()).node(), location.path.formatName());
+      }
+    }
+    return location.path.format();
   }
 
   /** Returns null if the path is unknown or outside the subtree. */
