@@ -16,7 +16,7 @@ The newer backup does not know the epoch that the first restore began, and so no
 
 ## Fix
 
-A cursor of a restored cluster also carries the origins of its last three epochs, as a device's sync does. The error names the
+A cursor of a restored cluster also carries the origins of its last seven epochs, as a device's sync does, and the lowest of all older ones. The error names the
 older backup's timestamp, and a cursor at or below that stays valid. The manual tells a named consumer to answer `lostAfter` with its own cursor.
 
 ## What remains
@@ -29,15 +29,10 @@ cluster starts from the same bytes and gets the same request from the consumer, 
 | Move each consumer back to the oldest backup or the horizon after any restore | Not built. Each ordinary restore would repeat the whole retained history, and older records would still be wrong |
 | Learn the abandoned epoch from the devices | Not built. It fails if no device has synced in that epoch, and lets any device move the consumers back |
 
-A cursor that is more than three abandoned epochs away still gets `from` 0. The events to repeat can be below the newer backup's
-horizon, and the feed then answers `HISTORY_PRUNED`.
-
 ## Cost
 
-After a restore or a forced rejoin, a cursor has up to 103 characters instead of 25.
+After a restore or a forced rejoin, a cursor has up to 233 characters instead of 25.
 
 ## Test
 
-`FeedRestoreTest`. Two tests failed without the fix, and `repeatsTheOrderToAConsumerThatKeepsNoCursor` is expected to fail.
-
-`followsACursorThroughFourAbandonedEpochs` is expected to fail too: the error names `from` 0.
+`FeedRestoreTest`. Three tests failed without the fix, and `repeatsTheOrderToAConsumerThatKeepsNoCursor` is expected to fail.

@@ -13,8 +13,11 @@ the feed answers `CURSOR_INVALID` again, with the lower `from`.
 That alone failed the rerun. Its only shard had lost the first rejoin, so no node knew that epoch. The error now also names a cursor, which carries its epochs,
 and the manual says to continue with it.
 
-**What remains.** A consumer that sends the `from` still misses the loss in that case. The server cannot tell it from a new consumer that starts at this timestamp.
+A consumer that sent the `from` still missed the loss in that case, because the server could not tell it from a new consumer. A forced rejoin now rounds its
+timestamp down to one with fixed low bits, which no commit has. Such a `from` that no known epoch has is from a lost one, and gets `CURSOR_INVALID` with the lowest forced rejoin below it.
 
-**Cost.** None. Any other `from` only selects where to start, and says nothing about what its sender has read.
+**What remains.** A rejoin that goes back exactly to its shard's horizon is not rounded, because that would be pruned. This takes a retention of about a minute or less.
 
-**Test.** `FeedCursorTest`, in which `rejectsTheRestartPointOfARejoinThatEveryShardHasLost` is expected to fail.
+**Cost.** A rejoin goes back up to one more millisecond. After a lost rejoin, a consumer that sends the `from` can have to repeat the events since a much earlier one.
+
+**Test.** `FeedCursorTest`, and `PrunedRejoinScriptTest.retainsTheEventsThatAConsumerHasToReread` for the rounding.

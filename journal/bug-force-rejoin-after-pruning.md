@@ -13,10 +13,13 @@ That verdict has no receipt: with one, the SDK retried it by itself, and the fir
 
 A wrong guess: the first run ended in `HISTORY_PRUNED`, so the resend seemed safe. That depended on which shard had begun the last epoch.
 
-**What remains.** A feed consumer has to reread from the survivor's last entry, which is pruned. It gets `HISTORY_PRUNED`: continuing
-from the horizon would hide the losses below it.
+**The feed.** A consumer has to reread from the survivor's last entry, which is pruned, so each got `HISTORY_PRUNED` and no further order. Those events are gone from
+every disk. But a forced rejoin adds none below the horizon, so a consumer that had read past it misses nothing by continuing there. It now does, and is told
+with `prunedThrough` which records no event will confirm. Any other still gets the error.
+
+A named consumer also held the history only from its stored position, so pruning could pass the point of the rejoin before it returned. It now holds it from that point.
 
 **Cost.** Eight bytes for each changed partition now stay with each verdict. After such an override, old work goes to the inbox even if nothing of it remains.
 
 **Test.** Both cases of `PrunedRejoinScriptTest` failed before the fix. The rule for retries has no test.
-`continuesTheFeedOfAConsumer` is expected to fail.
+The feed has `FeedAfterForceRejoinTest` and `retainsTheEventsThatAConsumerHasToReread`. They replace an expected failure that asked a shard for the pruned events themselves.

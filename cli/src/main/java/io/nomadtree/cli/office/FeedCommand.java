@@ -1,6 +1,7 @@
 package io.nomadtree.cli.office;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
@@ -60,7 +61,11 @@ public final class FeedCommand extends JsonLinesCommand {
       page = client.get("/v1/feed", query);
       // The acknowledgement below clears lostAfter.
       if (page.has("lostAfter")) {
-        printItems(List.of(Json.createObject().put("lostAfter", page.get("lostAfter").asText())));
+        ObjectNode notice = Json.createObject().put("lostAfter", page.get("lostAfter").asText());
+        if (page.has("prunedThrough")) {
+          notice.set("prunedThrough", page.get("prunedThrough"));
+        }
+        printItems(List.of(notice));
       }
       printItems(page.get("events"));
       String pageCursor = page.get("cursor").textValue();

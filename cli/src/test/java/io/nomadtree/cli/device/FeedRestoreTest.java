@@ -66,7 +66,6 @@ class FeedRestoreTest extends RestoreTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void followsACursorThroughFourAbandonedEpochs() throws Exception {
     for (int index = 0; index < 3; index++) {
       restoreCluster(createBackup("of-abandoned-epoch-" + index), LAYOUT);

@@ -199,7 +199,9 @@ public final class LossRecovery {
     }
     ShardCounters counters = state.getCounters();
     long logged = Math.max(counters.getClock(), counters.getCeiling()) - EVALUATION_MARGIN;
-    return Math.max(counters.getHorizon(), Math.min(logged, state.getLowestPreparedToken() - 1));
+    return Math.max(
+        counters.getHorizon(),
+        Timestamps.roundToRejoinPoint(Math.min(logged, state.getLowestPreparedToken() - 1)));
   }
 
   private void adoptPolicy() {

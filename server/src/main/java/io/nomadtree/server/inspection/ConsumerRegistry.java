@@ -47,7 +47,7 @@ final class ConsumerRegistry {
         () -> {
           long horizon =
               loadConsumers(ShardKeys.getConsumerPrefix()).getConsumersList().stream()
-                  .mapToLong(StoredConsumer::getPosition)
+                  .mapToLong(this::getSharedPosition)
                   .reduce(Math.min(planned, gate.getLowestTimestampInUse()), Math::min);
           return leadership.advanceHorizon(horizon).thenApply(_ -> horizon);
         });
@@ -105,11 +105,18 @@ final class ConsumerRegistry {
    */
   private boolean isAdvance(StoredConsumer stored, StoredConsumer requested) {
     Epochs epochs = leadership.getState().getEpochs();
-    long position = Math.min(stored.getPosition(), epochs.getSharedThrough(stored.getEpoch()));
+    long position = getSharedPosition(stored);
     return requested.getPosition() > position
         || (requested.getPosition() == position
             && requested.getEpoch() != stored.getEpoch()
             && requested.getEpoch() == epochs.getCurrent());
+  }
+
+  /** Returns the timestamp after which {@code consumer} has to read or reread the events. */
+  private long getSharedPosition(StoredConsumer consumer) {
+    return Math.min(
+        consumer.getPosition(),
+        leadership.getState().getEpochs().getSharedThrough(consumer.getEpoch()));
   }
 
   private void checkCapacity() {

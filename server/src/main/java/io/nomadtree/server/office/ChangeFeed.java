@@ -41,6 +41,7 @@ final class ChangeFeed {
   /** A consumer can have read past its stored position, and so have events that a restore lost. */
   private final long lostAfter;
 
+  private final long startTimestamp;
   private long position;
   private boolean hasMore;
 
@@ -54,7 +55,8 @@ final class ChangeFeed {
     label = request.hasValue("label") ? request.getText("label") : null;
     maxCount = request.getLimit(DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT);
     FeedCursor start = findStart(cluster, request);
-    position = start.timestamp();
+    startTimestamp = start.findRestartTimestamp(cluster);
+    position = startTimestamp;
     lostAfter =
         request.hasValue("consumer")
             ? cluster.getEpochs().getSharedThrough(start.epoch())
@@ -75,6 +77,9 @@ final class ChangeFeed {
     if (feed.lostAfter != Epochs.UNLIMITED) {
       reply.put("lostAfter", Timestamps.format(feed.lostAfter));
     }
+    if (feed.startTimestamp > feed.lostAfter) {
+      reply.put("prunedThrough", Timestamps.format(feed.startTimestamp));
+    }
     reply.put("cursor", feed.formatCursor(feed.position)).put("hasMore", feed.hasMore);
     // The cursors of the new epoch would hide the loss from the consumer.
     if (cluster.getEpoch() != epoch) {
@@ -88,7 +93,7 @@ final class ChangeFeed {
       throw Arguments.createMalformed("\"cursor\", \"consumer\" and \"from\" exclude each other");
     }
     if (request.hasValue("consumer")) {
-      return Consumers.getCursor(cluster, request.getText("consumer")).limitToBackup(cluster);
+      return Consumers.getCursor(cluster, request.getText("consumer"));
     }
     return request.hasValue("cursor")
         ? FeedCursor.parse(request.getText("cursor"), cluster)

@@ -6,10 +6,12 @@ import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.shard.Epochs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A position in the change feed. It names no shard, so it survives leader changes and splits, and
@@ -18,7 +20,7 @@ import java.util.regex.Pattern;
  * @param timestamp the events after it follow; 0 stands for the oldest retained event
  */
 record FeedCursor(int epoch, long timestamp) {
-  private static final int MAX_ORIGIN_COUNT = 3;
+  private static final int MAX_ORIGIN_COUNT = 8;
   private static final String POSITION_FORMAT = "[0-9a-f]{8}-[0-7][0-9a-f]{15}";
   private static final Pattern FORMAT =
       Pattern.compile(POSITION_FORMAT + "(\\." + POSITION_FORMAT + "){0," + MAX_ORIGIN_COUNT + "}");
@@ -35,15 +37,19 @@ record FeedCursor(int epoch, long timestamp) {
     List<FeedCursor> positions =
         Arrays.stream(text.split("\\.", -1)).map(FeedCursor::parsePosition).toList();
     FeedCursor cursor = positions.getFirst();
-    FeedCursor shared = cursor;
+    FeedCursor known = cursor;
     for (FeedCursor origin : positions.subList(1, positions.size())) {
-      if (cluster.getEpochs().getSharedThrough(shared.epoch) == 0) {
-        shared = new FeedCursor(origin.epoch, Math.min(shared.timestamp, origin.timestamp));
+      if (cluster.getEpochs().getSharedThrough(known.epoch) == 0) {
+        known = new FeedCursor(origin.epoch, Math.min(known.timestamp, origin.timestamp));
       }
     }
-    shared = shared.limitToBackup(cluster);
+    FeedCursor shared = known.limitToBackup(cluster);
     if (shared.timestamp < cursor.timestamp) {
-      throw createRestartError(cluster.getEpochs(), "cursor " + text, shared.timestamp);
+      throw createRestartError(
+          cluster.getEpochs(),
+          "cursor " + text,
+          shared.timestamp,
+          known.findRestartTimestamp(cluster));
     }
     cluster.checkPast(shared.timestamp);
     return shared;
@@ -65,27 +71,61 @@ record FeedCursor(int epoch, long timestamp) {
   /**
    * A {@code timestamp} at which an epoch has left its parent is the one that {@code
    * CURSOR_INVALID} named in that epoch. Throws that error again if a later epoch has begun below
-   * it.
+   * it. If every shard has lost that epoch, any known forced rejoin can be the later one.
    */
   static FeedCursor createStart(Epochs epochs, long timestamp) {
-    for (EpochOrigin origin : epochs.getState().getOriginsList()) {
-      long sharedThrough = epochs.getSharedThrough(origin.getEpoch());
-      if (origin.getTimestamp() == timestamp && sharedThrough < timestamp) {
-        throw createRestartError(epochs, "position " + Timestamps.format(timestamp), sharedThrough);
+    List<EpochOrigin> origins = epochs.getState().getOriginsList();
+    boolean isOfLostEpoch =
+        Timestamps.isRejoinPoint(timestamp)
+            && origins.stream().noneMatch(origin -> origin.getTimestamp() == timestamp);
+    long sharedThrough = timestamp;
+    for (EpochOrigin origin : origins) {
+      if (origin.getTimestamp() == timestamp) {
+        sharedThrough = Math.min(sharedThrough, epochs.getSharedThrough(origin.getEpoch()));
+      } else if (isOfLostEpoch && origin.getIsForcedRejoin()) {
+        sharedThrough = Math.min(sharedThrough, epochs.getSharedThrough(origin.getParentEpoch()));
       }
+    }
+    if (sharedThrough < timestamp) {
+      throw createRestartError(
+          epochs, "position " + Timestamps.format(timestamp), sharedThrough, sharedThrough);
     }
     return new FeedCursor(epochs.getCurrent(), timestamp);
   }
 
   private static NomadtreeException createRestartError(
-      Epochs epochs, String position, long restartTimestamp) {
-    return new NomadtreeException(
-        ErrorCode.CURSOR_INVALID,
+      Epochs epochs, String position, long lostAfter, long restartTimestamp) {
+    String message =
         "%s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", preferably as \"cursor\": \"%s\", and replace each record whose \"firstAttempt\" you have"
             .formatted(
                 position,
-                Timestamps.format(restartTimestamp),
-                new FeedCursor(epochs.getCurrent(), restartTimestamp).format(epochs)));
+                Timestamps.format(lostAfter),
+                new FeedCursor(epochs.getCurrent(), restartTimestamp).format(epochs));
+    if (restartTimestamp > lostAfter) {
+      message +=
+          "; only that cursor works, because the events up to \"prunedThrough\": \"%s\" cannot be repeated; compare their records with the tree"
+              .formatted(Timestamps.format(restartTimestamp));
+    }
+    return new NomadtreeException(ErrorCode.CURSOR_INVALID, message);
+  }
+
+  /**
+   * Returns where a consumer at this position continues. A forced rejoin can go back to below the
+   * horizon. It adds no events there, so a consumer that had read past the horizon misses none.
+   */
+  long findRestartTimestamp(ClusterAccess cluster) {
+    long sharedTimestamp = limitToBackup(cluster).timestamp;
+    if (sharedTimestamp == timestamp || !isFollowedOnlyByRejoins(cluster.getEpochs())) {
+      return sharedTimestamp;
+    }
+    long horizon = cluster.readFeedHorizon();
+    return horizon <= timestamp ? Math.max(sharedTimestamp, horizon) : sharedTimestamp;
+  }
+
+  private boolean isFollowedOnlyByRejoins(Epochs epochs) {
+    return epochs.getState().getOriginsList().reversed().stream()
+        .takeWhile(EpochOrigin::getIsForcedRejoin)
+        .anyMatch(origin -> origin.getParentEpoch() == epoch);
   }
 
   /** Returns the last position of the current history that is not past this one. */
@@ -95,19 +135,21 @@ record FeedCursor(int epoch, long timestamp) {
 
   /**
    * Appends the positions at which the epoch and its nearest ancestors have left their parents. The
-   * cluster of a later restore knows only the epochs in its backup.
+   * cluster of a later restore knows only the epochs in its backup. The last position stands for
+   * all older ones.
    */
   String format(Epochs epochs) {
-    StringBuilder text = new StringBuilder(formatPosition());
-    int childEpoch = epoch;
-    int originCount = 0;
+    List<FeedCursor> positions = new ArrayList<>(List.of(this));
     for (EpochOrigin origin : epochs.getState().getOriginsList().reversed()) {
-      if (origin.getEpoch() == childEpoch && originCount++ < MAX_ORIGIN_COUNT) {
-        childEpoch = origin.getParentEpoch();
-        text.append('.').append(new FeedCursor(childEpoch, origin.getTimestamp()).formatPosition());
+      if (origin.getEpoch() == positions.getLast().epoch) {
+        long sharedThrough = origin.getTimestamp();
+        if (positions.size() > MAX_ORIGIN_COUNT) {
+          sharedThrough = Math.min(sharedThrough, positions.removeLast().timestamp);
+        }
+        positions.add(new FeedCursor(origin.getParentEpoch(), sharedThrough));
       }
     }
-    return text.toString();
+    return positions.stream().map(FeedCursor::formatPosition).collect(Collectors.joining("."));
   }
 
   private String formatPosition() {

@@ -8,7 +8,6 @@ import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.shard.Epochs;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedCursorTest {
   @Test
@@ -26,10 +25,20 @@ class FeedCursorTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsTheRestartPointOfARejoinThatEveryShardHasLost() {
-    assertThatThrownBy(() -> FeedCursor.createStart(createRejoins(100), 200))
+    long restartPoint = Timestamps.roundToRejoinPoint(Timestamps.fromDurationMillis(200));
+
+    assertThatThrownBy(() -> FeedCursor.createStart(createRejoins(100), restartPoint))
         .hasMessageContaining(Timestamps.format(100));
+  }
+
+  @Test
+  void endsACursorWithTheFirstEpochAfterAnyNumberOfEpochs() {
+    Epochs epochs = createRejoins(30, 10, 20, 40, 50, 60, 70, 80, 90, 100);
+
+    assertThat(new FeedCursor(11, 110).format(epochs))
+        .hasSize(233)
+        .endsWith(".00000001-" + Timestamps.format(10));
   }
 
   @Test

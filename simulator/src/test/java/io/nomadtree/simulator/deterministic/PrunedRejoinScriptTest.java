@@ -1,15 +1,14 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ConsumerUpdate;
-import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
@@ -21,7 +20,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The surviving log is older than the history that the other shards retain. */
 final class PrunedRejoinScriptTest extends ForcedRejoinTestBase {
@@ -66,40 +64,40 @@ final class PrunedRejoinScriptTest extends ForcedRejoinTestBase {
 
   /** The consumer has acknowledged every event, and must reread from the survivor's last entry. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void continuesTheFeedOfAConsumer() {
+  void retainsTheEventsThatAConsumerHasToReread() {
     NodeId stock = insertNamed(1, "stock");
+    long start = cluster.call((node, _) -> node.getReadServices().clock().probeAll());
+    updateConsumer(ConsumerUpdate.Action.CREATE, "lagging", start);
+    simulation.runFor(70_000);
+    share(tx -> tx.add(stock, "count", 1));
+    insertNamed(LOST_SHARD_ID, "orders");
     stopReplication();
-    pruneBeyond(cluster.call((node, _) -> node.getReadServices().clock().probeAll()), stock);
     long position = cluster.call((node, _) -> node.getReadServices().clock().probeAll());
-    StoredConsumer.Builder consumer =
-        StoredConsumer.newBuilder()
-            .setName("erp")
-            .setEpoch(Epochs.INITIAL.getCurrent())
-            .setPosition(position);
-    inspectRootShard(
-        InspectionRequest.newBuilder()
-            .setConsumers(
-                ConsumerUpdate.newBuilder()
-                    .setAction(ConsumerUpdate.Action.CREATE)
-                    .setConsumer(consumer)));
-
+    updateConsumer(ConsumerUpdate.Action.CREATE, "erp", position);
     loseMajorityAndOverride();
 
-    Epochs epochs =
-        new Epochs(
-            callRootShard(ShardRequest.newBuilder().setReadEpochState(true)).getEpochState());
-    FeedQuery.Builder query =
-        FeedQuery.newBuilder()
-            .setAfter(Math.min(position, epochs.getSharedThrough(consumer.getEpoch())))
-            .setThrough(position)
-            .setMaxCount(1);
-    assertThatCode(() -> inspectRootShard(InspectionRequest.newBuilder().setFeed(query)))
-        .doesNotThrowAnyException();
+    updateConsumer(ConsumerUpdate.Action.DELETE, "lagging", 0);
+    pruneBeyond(start, stock);
+
+    long restartPoint =
+        new Epochs(callRootShard(ShardRequest.newBuilder().setReadEpochState(true)).getEpochState())
+            .getRestoredTimestamp();
+    assertThat(restartPoint).matches(Timestamps::isRejoinPoint);
+    assertThat(cluster.getReplicas()).allMatch(replica -> replica.getHorizon() <= restartPoint);
   }
 
-  private void inspectRootShard(InspectionRequest.Builder request) {
-    callRootShard(ShardRequest.newBuilder().setInspection(request));
+  private void updateConsumer(ConsumerUpdate.Action action, String name, long position) {
+    StoredConsumer.Builder consumer =
+        StoredConsumer.newBuilder()
+            .setName(name)
+            .setEpoch(Epochs.INITIAL.getCurrent())
+            .setPosition(position);
+    callRootShard(
+        ShardRequest.newBuilder()
+            .setInspection(
+                InspectionRequest.newBuilder()
+                    .setConsumers(
+                        ConsumerUpdate.newBuilder().setAction(action).setConsumer(consumer))));
   }
 
   private ShardResponse callRootShard(ShardRequest.Builder request) {
