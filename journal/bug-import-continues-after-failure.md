@@ -9,4 +9,4 @@ sent one, in turn, and each with a timeout of its own.
 
 **Fix.** It checks after the wait, and a failed worker records its failure before it releases its permits. No cost is known.
 
-**Test.** `ImportKnownIssuesTest.uploadsNoWaitingTransactionAfterAFailure`.
+**Since then.** The guards [are gone](bug-import-deletes-merge-survivor.md), and with them the wait and its test.

@@ -6,15 +6,12 @@ Found by a model's testing of the importer.
 
 **Cause.** A merge writes nothing to its survivor, so the guard of the delete held.
 
-**Fix.** Each transaction that deletes has an `expect` on each listed node, which fails once that node has ended.
+**First fix.** Each transaction that deleted had an `expect` on each listed node. A transaction has a bounded size, so only 100,000 nodes got one, and
+those [exhausted a heap](bug-import-guards-exhaust-heap.md). An `expectChildren` for each parent was rejected on paper: every concurrent insert would fail it, and parents are unbounded too.
 
-**Open.** A transaction has a bounded size, so only 100,000 nodes get a guard, the siblings of unlisted nodes first. Beyond that
-the command still exits with 1, and its rerun gives the tree that the merge followed by the update would have given.
-An `expectChildren` for each parent was rejected on paper, because every concurrent insert would fail it. A complete fix makes a
-delete notice an unseen merge into its node, which changes the contract.
+**Fix.** A merge leaves a record at its survivor, in the index of references, which no device sees and which a forced rejoin does not count as an effect. The importer's deletes have
+the new flag `rejects_merge_survivors`, and are refused if such a record is above their base. Other deletes keep their contract. The guards are gone.
 
-**Cost.** Up to 100,000 more operations in each transaction that deletes, which then holds up to 25,000 changes, and delays
-other work on their partitions. Deleting one of 100,000 rows took 11.9, 13.3 and 12.5 s, against 13.4, 9.4 and 12.5 s without the
-guards, in alternating runs on one node of a busy machine.
+**Cost.** A merge writes to its survivor's partition, which it only locked before. `Delete` has one more field, in the unreleased sync protocol 2. Speed was not measured.
 
 **Test.** The `keepsTheSurvivor` tests of `ImportKnownIssuesTest`.

@@ -12,6 +12,4 @@ The importer of 0.2.0 finished there. An idle node with the default heap survive
 **What remains.** Admission counts a parsed request, but not the locks and facts of its evaluation. Several clients that send such
 transactions at once could therefore still fill a small heap. That was [reproduced and fixed later](bug-concurrent-evaluations-exhaust-heap.md).
 
-**Cost.** With over 50,000 listed nodes, the transactions that delete commit one at a time.
-
-**Test.** `ImportKnownIssuesTest.uploadsTransactionsWithManyGuardsOneAtATime`.
+**Since then.** [One flag on each delete](bug-import-deletes-merge-survivor.md) has replaced the guards, and with them this limit and its test.

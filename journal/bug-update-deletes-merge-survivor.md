@@ -10,7 +10,7 @@ deleted the survivor and exited with 0, so neither existed.
 **Fix.** An update that deletes reads the listed nodes again before and after its upload, and fails if one has
 ended. A merge during the upload still ended the survivor, but the command exited with 1 and
 the next run inserted the listed row. An `expect` for each listed node was rejected on paper: they do not fit
-into one transaction. [A later fix](bug-import-deletes-merge-survivor.md) guards up to 100,000 of them.
+into one transaction. [A later fix](bug-import-deletes-merge-survivor.md) makes the delete fail.
 
 **Cost.** Such an update reads its nodes three times. Not measured.
 

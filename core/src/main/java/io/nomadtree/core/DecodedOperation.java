@@ -76,6 +76,7 @@ public sealed interface DecodedOperation {
    * @param observedHash empty unless it stands for the observed value
    * @param otherwise the sets of its fallback
    * @param predictsFallback null if the author made no prediction
+   * @param validFrom 0, or the {@code valid_from} that an expect requires of its node
    */
   record FieldAccess(
       OperationKind kind,
@@ -88,6 +89,7 @@ public sealed interface DecodedOperation {
       @Nullable Value max,
       List<FieldAccess> otherwise,
       @Nullable Boolean predictsFallback,
+      long validFrom,
       boolean isReplayed)
       implements DecodedOperation {
     public boolean isOverwrite() {

@@ -113,6 +113,7 @@ public record DecodedTransaction(
         null,
         otherwise,
         access.predictsFallback(),
+        access.validFrom(),
         access.isReplayed());
   }
 

@@ -203,7 +203,18 @@ final class OperationReader {
       require(value.hasDecimal() || value.hasText(), "max and min need a number or a string");
     }
     return new DecodedOperation.FieldAccess(
-        kind, node, field, value, observed, observedHash, null, null, List.of(), null, isReplayed);
+        kind,
+        node,
+        field,
+        value,
+        observed,
+        observedHash,
+        null,
+        null,
+        List.of(),
+        null,
+        0,
+        isReplayed);
   }
 
   private DecodedOperation readAdd(boolean isReplayed) {
@@ -226,6 +237,7 @@ final class OperationReader {
         max,
         readOtherwise(Add.OTHERWISE_FIELD_NUMBER),
         readPrediction(Add.PREDICTS_FALLBACK_FIELD_NUMBER),
+        /* validFrom= */ 0,
         isReplayed);
   }
 
@@ -251,6 +263,7 @@ final class OperationReader {
         max,
         readOtherwise(Expect.OTHERWISE_FIELD_NUMBER),
         readPrediction(Expect.PREDICTS_FALLBACK_FIELD_NUMBER),
+        input.readFixed64Field(Expect.VALID_FROM_FIELD_NUMBER),
         isReplayed);
   }
 

@@ -40,7 +40,8 @@ final class BatchCompletion {
   }
 
   boolean hasMissingEffects() {
-    return !operations.stream().allMatch(Operation::hasResolve);
+    return !operations.stream()
+        .allMatch(operation -> operation.hasResolve() || operation.hasExpect());
   }
 
   Transaction getTransaction() {
@@ -53,7 +54,7 @@ final class BatchCompletion {
       attachIfOrphaned(survivor, operation.getInsert());
     } else if (operation.hasSet() && hasValue(operation.getSet())) {
       hasSurvivingEffects = true;
-      // In a batch, each expect guards the set that follows it.
+      // In a batch, an expect before a set guards that set.
       if (operations.getLast().hasExpect()) {
         operations.removeLast();
       }

@@ -116,7 +116,6 @@ final class Batcher {
     private final String location = report.getLocation();
     private final Transaction.Builder transaction = Transaction.newBuilder();
     private long byteCount;
-    private int guardCount;
 
     private Batch(long index, int wave, long homeShardKey) {
       this.index = index;
@@ -159,24 +158,14 @@ final class Batcher {
       byteCount += operation.getSerializedSize();
     }
 
-    /** Adds {@code guards} at the first call only. They do not count toward the batch's size. */
-    void addGuardedOperation(List<Operation> guards, Operation operation) {
-      if (guardCount == 0) {
-        transaction.addAllOperations(guards);
-        guardCount = guards.size();
-      }
-      addOperation(operation);
-    }
-
-    /** A batch with many guards takes more operations, so that fewer batches repeat them. */
     private boolean isFull() {
-      return transaction.getOperationsCount() - guardCount
-              >= Math.max(MAX_BATCH_OPERATIONS, guardCount / 4)
+      return transaction.getOperationsCount() >= MAX_BATCH_OPERATIONS
           || byteCount >= MAX_BATCH_BYTES;
     }
 
     private void close() {
       openBatchesByWave.remove(wave);
+      transaction.addAllOperations(target.listGuards());
       store.addBatch(wave, index, new PlanStore.StoredBatch(location, transaction.build()));
     }
   }

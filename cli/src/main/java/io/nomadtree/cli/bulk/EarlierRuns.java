@@ -6,8 +6,6 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.TransactionRecord;
-import io.nomadtree.protocol.VerdictStatus;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,29 +23,6 @@ record EarlierRuns(ServerClient server) {
         .stream()
         .mapToLong(record -> record.getTransaction().getBase())
         .findFirst();
-  }
-
-  /**
-   * Returns whether the first commit with {@code businessKey} above {@code timestamp} has a base
-   * below it.
-   */
-  boolean hasCommitAcross(String businessKey, long timestamp) {
-    FindTransactionsRequest.Builder request =
-        FindTransactionsRequest.newBuilder()
-            .setBusinessKey(businessKey)
-            .setAfterTimestamp(timestamp)
-            .setMaxRecordCount(1);
-    FindTransactionsResponse page;
-    do {
-      page = findPage(request);
-      for (TransactionRecord record : page.getRecordsList()) {
-        if (record.getVerdict().getStatus() == VerdictStatus.COMMITTED) {
-          return record.getTransaction().getBase() < timestamp;
-        }
-        request.setAfterTimestamp(record.getVerdict().getTimestamp());
-      }
-    } while (page.getHasMore());
-    return false;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.nomadtree.cli.bulk;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,17 +62,14 @@ interface ImportTarget {
    */
   default void recordLink(long sourceIndex, Field field, long targetIndex) {}
 
-  /** Throws if the commit at {@code timestamp} can have gone to another node than was planned. */
-  default void checkCommit(Uploader uploader, long timestamp) throws InterruptedException {}
+  /** Returns the operations with which each planned transaction ends. */
+  default List<Operation> listGuards() {
+    return List.of();
+  }
 
   /** Returns null unless the input updates existing nodes. */
   default @Nullable Updater createUpdater(PlanStore store, Batcher batcher, Report report) {
     return null;
-  }
-
-  /** Returns the business key of the planned transactions, or an empty string for none. */
-  default String getBusinessKey() {
-    return "";
   }
 
   default String getAdviceAfterBadRows() {

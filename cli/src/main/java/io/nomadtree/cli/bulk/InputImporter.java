@@ -101,7 +101,7 @@ record InputImporter(
       try {
         timestamp = uploader.uploadPlan(server, store, batcher, target, verifier);
       } catch (ExecutionException e) {
-        // The verdict of a failed guard does not name the listed node.
+        // The verdict of a failed delete does not name the merged node.
         if (updater != null && e.getCause() instanceof IllegalStateException) {
           checkListedNodes(verifier);
         }

@@ -18,7 +18,6 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -30,13 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the nodes that existed when this process started. Thread-safe.
  */
 final class SharedTarget {
-  private static final String DELETED_MESSAGE = "--into was deleted during the import";
+  private static final String DELETED_MESSAGE =
+      "--into was deleted during the import; run the same command again";
 
-  private static final String MIXED_MESSAGE =
-      DELETED_MESSAGE
-          + ", and the new node has some rows of this part; stop all importers, delete --into, and import again";
-
-  /** A claim with this hash makes the claim of every plan fail. */
   private static final long NO_PLAN_HASH = 0;
 
   private final ServerClient server;
@@ -98,7 +93,7 @@ final class SharedTarget {
       throws InterruptedException {
     for (int index = 0; ; index++) {
       Part marker = new Part(name + "/" + index, 0);
-      Verdict verdict = marker.claimName(uploader, marker.getValidFrom(), isEmpty ? 1 : 0);
+      Verdict verdict = marker.claimName(uploader, isEmpty ? 1 : 0);
       boolean hasOtherContent = verdict.getError().getCode() == ErrorCode.ID_REUSED;
       if (!hasOtherContent && verdict.getStatus() != VerdictStatus.COMMITTED) {
         throw new IllegalStateException(Uploader.describeFailure(verdict));
@@ -179,11 +174,19 @@ final class SharedTarget {
     }
 
     /**
-     * Only an ensured node can be recreated. The key is the same for all its validity intervals.
+     * Only an ensured node can be recreated. A later run would derive other IDs for the new one,
+     * and insert the rows that had reached it a second time.
      */
     @Override
-    public String getBusinessKey() {
-      return getId().isEnsured() ? "import-" + HexFormat.of().formatHex(deriveSeed(0), 0, 16) : "";
+    public List<Operation> listGuards() {
+      Operation.Builder guard = createPlanGuard(NO_PLAN_HASH).toBuilder();
+      guard.getExpectBuilder().setValidFrom(getValidFrom());
+      return getId().isEnsured() ? List.of(guard.build()) : List.of();
+    }
+
+    @Override
+    public String getAdviceAfterRefusal() {
+      return isDeleted() ? DELETED_MESSAGE : ImportTarget.super.getAdviceAfterRefusal();
     }
 
     @Override
@@ -206,7 +209,7 @@ final class SharedTarget {
 
     @Override
     public byte[] selectSeed(int wave, long homeShardKey) {
-      return deriveSeed(getValidFrom());
+      return deriveSeed();
     }
 
     private long getValidFrom() {
@@ -214,10 +217,10 @@ final class SharedTarget {
     }
 
     /** An ensured node has the same ID after a deletion, but another {@code valid_from}. */
-    private byte[] deriveSeed(long validFrom) {
+    private byte[] deriveSeed() {
       return new Hasher()
           .addBytes(getId().toByteArray())
-          .addLong(validFrom)
+          .addLong(getValidFrom())
           .addText(name)
           .computeBytes();
     }
@@ -247,15 +250,11 @@ final class SharedTarget {
 
     @Override
     public long begin(Uploader uploader) throws InterruptedException {
-      // The run that made such a commit can have been killed before its checkCommit.
-      if (getId().isEnsured() && earlierRuns.hasCommitAcross(getBusinessKey(), getValidFrom())) {
-        throw new IllegalStateException(MIXED_MESSAGE);
-      }
       if (dependsOnPaths) {
         // Any verdict stores the base, and ID_REUSED keeps that of the first run.
         uploader.upload(createSnapshotRecord(), paths.getTimestamp());
       }
-      Verdict verdict = claimName(uploader, getValidFrom(), planHasher.computeLong());
+      Verdict verdict = claimName(uploader, planHasher.computeLong());
       if (verdict.getError().getCode() == ErrorCode.ID_REUSED) {
         throw new IllegalArgumentException(
             "a part with this name was imported from other files, with another mapping or release,"
@@ -265,45 +264,26 @@ final class SharedTarget {
       if (verdict.getStatus() != VerdictStatus.COMMITTED) {
         throw new IllegalStateException(Uploader.describeFailure(verdict));
       }
-      if (readValidFrom() != getValidFrom()) {
-        throw new IllegalStateException(DELETED_MESSAGE + "; run the same command again");
+      if (isDeleted()) {
+        throw new IllegalStateException(DELETED_MESSAGE);
       }
       return verdict.getTimestamp();
     }
 
-    /** No guard tells the validity intervals of an ensured node apart, so this follows a commit. */
-    @Override
-    public void checkCommit(Uploader uploader, long timestamp) throws InterruptedException {
-      long validFrom = readValidFrom();
-      if (validFrom == getValidFrom()) {
-        return;
-      }
-      if (validFrom > timestamp) {
-        throw new IllegalStateException(DELETED_MESSAGE + "; run the same command again");
-      }
-      // Another run would derive other IDs, and insert the rows of this commit a second time.
-      claimName(uploader, validFrom, NO_PLAN_HASH);
-      throw new IllegalStateException(MIXED_MESSAGE);
-    }
-
-    /**
-     * Returns the target's current {@code valid_from}, or the highest timestamp if it has ended.
-     */
-    private long readValidFrom() {
+    /** Returns whether the target has ended since the snapshot, even if it is live again. */
+    private boolean isDeleted() {
       ReadResponse current =
           server.readPage(ReadRequest.newBuilder().setNode(getId().toBytes()).setDepth(0).build());
-      return current.getNodesCount() == 0 ? Long.MAX_VALUE : current.getNodes(0).getValidFrom();
+      return current.getNodesCount() == 0 || current.getNodes(0).getValidFrom() != getValidFrom();
     }
 
-    private Verdict claimName(Uploader uploader, long validFrom, long planHash)
-        throws InterruptedException {
-      Transaction claim = createClaim(new Hasher().addBytes(deriveSeed(validFrom)), planHash);
+    private Verdict claimName(Uploader uploader, long planHash) throws InterruptedException {
+      Transaction claim = createClaim(new Hasher().addBytes(deriveSeed()), planHash);
       return uploader.uploadOrRetry(claim, 0, snapshot.getTimestamp());
     }
 
     private Transaction createSnapshotRecord() {
-      return createClaim(
-          new Hasher().addBytes(deriveSeed(getValidFrom())).addLong(fingerprint), NO_PLAN_HASH);
+      return createClaim(new Hasher().addBytes(deriveSeed()).addLong(fingerprint), NO_PLAN_HASH);
     }
 
     private Transaction createClaim(Hasher idHasher, long planHash) {
@@ -311,10 +291,13 @@ final class SharedTarget {
       long homeKey = Placement.NEAR.createKey(getId().placementKey(), bits);
       return Transaction.newBuilder()
           .setId(TransactionIds.create(homeKey | 1, bits | 1))
-          .addOperations(
-              NodeContent.createExpect(
-                  getId(), "import-" + Long.toHexString(planHash), Values.ABSENT))
+          .addOperations(createPlanGuard(planHash))
           .build();
+    }
+
+    private Operation createPlanGuard(long planHash) {
+      return NodeContent.createExpect(
+          getId(), "import-" + Long.toHexString(planHash), Values.ABSENT);
     }
   }
 }

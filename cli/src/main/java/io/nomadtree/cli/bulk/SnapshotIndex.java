@@ -95,14 +95,9 @@ final class SnapshotIndex {
         });
   }
 
-  /** Passes on the nodes that the input has, beginning with the siblings of those that it lacks. */
+  /** Passes on the nodes that the input has. */
   void forEachMatched(Consumer<Node> action) {
-    String sql =
-        """
-        SELECT node FROM children WHERE is_matched
-        ORDER BY parent NOT IN (SELECT parent FROM children WHERE NOT is_matched), rowid
-        """;
-    forEachNode(sql, action);
+    forEachNode("SELECT node FROM children WHERE is_matched ORDER BY rowid", action);
   }
 
   /** Marks a node that a path selects as part of the input. */

@@ -8,13 +8,11 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import java.text.Normalizer;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the operations that bring existing nodes in line with the input. Not thread-safe. */
@@ -26,9 +24,6 @@ final class Updater {
   record Counts(long changedFieldCount, long deletedCount, long keptCount) {
     static final Counts NONE = new Counts(0, 0, 0);
   }
-
-  /** Leaves room for a batch within the limits of a transaction. */
-  static final int MAX_GUARD_COUNT = 100_000;
 
   private final SnapshotIndex snapshot;
   private final Batcher batcher;
@@ -96,7 +91,7 @@ final class Updater {
     locationsByTitleCell.put(Normalizer.normalize(cell, Normalizer.Form.NFC), location);
   }
 
-  /** Adds all listed nodes, since only {@link #MAX_GUARD_COUNT} of them have a guard. */
+  /** Adds the listed nodes if the update deletes any node. */
   void expectListedNodes(TreeVerifier verifier) {
     if (deletedCount > 0) {
       snapshot.forEachMatched(
@@ -107,7 +102,6 @@ final class Updater {
 
   /** Deletes or counts the nodes that the input lacks. Call it after the last row. */
   void finish() {
-    List<Operation> guards = deletesMissing ? createGuards() : List.of();
     snapshot.forEachUnmatched(
         node -> {
           if (deletesMissing && isDeletable(node)) {
@@ -116,32 +110,17 @@ final class Updater {
             report.setLocation("the deletion of " + BadRowException.quote(node.getName()));
             batcher
                 .selectBatch(List.of(ScheduledNode.ofExisting(NodeId.of(node.getId()))))
-                .addGuardedOperation(
-                    guards,
+                .addOperation(
                     Operation.newBuilder()
-                        .setDelete(Delete.newBuilder().setNode(node.getId()))
+                        .setDelete(
+                            Delete.newBuilder()
+                                .setNode(node.getId())
+                                .setRejectsMergeSurvivors(true))
                         .build());
           } else {
             keptCount++;
           }
         });
-  }
-
-  /**
-   * Returns operations that fail if a listed node has ended. A merge writes nothing to its
-   * survivor, so a delete's own guard misses that a listed node was merged into the deleted one.
-   */
-  private List<Operation> createGuards() {
-    List<Operation> guards = new ArrayList<>();
-    String unusedField = "import-" + Integer.toHexString(ThreadLocalRandom.current().nextInt());
-    snapshot.forEachMatched(
-        node -> {
-          if (guards.size() < MAX_GUARD_COUNT) {
-            guards.add(
-                NodeContent.createExpect(NodeId.of(node.getId()), unusedField, Values.ABSENT));
-          }
-        });
-    return guards;
   }
 
   private void checkNotInTitle(String name) {

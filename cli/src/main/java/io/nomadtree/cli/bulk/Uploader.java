@@ -33,7 +33,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,10 +53,6 @@ final class Uploader {
   private final int epoch;
   private final Report report;
   private final AtomicLong committedCount = new AtomicLong();
-
-  /** A node holds the locks and facts of each guard in flight on its heap. */
-  private final Semaphore guardPermits = new Semaphore(Updater.MAX_GUARD_COUNT);
-
   private volatile boolean hasFailed;
   private volatile boolean hasWritten;
 
@@ -119,18 +114,11 @@ final class Uploader {
       PlanStore store, Wave wave, AtomicInteger urlIndex, long maxCommittedCount)
       throws IOException, InterruptedException {
     long timestamp = 0;
-    int heldPermitCount = 0;
     try {
       for (PlanStore.StoredBatch batch = store.takeBatch(wave.index());
-          batch != null;
+          batch != null && !hasFailed;
           batch = store.takeBatch(wave.index())) {
-        heldPermitCount = acquireGuardPermits(batch);
-        if (hasFailed) {
-          break;
-        }
         timestamp = Math.max(timestamp, commitBatch(batch, wave, urlIndex));
-        guardPermits.release(heldPermitCount);
-        heldPermitCount = 0;
         long count = committedCount.incrementAndGet();
         report.reportProgress(
             () -> "committed " + count + " of " + wave.planBatchCount() + " transactions");
@@ -142,19 +130,7 @@ final class Uploader {
     } catch (IOException | RuntimeException e) {
       hasFailed = true;
       throw e;
-    } finally {
-      // A worker that gets these permits already sees hasFailed.
-      guardPermits.release(heldPermitCount);
     }
-  }
-
-  /** Waits until few enough guards are in flight, and returns the number of acquired permits. */
-  private int acquireGuardPermits(PlanStore.StoredBatch batch) throws InterruptedException {
-    long guardCount =
-        batch.transaction().getOperationsList().stream().filter(Operation::hasExpect).count();
-    int permitCount = (int) Math.min(guardCount, Updater.MAX_GUARD_COUNT);
-    guardPermits.acquire(permitCount);
-    return permitCount;
   }
 
   /**
@@ -164,15 +140,14 @@ final class Uploader {
   private long commitBatch(PlanStore.StoredBatch batch, Wave wave, AtomicInteger urlIndex)
       throws InterruptedException {
     long startTimestamp = wave.target().getSnapshot().getTimestamp();
-    Transaction.Builder transaction = batch.transaction().toBuilder();
-    transaction.getMetadataBuilder().setBusinessKey(wave.target().getBusinessKey());
-    Verdict verdict = uploadOrRetry(transaction.build(), wave.base(), startTimestamp, urlIndex);
+    Verdict verdict = uploadOrRetry(batch.transaction(), wave.base(), startTimestamp, urlIndex);
     // Only the tree shows what a retry from the inbox, or a completion, has left out.
     boolean needsVerification =
         verdict.getStatus() != VerdictStatus.COMMITTED || verdict.getTimestamp() <= startTimestamp;
     if (!isResolved(verdict)
         && epoch != Epochs.INITIAL.getCurrent()
         && wave.target().isResumable()) {
+      Transaction.Builder transaction = batch.transaction().toBuilder();
       transaction.getIdBuilder().setHomeKey(verdict.getTransaction().getHomeKey());
       verdict = completeBatch(transaction.build(), verdict, wave, urlIndex);
     }
@@ -190,7 +165,6 @@ final class Uploader {
     if (verdict.getStatus() == VerdictStatus.COMMITTED && verdict.getTimestamp() > startTimestamp) {
       hasWritten = true;
     }
-    wave.target().checkCommit(this, verdict.getTimestamp());
     return verdict.getTimestamp();
   }
 

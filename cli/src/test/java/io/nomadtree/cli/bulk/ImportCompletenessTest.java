@@ -161,7 +161,7 @@ class ImportCompletenessTest extends BulkTestBase {
                     }))
         .hasMessageContaining("imported 0 of 1 parts");
 
-    assertExitCode(runImport("--parts"), uploadNumber == 2 ? 0 : 1);
+    assertExitCode(runImport("--parts"), 0);
     assertThat(readSubtree(items)).hasSize(3);
   }
 

@@ -44,23 +44,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  void importsPartOnceIfKilledRightAfterItsTargetIsRecreated() throws IOException {
-    writeInput("", "a,1\n");
-    abortPart(
-        4,
-        uploadNumber -> {
-          if (uploadNumber == 3) {
-            commitEdit(tx -> tx.delete(tx.resolve(target)));
-            commitEdit(tx -> tx.ensure(NodeId.ROOT, target.substring(1)));
-          }
-        });
-
-    runImport("--parts");
-
-    assertThat(readSubtree(target)).hasSize(2);
-  }
-
-  @Test
   void keepsTheSurvivorOfAMergeDuringTheUpload() throws IOException {
     writeInput("'name': '{id}'", "a,1\nb,1\n");
     runImport();
@@ -78,53 +61,27 @@ class ImportKnownIssuesTest extends BulkTestBase {
     assertThat(readSubtree(target + "/a")).hasSize(1);
   }
 
-  /** The update has two transactions, whose guards together exceed the limit. */
-  @Test
-  void uploadsTransactionsWithManyGuardsOneAtATime() throws Exception {
-    prepareUpdateWithManyGuards();
-    CompletableFuture<Boolean> hasOverlap = new CompletableFuture<>();
+  /** No row lists the merged nodes, so the guard cannot depend on the number of rows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSurvivorOfAMergeOfAnyNode(boolean isNamesake) throws IOException {
+    writeInput("'name': '{id}', 'placement': 'spread'", "a,1\nb,1\n");
+    runImport();
+    writeInput("'name': '{id}'", "b,1\n");
+    String outside = target + "-outside";
+    commitEdit(
+        tx -> tx.insert(tx.insert(NodeId.ROOT, outside.substring(1), Map.of()), "a", Map.of()));
+    Consumer<TransactionBuilder> merge =
+        isNamesake
+            ? tx -> tx.mergeWithChildren(tx.resolve(outside), tx.resolve(target))
+            : tx -> tx.merge(tx.resolve(outside + "/a"), tx.resolve(target + "/a"));
 
-    int exitCode =
-        InterceptedImport.runImport(
-            createClientOptions(),
-            Stream.concat(getImportArguments(), Stream.of("--update", "--delete-missing")),
-            /* parallelism= */ 2,
-            uploadNumber -> {
-              if (uploadNumber == 1) {
-                hasOverlap.completeOnTimeout(false, 2, TimeUnit.SECONDS).join();
-              } else {
-                hasOverlap.complete(true);
-              }
-            });
+    assertThatThrownBy(() -> runImportWithEdit(1, merge, "--update", "--delete-missing"))
+        .hasMessageContaining("UNSEEN_CHANGE");
 
-    assertThat(hasOverlap).isCompletedWithValue(false);
-    assertThat(exitCode).isZero();
-  }
-
-  @Test
-  void uploadsNoWaitingTransactionAfterAFailure() throws Exception {
-    prepareUpdateWithManyGuards();
-    CompletableFuture<Void> laterUpload = new CompletableFuture<>();
-
-    assertThatThrownBy(
-            () ->
-                InterceptedImport.runImport(
-                    createClientOptions(),
-                    Stream.concat(getImportArguments(), Stream.of("--update", "--delete-missing")),
-                    /* parallelism= */ 2,
-                    uploadNumber -> {
-                      if (uploadNumber == 1) {
-                        // Meanwhile the other worker takes its transaction.
-                        new CompletableFuture<>()
-                            .completeOnTimeout(true, 2, TimeUnit.SECONDS)
-                            .join();
-                        throw new IllegalStateException("the first upload fails");
-                      }
-                      laterUpload.complete(null);
-                    }))
-        .hasMessageContaining("the first upload fails");
-
-    assertThat(laterUpload).isNotDone();
+    assertThat(readSubtree(target + "/a")).hasSize(1);
+    assertExitCode(runImport("--update", "--delete-missing"), 0);
+    assertThat(readSubtree(target + "/a")).isEmpty();
   }
 
   /** A rerun detects used transaction IDs only by the verdict of the first transaction. */
@@ -153,15 +110,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
     assertThat(laterUpload).isCompletedWithValue(false);
     assertExitCode(runImport("--update"), 0);
     assertThat(readSubtree(target)).hasSize(2502);
-  }
-
-  /** Prepares an update whose transactions each have over half of the guards allowed in flight. */
-  private void prepareUpdateWithManyGuards() throws IOException {
-    int listedCount = Updater.MAX_GUARD_COUNT / 2 + 1;
-    String listedRows = createLines(listedCount, "item#,");
-    writeInput("'name': '{id}'", listedRows + createLines(listedCount / 4 + 1, "old#,"));
-    assertExitCode(runImport(), 0);
-    writeInput("'name': '{id}'", listedRows);
   }
 
   @ParameterizedTest
@@ -315,7 +263,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsPartOnceIntoARecreatedTargetWithoutTheAdministratorRole() throws IOException {
     writeInput("", "a,1\n");
     abortPart(
@@ -327,15 +274,14 @@ class ImportKnownIssuesTest extends BulkTestBase {
           }
         });
 
-    importPartAsWriter();
+    assertExitCode(importPartAsWriter(), 0);
 
     assertThat(readSubtree(target)).hasSize(2);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsTheSurvivorOfAMergeBeyondTheGuardLimit() throws IOException {
-    String listedRows = createLines(Updater.MAX_GUARD_COUNT, "item#,") + "z,\n";
+    String listedRows = createLines(100_000, "item#,") + "z,\n";
     writeInput("'name': '{id}'", listedRows + "a,\n");
     runImport();
     writeInput("'name': '{id}'", listedRows);

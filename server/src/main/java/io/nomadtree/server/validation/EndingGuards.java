@@ -8,7 +8,9 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Merge;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.tree.Cell;
@@ -81,10 +83,35 @@ final class EndingGuards {
       return;
     }
     if (end == null) {
+      if (delete.getRejectsMergeSurvivors()) {
+        rejectMergeSurvivors(node);
+      }
       endSubtree(
           node, null, getObserved(delete.getObservedHash(), delete.getObservedNodesList()), writer);
     } else {
       acceptRepetition(node, end);
+    }
+  }
+
+  /**
+   * A merge changes no fact of its survivor. It leaves the record of a reference from that node to
+   * itself, which no device sees, and which the guard of references passes because no field has it.
+   */
+  private void recordSurvivor(NodeId survivor, Writer merge) {
+    effects.addReferences(survivor, List.of(survivor), merge);
+  }
+
+  private void rejectMergeSurvivors(NodeId root) {
+    long base = chain.getEffectiveBase();
+    for (TreeFacts.Reference reference :
+        tree.getSubtree(root, references.getOldestUnseenTimestamp()).references()) {
+      Writer writer = reference.writer();
+      if (writer.kind() == OperationKind.MERGE
+          && writer.timestamp() > base
+          && reference.source().equals(reference.target())) {
+        throw Failure.createRefusal(
+            GuardFailure.UNSEEN_CHANGE, writer.toCommittedOperation(reference.target().toBytes()));
+      }
     }
   }
 
@@ -148,6 +175,7 @@ final class EndingGuards {
               + " merge the nodes again");
     }
     endSubtree(node, into, observed, writer);
+    recordSurvivor(into, writer);
   }
 
   /** Released SDKs expanded mergeWithChildren on the device, and copied fields with sets. */
@@ -222,6 +250,9 @@ final class EndingGuards {
       effects.replaceHeader(
           pair.source(),
           tree.getHeader(pair.source()).toCombined(writer, pair.source(), pair.destination()));
+      if (!pair.isCopy()) {
+        recordSurvivor(pair.destination(), writer);
+      }
     }
     copyNodes(plan, fieldsBySource, writer);
     plan.moves().stream()

@@ -198,6 +198,10 @@ record FieldGuards(
 
   private Cell resolveCell(DecodedOperation.FieldAccess field) {
     Grants.Right right = getRight(field);
+    if (field.validFrom() != 0
+        && resolver.requireLive(field.node(), right).creator().timestamp() != field.validFrom()) {
+      throw FailedGuard.ofEndedNode(field.node());
+    }
     if (field.kind() == OperationKind.ADD || !field.otherwise().isEmpty()) {
       return new Cell(
           resolver.forward(field.node(), right, "", ResendForwarding.Effect.FIELD), field.field());
