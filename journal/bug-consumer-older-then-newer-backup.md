@@ -22,11 +22,12 @@ older backup's timestamp, and a cursor at or below that stays valid. The manual 
 ## What remains
 
 The original script keeps no cursor, and still fails. Compare it with a run in which only the newer backup is restored. The
-cluster starts from the same bytes and gets the same request from the consumer, so it gives the same reply.
+cluster starts from the same bytes and gets the same request from the consumer, so it gives the same reply. That reply has
+`lostAfter`, so the records stay unconfirmed, and none is wrongly confirmed.
 
 | Option | Result |
 |---|---|
-| Move each consumer back to the oldest backup or the horizon after any restore | Not built. Each ordinary restore would repeat the whole retained history, and older records would still be wrong |
+| Move each consumer back to the oldest backup or the horizon after any restore | Built for the horizon, and undone. The test, which allows only the order to repeat, still failed. Each ordinary restore would repeat the whole retained history, although a consumer must never move back |
 | Learn the abandoned epoch from the devices | Not built. It fails if no device has synced in that epoch, and lets any device move the consumers back |
 
 ## Cost

@@ -49,7 +49,8 @@ final class BatchCompletion {
   }
 
   private void addOperation(Operation operation) {
-    if (operation.hasInsert() && findNode(operation.getInsert().getId()) instanceof Node survivor) {
+    Node survivor = operation.hasInsert() ? findNode(operation.getInsert().getId()) : null;
+    if (survivor != null) {
       hasSurvivingEffects = true;
       attachIfOrphaned(survivor, operation.getInsert());
     } else if (operation.hasSet() && hasValue(operation.getSet())) {

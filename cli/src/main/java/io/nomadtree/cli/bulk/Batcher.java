@@ -165,6 +165,7 @@ final class Batcher {
 
     private void close() {
       openBatchesByWave.remove(wave);
+      SkippedReferences.removePlaceholders(transaction);
       transaction.addAllOperations(target.listGuards());
       store.addBatch(wave, index, new PlanStore.StoredBatch(location, transaction.build()));
     }

@@ -89,12 +89,14 @@ final class ExportReader {
   /**
    * Keeps a reference that leaves the export, unless it is live and the cluster lacks its target.
    */
-  @Nullable Value resolveExternalReference(NodeContent.KeyReference reference) {
+  Value resolveExternalReference(NodeContent.KeyReference reference) {
     NodeId target = NodeId.parse(reference.target().value());
     if (reference.pinned()) {
       return Values.ofPinnedReference(target, reference.pinnedTimestamp());
     }
-    return existenceByNode.get(target, this::isLive) ? Values.ofLiveReference(target) : null;
+    return existenceByNode.get(target, this::isLive)
+        ? Values.ofLiveReference(target)
+        : SkippedReferences.PLACEHOLDER;
   }
 
   private boolean isLive(NodeId node) {

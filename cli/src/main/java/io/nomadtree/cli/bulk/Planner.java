@@ -205,7 +205,8 @@ final class Planner {
             }
             drafts.addLink(
                 deferred.source(), field, targetIndex, deferred.location(), deferred.isLate());
-          } else {
+          }
+          if (value == null || value.equals(SkippedReferences.PLACEHOLDER)) {
             report.reportError(
                 deferred.location(),
                 "field %s refers to %s, which does not exist"

@@ -154,14 +154,17 @@ final class SharedTarget {
   private class Part implements ImportTarget {
     private final String name;
     private final long fingerprint;
-    private final Hasher planHasher;
+
+    /** It is final before the first batch opens, because only rows resolve paths. */
+    private long planHash;
+
     private PathResolver paths = getResolver(snapshot.getTimestamp());
     private boolean dependsOnPaths;
 
     Part(String name, long fingerprint) {
       this.name = name;
       this.fingerprint = fingerprint;
-      planHasher = new Hasher().addLong(fingerprint);
+      planHash = fingerprint;
     }
 
     /** Resolves paths in the snapshot that an earlier run has recorded, and returns this part. */
@@ -207,9 +210,13 @@ final class SharedTarget {
       return snapshot;
     }
 
+    /**
+     * A restore can lose the claim. Another plan with the same seed would then give the ID of one
+     * row to another, because an ID has the index of its insert.
+     */
     @Override
     public byte[] selectSeed(int wave, long homeShardKey) {
-      return deriveSeed();
+      return new Hasher().addBytes(deriveSeed()).addLong(planHash).computeBytes();
     }
 
     private long getValidFrom() {
@@ -232,20 +239,27 @@ final class SharedTarget {
       if (node == null || node.isEnsured()) {
         return null;
       }
-      addToPlanHash(node);
+      addToPlanHash(start, names, node);
       return node;
     }
 
     @Override
     public NodeId resolveExistingNode(List<String> names) {
       NodeId node = paths.findNode(names);
-      addToPlanHash(node);
+      addToPlanHash(List.of(), names, node);
       return BadRowException.requireNode(node, names);
     }
 
-    private void addToPlanHash(@Nullable NodeId selectedNode) {
+    private void addToPlanHash(
+        List<String> start, List<String> names, @Nullable NodeId selectedNode) {
       dependsOnPaths = true;
-      planHasher.addBytes(selectedNode == null ? new byte[0] : selectedNode.toByteArray());
+      Hasher hasher = new Hasher().addLong(planHash).addLong(start.size());
+      start.forEach(hasher::addText);
+      names.forEach(hasher::addText);
+      planHash =
+          hasher
+              .addBytes(selectedNode == null ? new byte[0] : selectedNode.toByteArray())
+              .computeLong();
     }
 
     @Override
@@ -254,7 +268,7 @@ final class SharedTarget {
         // Any verdict stores the base, and ID_REUSED keeps that of the first run.
         uploader.upload(createSnapshotRecord(), paths.getTimestamp());
       }
-      Verdict verdict = claimName(uploader, planHasher.computeLong());
+      Verdict verdict = claimName(uploader, planHash);
       if (verdict.getError().getCode() == ErrorCode.ID_REUSED) {
         throw new IllegalArgumentException(
             "a part with this name was imported from other files, with another mapping or release,"

@@ -1,6 +1,7 @@
 package io.nomadtree.cli.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.client.ServerClient;
@@ -104,6 +105,43 @@ class RepeatedImportTest extends RestoreTestBase {
     String redirect = lostId + "=" + listNodeIds("/sales/bolt").getFirst();
     runOnCluster(List.of("transactions", "retry", order, "--redirect", redirect));
     assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  /** Each plan depends on a node that the restore loses: that of a path, or of a reference. */
+  @Test
+  void givesNoRowTheIdOfAnotherIfTheRepeatedPlanDiffers() throws IOException {
+    JsonDevice office = openDevice("office");
+    office.commit("{'op':'insert','parent':'/','name':'sales'}");
+    Path backup = createBackup("backup");
+    office.commit("{'op':'insert','parent':'/sales','name':'north'}");
+    Files.writeString(
+        mapping,
+        Files.readString(mapping)
+            .replace("\"name\"", "\"path\": [\"north\"], \"name\"")
+            .replace("spread", "inherit"));
+    importRows("acme,A\nbolt,B", "--parts");
+    office.commit("{'op':'insert','parent':'/','name':'source'}");
+    office.commit("{'op':'ensure','parent':'/source','name':'group'}");
+    office.commit(
+        "{'op':'set','node':'/source/group','field':'owner','value':{'ref':'/sales/north'}}");
+    office.commit("{'op':'insert','parent':'/source/group','name':'acme'}");
+    office.commit("{'op':'insert','parent':'/source/group','name':'bolt'}");
+    Path export = directory.resolve("source.jsonl");
+    runOnCluster(List.of("export", "/source", export));
+    runOnCluster(List.of("import", export, "--into=/copy"));
+    List<NodeId> lostPartIds = listNodeIds("/sales/north/bolt");
+    List<NodeId> lostCopyIds = listNodeIds("/copy");
+    restoreCluster(backup, LAYOUT);
+
+    importRows("acme,A\nbolt,B", "--parts");
+    CommandResult result =
+        CommandResult.runCommand(
+            "import", export, "--into=/copy", "--skip-bad-rows", "--cluster", clusterDirectory);
+
+    assertAll(
+        () -> assertThat(listNodeIds("/sales/north/acme")).isNotEmpty().isNotEqualTo(lostPartIds),
+        () -> assertThat(result.exitCode()).isEqualTo(3),
+        () -> assertThat(listNodeIds("/copy")).isEqualTo(lostCopyIds));
   }
 
   @Test
