@@ -82,6 +82,12 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean deletesMissing;
 
   @Option(
+      names = "--before-resends",
+      description =
+          "With --update, do not wait for the devices to resend their work after a restore.")
+  private boolean precedesResends;
+
+  @Option(
       names = "--jobs",
       paramLabel = "N",
       description = "The number of parts in progress (default: the number of cores).")
@@ -149,7 +155,8 @@ public final class ImportCommand implements Callable<Integer> {
   private InputImporter.TargetOpener selectTarget(
       ServerClient server, Uploader.Settings settings, Report report) throws IOException {
     if (isUpdate) {
-      return fingerprint -> new UpdateTarget(server, targetPath, fingerprint, deletesMissing);
+      return fingerprint ->
+          new UpdateTarget(server, targetPath, fingerprint, deletesMissing, precedesResends);
     }
     if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
       return fingerprint ->

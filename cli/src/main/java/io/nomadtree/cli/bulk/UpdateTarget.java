@@ -4,9 +4,12 @@ import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An existing node that an input updates, and the snapshot that the input is compared with. It
@@ -22,9 +25,27 @@ final class UpdateTarget implements ImportTarget {
   private final PathResolver paths;
   private final boolean deletesMissing;
   private final Hasher insertHasher = new Hasher();
+  private final boolean awaitsResends;
   private boolean hasDrafts;
+  private @Nullable Updater updater;
 
-  UpdateTarget(ServerClient server, String path, long fingerprint, boolean deletesMissing) {
+  UpdateTarget(
+      ServerClient server,
+      String path,
+      long fingerprint,
+      boolean deletesMissing,
+      boolean precedesResends) {
+    // This read is first, so that the snapshot has the resends that it counts as finished.
+    awaitsResends =
+        !precedesResends
+            && server
+                .readPage(
+                    ReadRequest.newBuilder()
+                        .setPath(path)
+                        .setDepth(0)
+                        .setChecksResends(true)
+                        .build())
+                .getAwaitsResends();
     this.server = server;
     this.deletesMissing = deletesMissing;
     snapshot = NewTarget.readNode(server, TreePaths.parse(path));
@@ -103,12 +124,24 @@ final class UpdateTarget implements ImportTarget {
 
   @Override
   public Updater createUpdater(PlanStore store, Batcher batcher, Report report) {
-    return new Updater(
-        new SnapshotIndex(server, snapshot.getTimestamp(), store), batcher, report, deletesMissing);
+    updater =
+        new Updater(
+            new SnapshotIndex(server, snapshot.getTimestamp(), store),
+            batcher,
+            report,
+            deletesMissing);
+    return updater;
   }
 
   @Override
   public long begin(Uploader uploader) {
+    Updater.Counts counts = Objects.requireNonNull(updater).getCounts();
+    if (awaitsResends && counts.changedFieldCount() + counts.deletedCount() > 0) {
+      throw new IllegalStateException(
+          "this run changed nothing: some devices have not resent their work since a restore or a forced rejoin,"
+              + " so the update could delete the parents of their orders, or count their additions twice;"
+              + " pass --before-resends if it repeats an update that preceded that work, or else import a current file once they have synced or are retired");
+    }
     return snapshot.getTimestamp();
   }
 

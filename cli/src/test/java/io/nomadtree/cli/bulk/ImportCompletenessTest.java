@@ -204,7 +204,8 @@ class ImportCompletenessTest extends BulkTestBase {
         new Uploader.Settings(createClientOptions(), Duration.ofMinutes(1), 1);
     InputImporter importer =
         new InputImporter(server, settings, mapping, Mapping.load(mapping), false, 100);
-    UpdateTarget snapshot = new UpdateTarget(server, target, /* fingerprint= */ 0, true);
+    UpdateTarget snapshot =
+        new UpdateTarget(server, target, /* fingerprint= */ 0, true, /* precedesResends= */ false);
     commitEdit(tx -> tx.merge(tx.resolve(items + "/b"), tx.resolve(items + "/a")));
 
     assertThatThrownBy(

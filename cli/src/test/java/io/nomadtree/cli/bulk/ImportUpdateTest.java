@@ -142,7 +142,8 @@ class ImportUpdateTest extends BulkTestBase {
     Path mappingFile = directory.resolve("mapping.json");
     InputImporter importer =
         new InputImporter(server, settings, mappingFile, Mapping.load(mappingFile), false, 100);
-    UpdateTarget snapshot = new UpdateTarget(server, target, /* fingerprint= */ 0, false);
+    UpdateTarget snapshot =
+        new UpdateTarget(server, target, /* fingerprint= */ 0, false, /* precedesResends= */ false);
     try (Device device = openDevice()) {
       device.transact(tx -> tx.set(tx.resolve(target + "/products/c"), "successor", "none"));
       syncDevice(device);

@@ -1,6 +1,7 @@
 package io.nomadtree.cli.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.nomadtree.cli.CommandResult;
@@ -66,6 +67,49 @@ class RepeatedImportTest extends RestoreTestBase {
     runOnCluster(List.of("transactions", "retry-base-lost"));
 
     assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  void updatesNoExistingNodeUntilTheDevicesHaveResent() throws IOException {
+    importRows("acme,A\nbolt,B");
+    JsonDevice rep = openDevice("rep");
+    openDevice("lost");
+    Path backup = createBackup("backup");
+    rep.commit(ORDER);
+    restoreCluster(backup, LAYOUT);
+
+    assertThatThrownBy(() -> importRows("acme,A", "--update", "--delete-missing"))
+        .hasMessageContaining("--before-resends");
+    rep.sync();
+    assertThatThrownBy(() -> importRows("acme,C", "--update"))
+        .hasMessageContaining("--before-resends");
+    importRows("acme,C", "--update", "--before-resends");
+    runOnCluster(List.of("devices", "retire", "lost"));
+    importRows("acme,A", "--update", "--delete-missing");
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsAnEditThatFollowedTheLostUpdate() throws IOException {
+    importRows("bolt,A");
+    JsonDevice rep = openDevice("rep");
+    Path backup = createBackup("backup");
+    rep.commit(ORDER);
+    importRows("bolt,B", "--update");
+    rep.sync();
+    rep.commit("{'op':'set','node':'/sales/bolt','field':'city','value':'C'}");
+    restoreCluster(backup, LAYOUT);
+    rep.sync();
+
+    importRows("bolt,B", "--update");
+
+    try (ServerClient server = createServerClient()) {
+      ReadRequest request = ReadRequest.newBuilder().setPath("/sales/bolt").build();
+      assertThat(server.readSubtree(request).getFirst().getFields(0).getValue().getText())
+          .isEqualTo("C");
+    }
   }
 
   @Test

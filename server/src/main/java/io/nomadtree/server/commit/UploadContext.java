@@ -193,6 +193,10 @@ record UploadContext(
         || Math.abs(currentTimestamp - updated.getSyncedAt()) >= SYNC_TIME_RESOLUTION) {
       updated.setSyncedAt(currentTimestamp);
     }
+    // Only the last upload of a sync needs a pin.
+    if (request.getNeedsPin() && epochs.isRestored()) {
+      updated.setResentEpoch(epochs.getCurrent());
+    }
     return Objects.equals(updated.build(), device) ? null : updated.build();
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReadRequest;
@@ -12,13 +13,16 @@ import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.CursorState;
+import io.nomadtree.server.proto.DeviceQuery;
 import io.nomadtree.server.proto.HeadersRequest;
+import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.PathRequest;
 import io.nomadtree.server.proto.ResumeState;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Epochs;
@@ -100,7 +104,36 @@ public final class SnapshotRead {
               return request.getPageToken().isEmpty() ? read.start() : read.resume(epochs);
             })
         .thenCompose(_ -> Futures.repeat(services.executor(), read::readNext))
+        .thenCompose(
+            _ ->
+                request.getChecksResends()
+                    ? read.checkResends()
+                    : CompletableFuture.completedFuture(null))
         .thenApply(_ -> read.finish());
+  }
+
+  private CompletableFuture<Void> checkResends() {
+    if (response.getEpoch() == Epochs.INITIAL.getCurrent()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long resendPeriod =
+        Timestamps.fromDurationMillis(RetentionPolicy.DEFAULT.resendPeriod().toMillis());
+    DeviceQuery.Builder query =
+        DeviceQuery.newBuilder()
+            .setMaxCount(1)
+            .setAwaitedEpoch(response.getEpoch())
+            .setSyncedAfter(response.getTimestamp() - resendPeriod);
+    return services
+        .router()
+        .callAll(
+            ShardRequest.newBuilder()
+                .setInspection(InspectionRequest.newBuilder().setDevices(query)))
+        .thenAccept(
+            replies ->
+                response.setAwaitsResends(
+                    replies.stream()
+                        .anyMatch(
+                            reply -> reply.getInspection().getDevices().getDevicesCount() > 0)));
   }
 
   /** Returns the node at {@code names} below {@code start} at {@code timestamp}, if any. */

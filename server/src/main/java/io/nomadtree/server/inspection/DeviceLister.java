@@ -5,9 +5,11 @@ import io.nomadtree.server.proto.DeviceEntry;
 import io.nomadtree.server.proto.DeviceList;
 import io.nomadtree.server.proto.DeviceQuery;
 import io.nomadtree.server.proto.DeviceRecord;
+import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -56,19 +58,41 @@ public final class DeviceLister {
           cursor.next()) {
         byte[] key = cursor.getKey();
         long homeKey = ShardKeys.getHomeKeyOfDevice(key);
-        if (range.contains(homeKey)) {
+        DeviceRecord record = cursor.parseValue(DeviceRecord.parser());
+        if (range.contains(homeKey)
+            && (query.getAwaitedEpoch() == 0
+                || isAwaited(store, ShardKeys.getSubject(key), record, query))) {
           DeviceEntry.Builder entry =
               entries.computeIfAbsent(ShardKeys.getSubject(key), DeviceLister::createEntry);
-          entry.putStores(homeKey, removeGrants(cursor.parseValue(DeviceRecord.parser())));
+          entry.putStores(homeKey, removeGrants(record));
           if (entry.getStoresCount() == 2 * MAX_STORES_PER_SUBJECT) {
             removeOldStores(entry);
           }
         }
       }
     }
-    DeviceList.Builder list = listRevocations(store, query).toBuilder();
+    DeviceList.Builder list =
+        query.getAwaitedEpoch() == 0
+            ? listRevocations(store, query).toBuilder()
+            : DeviceList.newBuilder();
     entries.values().forEach(entry -> list.addDevices(removeOldStores(entry)));
     return list.build();
+  }
+
+  private static boolean isAwaited(
+      KeyValueStore store, String subject, DeviceRecord record, DeviceQuery query) {
+    if (record.getResentEpoch() == query.getAwaitedEpoch()
+        || getLastSync(record) < query.getSyncedAfter()
+        || isRetired(record)) {
+      return false;
+    }
+    return store.get(ShardKeys.getRevocationKey(subject)) == null
+        && record.getGrantsList().stream()
+            .map(recorded -> Messages.parse(GrantSet.parser(), recorded.getGrants()))
+            .anyMatch(
+                grants ->
+                    grants.getAdministrator()
+                        || grants.getWritePathsCount() + grants.getAddPathsCount() > 0);
   }
 
   static DeviceList listRevocations(KeyValueStore store, DeviceQuery query) {
