@@ -35,6 +35,7 @@ class LockTest {
             null,
             List.of(),
             null,
+            /* validFrom= */ 0,
             /* isReplayed= */ false),
         CompiledRules.NONE);
   }
