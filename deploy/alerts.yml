@@ -74,7 +74,7 @@ groups:
         expr: nomadtree_log_latency_seconds > 0.025
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Log writes on {{ $labels.instance }} take {{ $value | humanizeDuration }}"}
+        annotations: {summary: "Log writes or disk reads on {{ $labels.instance }} take {{ $value | humanizeDuration }}"}
       - alert: StoreQuarantined
         expr: nomadtree_quarantined_stores > 0
         labels: {severity: critical}

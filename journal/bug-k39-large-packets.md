@@ -31,6 +31,12 @@ On three real processes, a proxy between two nodes stalled each connection from 
 
 ## A disk that is slow only for reads
 
-This part remains: `LogLatencyMeter` measures only log writes, so such a leader keeps its shards.
-`SlowReadScriptTest.avoidsALeaderWhoseDiskIsSlowOnlyForReads` is expected to fail. The simulated disk has no latency, so it delays the leader's scans by 1 s.
-A minute later, a read still takes 1,004 ms. The test passes if a follower has the delay instead. No fix was attempted.
+`LogLatencyMeter` measured only log writes, so such a leader kept its shards.
+`SlowReadScriptTest.avoidsALeaderWhoseDiskIsSlowOnlyForReads` was expected to fail. The simulated disk has no latency, so it delays the leader's scans by 1 s.
+A minute later, a read still took 1,004 ms.
+
+`ReadProbe` now reads one block each second with direct I/O, and the meter reports the higher of the two latencies. Timing the scans was not built: a busy CPU slows them too,
+and a follower has none, so the node would soon lead again. The probe misses a disk that is slow in only some sectors. It costs a thread and one read a second.
+
+The simulated disk of that test now also reports its latency, so the test covers only the transfer. `DegradedClusterTest.movesTheLeadershipOffASlowDisk` covers the probe,
+with a delay of each `pread64` of a real node.

@@ -84,7 +84,7 @@ final class LeaderPlacer {
     // The groups of one node go to different followers.
     FollowerTracker successor = successors.get(context.groupId() % successors.size());
     LOGGER.warn(
-        "Group {}: transferring the leadership to node {}, whose log writes take {} ms against {} ms here",
+        "Group {}: transferring the leadership to node {}, whose reads and log writes take {} ms against {} ms here",
         context.groupId(),
         successor.getNodeId(),
         successor.getLogLatencyMillis(),

@@ -1,11 +1,13 @@
 package io.nomadtree.server.replication;
 
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 
 /**
  * How long a node's log writes wait to become durable: the median of the means of the last five
  * seconds with writes. So one stall does not raise it, and a lasting change shows after three
- * seconds. One thread records, and any thread can read.
+ * seconds. If the disk takes longer for a read, that counts instead. One thread records, and any
+ * thread can read.
  */
 final class LogLatencyMeter {
   private static final long INTERVAL_MILLIS = 1000;
@@ -19,6 +21,7 @@ final class LogLatencyMeter {
   /** A smaller difference costs a sync less than a leadership transfer does. */
   private static final int MIN_SLOWDOWN_MILLIS = 25;
 
+  private final IntSupplier readLatencyMillis;
   private final int[] meanMillisByInterval = new int[INTERVAL_COUNT];
   private int intervalIndex;
   private long intervalStartMillis = Long.MIN_VALUE;
@@ -27,13 +30,17 @@ final class LogLatencyMeter {
   private volatile int latencyMillis;
   private volatile int lastLatencyMillis;
 
+  LogLatencyMeter(IntSupplier readLatencyMillis) {
+    this.readLatencyMillis = readLatencyMillis;
+  }
+
   static boolean isMuchSlower(int latencyMillis, int otherLatencyMillis) {
     return latencyMillis >= (long) MIN_SLOWDOWN_FACTOR * otherLatencyMillis
         && latencyMillis - otherLatencyMillis >= MIN_SLOWDOWN_MILLIS;
   }
 
   int getLatencyMillis() {
-    return latencyMillis;
+    return Math.max(latencyMillis, readLatencyMillis.getAsInt());
   }
 
   /** Returns the mean of the last second with writes. */

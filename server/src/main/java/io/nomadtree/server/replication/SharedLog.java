@@ -49,7 +49,7 @@ final class SharedLog {
   private final SyncMarker marker;
   private final WrittenGroups writtenGroups;
   private final LogStore store;
-  private final LogLatencyMeter latencyMeter = new LogLatencyMeter();
+  private final LogLatencyMeter latencyMeter;
   private final DiskHistory history;
   private final long initialCommitCount;
 
@@ -72,6 +72,7 @@ final class SharedLog {
   SharedLog(Environment environment, StorageEngine engine, SyncMarker marker) {
     this.environment = environment;
     this.marker = marker;
+    latencyMeter = new LogLatencyMeter(engine::getReadLatencyMillis);
     writer = environment.createScheduler("raft-log");
     boolean hasOtherStores =
         engine.listStores().stream().anyMatch(name -> !name.equals(STORE_NAME));

@@ -35,6 +35,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
   private final Path quarantineDirectory;
   private final Path trashDirectory;
   private final FileChannel lockFile;
+  private final ReadProbe readProbe;
   private final RocksTuning tuning;
   private final WriteBufferBudget bufferBudget;
   private final KeyFilter.Pool filterPool;
@@ -73,6 +74,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     } catch (IOException e) {
       throw new StorageException("Cannot open dataDirectory=" + dataDirectory + ": " + e, e);
     }
+    readProbe = new ReadProbe(dataDirectory);
     tuning = new RocksTuning(memoryBudgetBytes / 2);
     long heapBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory() / 4);
     bufferBudget = new WriteBufferBudget(heapBytes - heapBytes / 8);
@@ -130,6 +132,11 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
   }
 
   @Override
+  public int getReadLatencyMillis() {
+    return readProbe.getLatencyMillis();
+  }
+
+  @Override
   public void deleteStore(String name) {
     try {
       deleteRecursively(moveStore(name, trashDirectory));
@@ -162,6 +169,7 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     tuning.close();
     try {
       lockFile.close();
+      readProbe.close();
     } catch (IOException e) {
       throw new StorageException("Cannot unlock " + storesDirectory + ": " + e, e);
     }

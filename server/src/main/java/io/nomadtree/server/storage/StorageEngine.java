@@ -23,6 +23,9 @@ public interface StorageEngine {
    */
   void copyStore(String sourceName, String targetName);
 
+  /** Returns how long the disk has recently taken for an uncached read, or 0. It does not block. */
+  int getReadLatencyMillis();
+
   /** Deletes a store that is not open, atomically. */
   void deleteStore(String name);
 

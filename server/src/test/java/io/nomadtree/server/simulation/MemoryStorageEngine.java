@@ -13,6 +13,7 @@ public final class MemoryStorageEngine implements StorageEngine {
   private final Map<String, MemoryStore> storesByName = new TreeMap<>();
   private Runnable interruption;
   private int remainingStepCount;
+  private int readLatencyMillis;
 
   @Override
   public MemoryStore openStore(String name) {
@@ -24,6 +25,16 @@ public final class MemoryStorageEngine implements StorageEngine {
   @Override
   public LogStore openLog(String name) {
     return openStore(name);
+  }
+
+  @Override
+  public int getReadLatencyMillis() {
+    return readLatencyMillis;
+  }
+
+  /** Sets only what the disk reports. No read is delayed. */
+  public void setReadLatencyMillis(int latencyMillis) {
+    readLatencyMillis = latencyMillis;
   }
 
   @Override

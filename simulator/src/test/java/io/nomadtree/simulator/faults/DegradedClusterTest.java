@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that leave every node running, and every shard with a leader and a majority. */
 final class DegradedClusterTest extends FaultTestBase {
@@ -34,14 +36,16 @@ final class DegradedClusterTest extends FaultTestBase {
   }
 
   /** It is skipped if strace is missing or may not attach to a process. */
-  @Test
-  void movesTheLeadershipOffASlowDisk() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"fdatasync", "pread64"})
+  void movesTheLeadershipOffASlowDisk(String systemCall) throws Exception {
     DeviceLoad load = startLoad();
     awaitPreferredLeaders();
 
     long pid = cluster.getPid(1).orElseThrow();
     try (SyncTracer tracer =
-        SyncTracer.attach(pid, "", "delay_enter=200ms", directory.resolve("strace.log"))) {
+        SyncTracer.attach(
+            pid, "", systemCall, "delay_enter=200ms", directory.resolve("strace.log"))) {
       waitUntil(
           "another node leads shard 1",
           () -> {
@@ -51,7 +55,7 @@ final class DegradedClusterTest extends FaultTestBase {
       load.awaitProgress();
 
       assertThat(cluster.findLeader(1)).isNotEqualTo(1);
-      assertThat(cluster.getLogFile(1)).content().contains("whose log writes take");
+      assertThat(cluster.getLogFile(1)).content().contains("whose reads and log writes take");
     }
     load.awaitProgress();
   }

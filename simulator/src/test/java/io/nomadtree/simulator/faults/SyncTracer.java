@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Delays or fails the {@code fdatasync} calls of some threads of a process, with strace. */
+/**
+ * Delays or fails the {@code fdatasync} or other system calls of some threads of a process, with
+ * strace.
+ */
 record SyncTracer(Process process) implements AutoCloseable {
   /**
    * Aborts the test if strace is missing.
@@ -18,6 +21,12 @@ record SyncTracer(Process process) implements AutoCloseable {
    */
   static SyncTracer attach(long pid, String threadName, String injection, Path logFile)
       throws IOException {
+    return attach(pid, threadName, "fdatasync", injection, logFile);
+  }
+
+  static SyncTracer attach(
+      long pid, String threadName, String systemCall, String injection, Path logFile)
+      throws IOException {
     boolean isWholeProcess = threadName.isEmpty();
     String threadIds = isWholeProcess ? "" + pid : String.join(",", listThreadIds(pid, threadName));
     try {
@@ -26,8 +35,8 @@ record SyncTracer(Process process) implements AutoCloseable {
                   "strace",
                   isWholeProcess ? "--follow-forks" : "--quiet=attach",
                   "--attach=" + threadIds,
-                  "--trace=fdatasync",
-                  "--inject=fdatasync:" + injection)
+                  "--trace=" + systemCall,
+                  "--inject=" + systemCall + ":" + injection)
               .redirectError(logFile.toFile())
               .start());
     } catch (IOException commandNotFound) {
