@@ -41,6 +41,14 @@ Writing the marker without a sync was not chosen: a power loss would drop it, an
 
 Each start reads the unused part of one segment, at most 32 MiB. The time was not measured.
 
+The second sync was measured with a shortened `ReplicationBenchmark` and entries of 256 bytes, in three alternating runs on a busy machine.
+Its effect on a whole cluster was not measured.
+
+| | Without the marker | With it |
+|---|---|---|
+| Median latency of one entry at a time, ms | 1.73, 1.06, 0.89 | 2.30, 1.30, 1.15 |
+| Entries/s with 64 at a time | 29,786, 42,618, 38,797 | 24,035, 26,563, 21,739 |
+
 ## Test
 
 `RejoinTest.waitsForAnOverrideIfTheOnlyLogIsErased` and
