@@ -8,10 +8,15 @@ Found by a model's testing of the known area, with the script `known/k5_lost_id_
 
 **Fix.** A resend with a signed receipt displaces another subject's transaction with its ID. The displaced one
 leaves the inbox and later backups. IDs that derive from the store secret were rejected, because the server
-cannot tell them from the random IDs of earlier SDKs. Commits without a signed receipt are still exposed.
+cannot tell them from the random IDs of earlier SDKs.
 
-**Cost.** A backup of a restored cluster reads one more key for each transaction. Speed was not measured.
+Only a receipt of the current cluster key counts, since the holder of a backup can sign others. Without one, a transaction displaces another that was decided
+after the backup, if only it has the store secret of the home key's oldest transaction, and the backup holds that one. Others learn a home key from its
+transactions, so nobody can precede it. The oldest device record was rejected as that proof: a store's former user could then displace the next one's work.
 
-**Test.** `StoreOwnershipScriptTest.cannotTakeTheIdOfALostCommit`.
+**Cost.** A backup of a restored cluster reads one more key for each transaction. A contested ID without a receipt reads all locations of its home key, once per upload. Speed was not measured.
 
-**Open.** `cannotTakeTheIdOfALostCommitWithoutAReceipt` is expected to fail: the resend gets `ID_REUSED`.
+**Test.** `StoreOwnershipScriptTest.cannotTakeTheIdOfALostCommit` and `cannotTakeAnIdOfAStoreThatTheBackupKnows`.
+
+**Open.** `cannotTakeTheIdOfALostCommitWithoutAReceipt` is expected to fail: the resend gets `ID_REUSED`. Its backup has no
+transaction of the store, so nothing in it shows which of the two store secrets is the genuine one.

@@ -136,7 +136,7 @@ final class DecisionEncoder {
     for (Evaluator.Outcome outcome : outcomes) {
       transactions.add(outcome.queued().getEnvelope());
       SurvivingPart survivingPart = outcome.queued().survivingPart();
-      if (outcome.queued().receipt() != null || survivingPart != null) {
+      if (context.epochs().isRestored()) {
         removeDisplaced(outcome.verdict().getTransaction());
       }
       StoredTransaction.Builder stored =

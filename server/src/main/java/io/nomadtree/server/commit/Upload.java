@@ -7,6 +7,7 @@ import io.nomadtree.core.Receipts;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
@@ -23,8 +24,10 @@ import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +52,14 @@ record Upload(
     Set<Long> nonces = HashSet.newHashSet(request.getTransactionsCount());
     TransactionReader reader = new TransactionReader();
     Set<Long> failedNonces = new HashSet<>(request.getFailedNoncesList());
+    Map<Long, Long> secretsByHomeKey = new HashMap<>(0);
     for (ByteString serialized : request.getTransactionsList()) {
       QueuedTransaction queued = QueuedTransaction.read(serialized, context, reader);
       Transaction transaction = queued.getEnvelope();
       Verdict stored =
-          displacesStored(context, queued) ? null : findVerdict(context, queued.transaction());
+          displacesStored(context, queued, secretsByHomeKey)
+              ? null
+              : findVerdict(context, queued.transaction());
       SurvivingPart survivingPart =
           stored == null ? null : Completions.findSurvivingPart(context, queued, stored);
       if (survivingPart != null) {
@@ -88,21 +94,38 @@ record Upload(
 
   /**
    * Returns whether another transaction has taken the ID while a restore had freed it. The ID
-   * belongs to the work that a signed receipt shows to have committed with it first.
+   * belongs to the work that a receipt proves to have committed with it first, and else to the
+   * store that the backup shows to have begun the home key.
    */
-  private static boolean displacesStored(UploadContext context, QueuedTransaction queued) {
-    Receipt receipt = queued.receipt();
-    if (receipt == null || !Receipts.isSigned(receipt)) {
+  private static boolean displacesStored(
+      UploadContext context, QueuedTransaction queued, Map<Long, Long> secretsByHomeKey) {
+    Transaction envelope = queued.getEnvelope();
+    if (!context.epochs().isRestored()
+        || envelope.getId().getHomeKey() != context.request().getHomeKey()) {
       return false;
     }
-    StoredTransaction stored = context.loadTransaction(queued.getEnvelope().getId().getNonce());
+    StoredTransaction stored = context.loadTransaction(envelope.getId().getNonce());
     if (stored == null
         || stored.getAuthor().equals(context.request().getSubject())
-        || queued.getEnvelope().getId().getHomeKey() != context.request().getHomeKey()
-        || !context.receipts().isOfCommit(receipt, queued.transaction())
         || TransactionStore.hasContent(
             stored, Messages.parse(Transaction.parser(), queued.transaction().serialized()))) {
       return false;
+    }
+    Receipt receipt = queued.receipt();
+    if (receipt == null
+        || !ReceiptSigner.provesGrants(receipt)
+        || !context.receipts().isOfCommit(receipt, queued.transaction())) {
+      Transaction taker = TransactionStore.parseTransaction(stored);
+      boolean isServerPlaceholder =
+          context.epochs().hasForcedRejoin() && taker.getOmission() == Omission.FORCED_REJOIN;
+      return stored.getVerdict().getTimestamp()
+              > context.epochs().getSharedThrough(envelope.getEpoch())
+          && !isServerPlaceholder
+          && envelope.getStoreSecret() != 0
+          && envelope.getStoreSecret() != taker.getStoreSecret()
+          && envelope.getStoreSecret()
+              == secretsByHomeKey.computeIfAbsent(
+                  envelope.getId().getHomeKey(), context::loadOwnerSecret);
     }
     Verdict verdict = stored.getVerdict();
     Receipt other =

@@ -126,6 +126,13 @@ record UploadContext(
     return transactions.loadTransaction(createId(nonce));
   }
 
+  /** Returns the store secret of the home key's first transaction if the backup has that, or 0. */
+  long loadOwnerSecret(long homeKey) {
+    StoredTransaction oldest =
+        transactions.loadOldestTransaction(homeKey, epochs.getRestoredTimestamp());
+    return oldest == null ? 0 : TransactionStore.parseTransaction(oldest).getStoreSecret();
+  }
+
   @Nullable LossRecord loadLossRecord() {
     return Messages.load(LossRecord.parser(), state.getStore(), ShardKeys.getLossKey());
   }

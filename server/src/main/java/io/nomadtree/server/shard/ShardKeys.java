@@ -110,6 +110,10 @@ public final class ShardKeys {
     return addAttempt(getDecisionPrefix(), attempt).build();
   }
 
+  static byte[] getTransactionPrefix(long homeKey) {
+    return new KeyBuilder(TRANSACTIONS).addLong(homeKey).build();
+  }
+
   public static byte[] getTransactionKey(TransactionId id) {
     return new KeyBuilder(TRANSACTIONS).addLong(id.getHomeKey()).addLong(id.getNonce()).build();
   }

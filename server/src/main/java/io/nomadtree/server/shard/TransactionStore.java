@@ -18,6 +18,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.RangeCursor;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +124,25 @@ public final class TransactionStore {
   public @Nullable StoredTransaction loadTransaction(TransactionId id) {
     TransactionLocation location = loadLocation(id);
     return location == null ? null : loadTransactions(location).getFirst();
+  }
+
+  /**
+   * Returns a transaction of the first decision under {@code homeKey}, or null if that is above
+   * {@code maxTimestamp}. It reads all locations of the key.
+   */
+  public @Nullable StoredTransaction loadOldestTransaction(long homeKey, long maxTimestamp) {
+    TransactionLocation oldest = null;
+    byte[] prefix = ShardKeys.getTransactionPrefix(homeKey);
+    try (RangeCursor cursor = new RangeCursor(store)) {
+      for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+        TransactionLocation location = cursor.parseValue(TransactionLocation.parser());
+        if (location.getChunkTimestamp()
+            <= (oldest == null ? maxTimestamp : oldest.getChunkTimestamp())) {
+          oldest = location;
+        }
+      }
+    }
+    return oldest == null ? null : loadTransactions(oldest).getFirst();
   }
 
   /** Returns an empty list if the chunk has been deleted, because a split gave it away. */

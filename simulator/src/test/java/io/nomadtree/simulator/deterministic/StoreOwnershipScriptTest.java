@@ -163,10 +163,36 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(9);
   }
 
-  /** An SDK before 0.3.0 resends without a receipt. */
+  @Test
+  void cannotTakeAnIdOfAStoreThatTheBackupKnows() {
+    commit(rep, tx -> tx.add(acme, "stock", -1));
+
+    assertResendWithoutReceiptCommits();
+  }
+
+  /** The backup has no transaction of the store. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void cannotTakeTheIdOfALostCommitWithoutAReceipt() {
+    assertResendWithoutReceiptCommits();
+  }
+
+  @Test
+  void cannotDisplaceATransactionAfterUsingItsHomeKeyBeforeTheBackup() {
+    TransactionId first = commit(rep, tx -> tx.add(acme, "stock", -1));
+    Transaction.Builder empty =
+        Transaction.newBuilder().setStoreSecret(1).setEpoch(Epochs.INITIAL.getCurrent());
+    upload(INTRUDER, empty.setId(first.toBuilder().setNonce(1)).build());
+    restoreBackup(createBackup());
+    TransactionId victim = commit(rep, tx -> tx.add(acme, "stock", -1));
+
+    Verdict verdict = upload(INTRUDER, empty.setId(victim).build());
+
+    assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.ID_REUSED);
+  }
+
+  /** An SDK before 0.3.0 resends without a receipt. */
+  private void assertResendWithoutReceiptCommits() {
     BackupOperator.Backup backup = createBackup();
     Transaction victim = rep.getDevice().transact(tx -> tx.add(acme, "stock", -1)).transaction();
     sync(rep);
