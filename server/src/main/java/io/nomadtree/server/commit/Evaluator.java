@@ -158,7 +158,6 @@ final class Evaluator {
     tree.begin(writer);
     resolutions.beginTransaction();
     if (queued.survivingPart() != null) {
-      requireUnchangedEpoch(id);
       requireUndismissed(id);
     }
     Failure failure =
@@ -220,17 +219,6 @@ final class Evaluator {
         upload.request().getSubject(),
         false,
         isConflictHidden);
-  }
-
-  /**
-   * Aborts a completion after a concurrent override, which can have lost the surviving part. Its
-   * shards take part in the attempt, and answer only once this one has their epoch.
-   */
-  private void requireUnchangedEpoch(TransactionId id) {
-    if (upload.state().getEpochs().getCurrent() != upload.epochs().getCurrent()) {
-      throw Futures.createUnavailable(
-          "the epoch changed during the upload of transaction " + TransactionIds.format(id));
-    }
   }
 
   /** Aborts the attempt after a concurrent dismissal. The next upload gets the stored verdict. */
