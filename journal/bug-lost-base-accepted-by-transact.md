@@ -17,3 +17,11 @@ not recognized.
 **Test.** `RestoreTest.lostTimestampIsNoBaseAndFirstIdempotencyKeyKeepsItsId`.
 
 **Open.** `RestoreGapScriptTest.rejectsALostTimestampAboveTheDateOfTheRestore` is expected to fail: once the new clocks have passed the lost timestamp, a read at it succeeds.
+
+**Failed attempt.** The restore began the new epoch 10 minutes ahead, and left the dates to a correction of the timeline. That test then passed.
+But the gaps add up. A script restored backup A, took and restored backup B, and restored A again, all with correct clocks. The second epoch's
+timestamps were now ahead of the third's, and a read at one succeeded 10 minutes later. Without the gap it is rejected. So the attempt moved
+the bug from wrong clocks to right ones, and was dropped. A gap that does not add up would cover only a cluster's first restore.
+
+**No fix is exact.** The restored cluster depends only on the backup and its own clocks. Take any timestamp T at which it serves a read. A lost cluster
+whose clocks were far enough ahead has served a read at the same T, and a request holds nothing but T. Only an epoch in each timestamp would tell them apart.

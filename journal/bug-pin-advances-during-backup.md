@@ -11,4 +11,5 @@ backup, and keeps its first grants. Leasing the oldest pin for the whole backup 
 
 **Cost.** None beyond that of receipts.
 
-**Tests.** `BackupPinScriptTest`, which was written after receipts and has not been seen to fail. `RestoreScenario` no longer allows the error.
+**Tests.** `BackupPinScriptTest`, which was written after receipts. With `Authorizer` changed to ignore signed receipts, it fails
+with the original symptom: the resend gets `HISTORY_PRUNED`, because the grants of its base ended with the pin. `RestoreScenario` no longer allows the error.
