@@ -114,7 +114,8 @@ public final class RuleChecker {
       Value current = isImplied ? null : tree.readValue(node, field);
       // If the operation's own guard fails, it adds nothing.
       if (current != null
-          && FieldRules.checkGuard(OperationKind.ADD, delta, null, min, max, current) == null) {
+          && FieldRules.checkGuard(OperationKind.ADD, delta, null, min, max, current) == null
+          && !tree.isAdditionSuperseded(node, field)) {
         checkProblem(
             constraint,
             node,
@@ -291,7 +292,7 @@ public final class RuleChecker {
       NodeId node, NodeId parent, PathRules parentRules, PathRules rules) {
     checkUnsealed(parent, parentRules);
     for (Rule rule : rules.seals) {
-      if (PathRules.isAlwaysSealed(rule)) {
+      if (PathRules.isAlwaysSealed(rule) && !tree.wasRelocatedLater(parent)) {
         throw compiled.createViolation(rule, "node " + node + " is sealed");
       }
     }
@@ -300,7 +301,7 @@ public final class RuleChecker {
   private void checkSubtreeUnsealed(NodeId node, PathRules rules) {
     checkUnsealed(node, rules);
     Rule rule = rules.findSealBelow();
-    if (rule != null) {
+    if (rule != null && !tree.wasRelocatedLater(node)) {
       throw compiled.createViolation(rule, "node " + node + " can have sealed descendants");
     }
   }
@@ -310,7 +311,7 @@ public final class RuleChecker {
     PathRules rules = startRules;
     while (rules != null && rules.canBeSealed) {
       for (Rule rule : rules.seals) {
-        if (isSealed(node, rule.getSeal())) {
+        if (isSealed(node, rule.getSeal(), start)) {
           throw compiled.createViolation(rule, "node " + node + " is sealed");
         }
       }
@@ -323,9 +324,9 @@ public final class RuleChecker {
     }
   }
 
-  private boolean isSealed(NodeId node, Seal seal) {
+  private boolean isSealed(NodeId node, Seal seal, NodeId writtenNode) {
     if (seal.getField().isEmpty()) {
-      return true;
+      return !tree.wasRelocatedLater(writtenNode);
     }
     Value value = tree.isInsertedByTransaction(node) ? null : tree.readValue(node, seal.getField());
     return value != null

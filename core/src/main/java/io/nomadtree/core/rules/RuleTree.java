@@ -34,6 +34,19 @@ public interface RuleTree {
     return false;
   }
 
+  /**
+   * Returns whether later resends have changed the path of {@code node} since the first commit of a
+   * signed resend, and no work since the restore has.
+   */
+  default boolean wasRelocatedLater(NodeId node) {
+    return false;
+  }
+
+  /** Returns whether a resent addition to the field has no effect, because of a later set. */
+  default boolean isAdditionSuperseded(NodeId node, String field) {
+    return false;
+  }
+
   /** Returns the value of a field, which then stays unchanged until the commit. */
   @Nullable Value readValue(NodeId node, String field);
 

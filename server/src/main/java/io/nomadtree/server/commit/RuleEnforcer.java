@@ -143,6 +143,14 @@ final class RuleEnforcer implements TreeEffects {
 
   @Override
   public void writeField(Cell cell, Writer writer, Value operand) {
+    if (renamedFields == null
+        && chain.getCurrentOperation() instanceof DecodedOperation.FieldAccess access
+        && access.isOverwrite()
+        && !access.operand().equals(operand)
+        && !isExempt(cell.node())) {
+      // A resent set writes its value with the later relative writes applied.
+      checker.checkWrite(access.kind(), cell.node(), cell.name(), operand);
+    }
     tree.writeField(cell, writer, operand);
   }
 

@@ -10,9 +10,13 @@ import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.LaterWrites;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.ResendOrder;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +64,31 @@ record RuleFacts(
     } catch (MissingFact _) {
       return true;
     }
+  }
+
+  @Override
+  public boolean wasRelocatedLater(NodeId node) {
+    if (!order.isSigned()) {
+      return false;
+    }
+    try {
+      List<Header> headers = new ArrayList<>();
+      Set<NodeId> visited = new HashSet<>();
+      for (NodeId step = node;
+          !step.isRoot() && visited.add(step);
+          step = headers.getLast().parent()) {
+        NodeHistory history = authorizer.getLockedHistory(step);
+        headers.addAll(history.isEmpty() ? List.of(tree.getHeader(step)) : history.headers());
+      }
+      return new LaterWrites(order).includesRelocation(headers);
+    } catch (MissingFact _) {
+      return true;
+    }
+  }
+
+  @Override
+  public boolean isAdditionSuperseded(NodeId node, String field) {
+    return new LaterWrites(order).supersedesAddition(new Cell(node, field));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
@@ -118,6 +119,90 @@ class RuleScriptTest extends ScriptedTestBase {
     assertCommitted(acknowledged);
     List.of(office, rep).forEach(this::sync);
     assertThat(getNode("/west/acme/contact").getText("phone")).isEqualTo("3");
+  }
+
+  @Test
+  void acknowledgedOrderReturnsAfterItsAccountWasArchived() {
+    assertCommitted(resendOrderBehindMove("'sealed':true"));
+  }
+
+  @Test
+  void sealHoldsForAResendIfItsAccountWasMovedSinceTheRestore() {
+    TransactionId order = resendOrderBehindMove("'sealed':true");
+    commit(office, tx -> tx.move(acme, bolt));
+
+    assertViolation(order);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void acknowledgedOrderReturnsAfterItsAccountCameUnderOtherPermissions() {
+    assertCommitted(resendOrderBehindMove("'allow':{}"));
+  }
+
+  /**
+   * Returns an order that the rep's next sync resends, after a later move of its account to /east.
+   */
+  private TransactionId resendOrderBehindMove(String restriction) {
+    setRules("{'path':'/east/**','roles':'rep'," + restriction + "}");
+    rep = addDevice(Principal.createAdministrator("sealed-rep").withRoles(List.of("rep")));
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    BackupOperator.Backup backup = createBackup();
+    TransactionId order =
+        commit(
+            rep,
+            tx -> {
+              tx.insert(acme, "order", Map.of());
+              tx.add(acme, "stock", -1);
+              tx.delete(contact);
+            });
+    commit(office, tx -> tx.move(acme, east));
+    restoreBackup(backup);
+    sync(office);
+    return order;
+  }
+
+  @Test
+  void boundDoesNotStopAResentAdditionThatALaterSetHasReplaced() {
+    setRules("{'path':'/*/*','fields':{'stock':{'min':0}}}");
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    BackupOperator.Backup backup = createBackup();
+    TransactionId order = commit(rep, tx -> tx.add(acme, "stock", -4));
+    sync(office);
+    commit(office, tx -> tx.set(acme, "stock", 0));
+    restoreBackup(backup);
+    sync(office);
+
+    assertCommitted(order);
+    assertThat(getNumber("/west/acme", "stock")).isZero();
+  }
+
+  @Test
+  void boundHoldsForAResentSetWithItsLaterAdditions() {
+    setRules("{'path':'/*/*','fields':{'stock':{'min':0}}}");
+
+    assertResentSetKeepsBound();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void boundOfALaterAdditionHoldsForAResentSet() {
+    assertResentSetKeepsBound();
+  }
+
+  private void assertResentSetKeepsBound() {
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.set(acme, "stock", 5));
+    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
+    commit(buyer, tx -> tx.add(acme, "stock", 10));
+    commit(office, tx -> tx.add(acme, "stock", -8, Bounds.atLeast(0)));
+
+    restoreAndSyncInOrder(backup, office, rep);
+    assertThat(getNumber("/west/acme", "stock")).isNotNegative();
+
+    List.of(buyer, rep, rep).forEach(this::sync);
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(7);
   }
 
   @Test
