@@ -10,6 +10,8 @@ Script: `repeated_update_precedes_resends`. Found by a model's testing of the op
 **Fix.** A store's record has the last epoch in which it has uploaded all its work, and a read can ask whether any store is still awaited. An update that changes or deletes
 anything then stops before it writes. `--before-resends` states that it had preceded the lost work. Always waiting was rejected on paper: the old file would overwrite the later work.
 
+That alone failed the rerun, whose only store was newer than the backup. If a restored cluster knows no store, it now awaits the first one.
+
 **Open.** If lost work came before and after the update, neither order is right. Its timestamp was lost with it, and no device or backup has that. The manual says to use a current file then.
 A store that is newer than the backup is not awaited, because the cluster does not know it.
 

@@ -142,6 +142,9 @@ class RepeatedImportTest extends RestoreTestBase {
     String order = rep.commit(ORDER).get("transaction").asText();
     restoreCluster(backup, LAYOUT);
 
+    // The backup has no store, and the update still waits.
+    assertThatThrownBy(() -> importRows("acme,Z", "--update"))
+        .hasMessageContaining("--before-resends");
     importRows("cole,C\nbolt,B", "--update");
     rep.sync();
 

@@ -107,33 +107,41 @@ public final class SnapshotRead {
         .thenCompose(
             _ ->
                 request.getChecksResends()
-                    ? read.checkResends()
+                    ? services.clock().getEpochs().thenCompose(read::checkResends)
                     : CompletableFuture.completedFuture(null))
         .thenApply(_ -> read.finish());
   }
 
-  private CompletableFuture<Void> checkResends() {
-    if (response.getEpoch() == Epochs.INITIAL.getCurrent()) {
+  /** If the backup knows no store, any device can have resends until the first one has synced. */
+  private CompletableFuture<Void> checkResends(Epochs epochs) {
+    if (!epochs.isRestored()) {
       return CompletableFuture.completedFuture(null);
     }
-    long resendPeriod =
-        Timestamps.fromDurationMillis(RetentionPolicy.DEFAULT.resendPeriod().toMillis());
-    DeviceQuery.Builder query =
-        DeviceQuery.newBuilder()
-            .setMaxCount(1)
-            .setAwaitedEpoch(response.getEpoch())
-            .setSyncedAfter(response.getTimestamp() - resendPeriod);
+    long periodStart =
+        response.getTimestamp()
+            - Timestamps.fromDurationMillis(RetentionPolicy.DEFAULT.resendPeriod().toMillis());
+    return hasDevice(
+            DeviceQuery.newBuilder()
+                .setAwaitedEpoch(epochs.getCurrent())
+                .setSyncedAfter(periodStart))
+        .thenAcceptBoth(
+            hasDevice(DeviceQuery.newBuilder()),
+            (hasAwaitedStore, hasAnyStore) ->
+                response.setAwaitsResends(
+                    hasAwaitedStore || (!hasAnyStore && epochs.getFirstTimestamp() > periodStart)));
+  }
+
+  private CompletableFuture<Boolean> hasDevice(DeviceQuery.Builder query) {
+    InspectionRequest.Builder inspection =
+        InspectionRequest.newBuilder().setDevices(query.setMaxCount(1));
     return services
         .router()
-        .callAll(
-            ShardRequest.newBuilder()
-                .setInspection(InspectionRequest.newBuilder().setDevices(query)))
-        .thenAccept(
+        .callAll(ShardRequest.newBuilder().setInspection(inspection))
+        .thenApply(
             replies ->
-                response.setAwaitsResends(
-                    replies.stream()
-                        .anyMatch(
-                            reply -> reply.getInspection().getDevices().getDevicesCount() > 0)));
+                replies.stream()
+                    .flatMap(reply -> reply.getInspection().getDevices().getDevicesList().stream())
+                    .anyMatch(device -> device.getStoresCount() > 0));
   }
 
   /** Returns the node at {@code names} below {@code start} at {@code timestamp}, if any. */
