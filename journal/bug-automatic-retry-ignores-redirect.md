@@ -32,6 +32,7 @@ If the inbox's own attempt is the first to get them, it makes a second one.
 Work that uses a node of another store's unseen retry needs that store's home shard. `Verdict`, `EarlierAttempt` and `TransactionFact` have one more field. Speed was not measured.
 
 **Limits.** An ensured node and a field do not record who was to write them, so a refund of another device that names neither the order nor a descendant is not linked to it.
+`refundOfAnotherDeviceThatNamesNoInsertedNodeDoesNotCreditTheOldAccount` is expected to fail.
 Work that had seen an office's redirect, which a restore lost and the office repeated, counts as having missed it.
 
 **Tests.** `RedirectScriptTest`, `RestoreRedirectTest` and `server-faults.test.ts`. Nine cases of the first two failed without the fix.

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work on an order that a retry has redirected from acme to bolt. */
 class RedirectScriptTest extends ScriptedTestBase {
@@ -79,6 +80,36 @@ class RedirectScriptTest extends ScriptedTestBase {
 
     assertThat(getNumber("/west/acme", "refund")).isEqualTo(7);
     assertThat(office.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refundOfAnotherDeviceThatNamesNoInsertedNodeDoesNotCreditTheOldAccount() {
+    BackupOperator.Backup backup = createBackup();
+    commit(addDevice(Principal.createAdministrator("lost")), tx -> tx.add(acme, "credit", 7));
+    sync(rep);
+    TransactionId id =
+        commit(
+            rep,
+            tx -> {
+              order = tx.ensure(acme, "order");
+              tx.add(acme, "credit", -7, Bounds.atLeast(0));
+            });
+    sync(office);
+    commit(
+        office,
+        tx -> {
+          tx.set(order, "status", "void");
+          tx.add(acme, "refund", 7);
+        });
+    restoreAndSyncInOrder(backup, rep);
+    commit(rep, tx -> tx.add(bolt, "credit", 7));
+    queueRetry(createRetry(id).redirect(acme, bolt));
+    commit(rep, tx -> tx.ensure(acme, "order"));
+
+    List.of(office, rep).forEach(this::sync);
+
+    assertThat(getNode("/west/acme").getDecimal("refund")).isNull();
   }
 
   private void assertRetryCreditsBolt(TransactionId refund) {
