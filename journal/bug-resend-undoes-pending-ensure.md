@@ -16,6 +16,10 @@ and broke a history that ends right today: a delete, an order that ensures the n
 `SuccessorScriptTest.pendingEnsureDoesNotBlockAnOrderThatReopenedItsNode` holds that case. The delete cannot tell the two histories apart, so it must commit. A fix has to reopen the node after it,
 by a version that belongs to no operation.
 
-**Open.** That case, and the `ensure` of an order that was later moved out. The order needs its parent, so it reopens it, and the parent stays behind empty.
+**Second failed attempt.** A pending `ensure` waited for the delete if its node had been live since the backup, and its transaction neither used that node nor had an `insert`. The node then survived,
+and the trees of `SuccessorScriptTest` stayed right. But a redundant `ensure` waited for a delete that had never happened, and held back the debit in its transaction.
+To tell the two apart, an `ensure` would have to record whether its view lacked the node. That new field was not built.
+
+**Open.** The pending `ensure` before a resent delete, and the `ensure` of an order that was later moved out. The order needs its parent, so it reopens it, and the parent stays behind empty.
 
 **Test.** `SuccessorScriptTest.pendingDeleteSurvivesAResentEnsure`, which failed without the fix.
