@@ -137,6 +137,42 @@ test("the app reports an expired OIDC token", async () => {
   await page.getByText("Your sign-in has expired").waitFor();
 });
 
+test.for(["expired", "revoked"])("a link that is %s does not replace a sign-in", async (kind) => {
+  const appUrl = `${cluster.urls[0]}/app/`;
+  const validToken = await issueToken(cluster, "bo", "--write", "/sales/accounts");
+  const invalidToken = issueOidcToken(kind === "expired" ? { sub: "bo", exp: 1 } : { sub: "cy" });
+  const page = await openBrowser();
+  await page.goto(`${appUrl}#token=${validToken}`);
+  await page.getByText("Online").waitFor();
+  await page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+  if (kind === "expired") {
+    await page.context().setOffline(true);
+  } else {
+    await runCommand("devices", "revoke", "cy", "--cluster", cluster.directory);
+  }
+
+  await page.goto("about:blank");
+  await page.goto(`${appUrl}#token=${invalidToken}`);
+
+  expect(await page.locator(".rep-name").innerText()).toBe("bo");
+  expect(await page.evaluate(() => localStorage.getItem("token/bo"))).toBe(validToken);
+});
+
+test("the console starts if navigator.language is not a language tag", async () => {
+  const page = await openBrowser();
+  // WebKitGTK reports this value in the locale C.UTF-8.
+  await page.addInitScript(
+    () => void Object.defineProperty(Navigator.prototype, "language", { get: () => "C" }),
+  );
+  const errors: Error[] = [];
+  page.on("pageerror", (error) => errors.push(error));
+
+  await page.goto(`${cluster.urls[0]}/#token=${cluster.token}`);
+
+  expect(errors).toEqual([]);
+  await page.getByText("Healthy").waitFor();
+});
+
 test("the console admits the administrators of the cluster and of the provider only", async () => {
   const page = await openBrowser();
   const administrator = { sub: "operator", nomadtree_admin: true };

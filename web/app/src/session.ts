@@ -32,16 +32,41 @@ function listRepNames(): string[] {
     .map((key) => key.slice(TOKEN_PREFIX.length));
 }
 
-/** Asks the node. Without an answer, a signature shorter than that of `storedToken` is truncated. */
+/** Returns the `exp` claim in Unix milliseconds, or 0 if `token` has none. */
+function parseExpiryMillis(token: string): number {
+  try {
+    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
+    const { exp } = JSON.parse(atob(payload)) as { exp?: unknown };
+    return typeof exp === "number" ? exp * 1000 : 0;
+  } catch {
+    return 0;
+  }
+}
+
+/**
+ * A signature shorter than that of `storedToken` is truncated. The tablet's clock can be ahead, so
+ * it rejects only a token that expires before `storedToken`.
+ */
+function isPlausibleReplacement(token: string, storedToken: string): boolean {
+  const getSignatureLength = (jwt: string) => jwt.split(".")[2]?.length ?? 0;
+  return (
+    getSignatureLength(token) >= getSignatureLength(storedToken) &&
+    parseExpiryMillis(token) >= Math.min(Date.now(), parseExpiryMillis(storedToken))
+  );
+}
+
+/** Asks the node. Without an answer, it compares `token` with `storedToken`. */
 async function isValidReplacement(token: string, storedToken: string): Promise<boolean> {
   const response = await fetch("/v1/nodes?node=/sales&depth=0", {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(TOKEN_CHECK_TIMEOUT_MILLIS),
   }).catch(() => undefined);
-  const getSignatureLength = (jwt: string) => jwt.split(".")[2]?.length ?? 0;
-  return response && response.status < 500
-    ? response.status !== 401
-    : getSignatureLength(token) >= getSignatureLength(storedToken);
+  if (!response || response.status >= 500) {
+    return isPlausibleReplacement(token, storedToken);
+  }
+  // A valid token also gets status 403 if it has no grant on /sales itself.
+  const reply = (await response.json().catch(() => ({}))) as { code?: string };
+  return response.status !== 401 && reply.code !== "DEVICE_REVOKED";
 }
 
 /**

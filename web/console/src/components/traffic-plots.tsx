@@ -1,5 +1,6 @@
 import type { TrafficSample } from "@nomadtree/sdk/generated/nomadtree/v1/overview_pb";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import "../language-fallback.js";
 import uPlot from "uplot";
 import { formatCount } from "../format.js";
 import { HISTORY_SECONDS } from "../overview.js";
