@@ -2,6 +2,7 @@ package io.nomadtree.cli;
 
 import static io.nomadtree.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -55,6 +56,28 @@ class MembershipCommandsTest {
           .extracting(result -> result.get().nodeId())
           .containsExactlyInAnyOrder(2, 3, 4, 5);
     }
+  }
+
+  @Test
+  void registersOneNodeHoweverOftenTheJoinFails() throws Exception {
+    startCluster(1);
+    Path nodeDirectory = directory.resolve("joined");
+    Callable<NodeConfiguration> registration =
+        () ->
+            ClusterDirectory.open(directory)
+                .addNode(Ports.LOOPBACK_HOST, "", 0, nodeDirectory.resolve("node.json"));
+    Files.createFile(nodeDirectory);
+    assertThatIOException().isThrownBy(registration::call);
+    Files.delete(nodeDirectory);
+    // This one fails after the registration.
+    Path keyFile = Files.createDirectories(nodeDirectory.resolve("cluster.key"));
+    assertThatIOException().isThrownBy(registration::call);
+    Files.delete(keyFile);
+
+    assertThat(registration.call().nodeId()).isEqualTo(2);
+
+    Files.delete(nodeDirectory.resolve("node.json"));
+    assertThat(registration.call().nodeId()).isEqualTo(3);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.nomadtree.server.cluster;
 
 import io.nomadtree.protocol.ChangeClusterResponse;
 import io.nomadtree.protocol.ClusterMap;
+import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.OidcConfiguration;
@@ -19,6 +20,7 @@ import io.nomadtree.server.runtime.JsonFiles;
 import io.nomadtree.server.topology.ClusterMaps;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,10 +146,15 @@ public record ClusterDirectory(Path path) {
       throw new IOException("the cluster has no TLS, so it cannot have a node on host " + host);
     }
     CertificateAuthority authority = usesTls ? createAuthority(path) : null;
-    ChangeClusterResponse response =
-        registerNode(
-            host, zone, basePort != 0 ? basePort : first.cluster().findMember(1).apiPort());
-    Member member = Member.of(ClusterMaps.getNode(response.getMap(), response.getNewId()));
+    Path registrationFile =
+        configurationFile == null ? null : Path.of(configurationFile + ".registration");
+    Member member =
+        Member.of(
+            registerNode(
+                host,
+                zone,
+                basePort != 0 ? basePort : first.cluster().findMember(1).apiPort(),
+                readOrCreateNonce(registrationFile)));
     Path file = Objects.requireNonNullElse(configurationFile, getConfigurationFile(member.id()));
     writeNodeFiles(
         createConfiguration(
@@ -161,6 +168,9 @@ public record ClusterDirectory(Path path) {
             /* awaitsRestore= */ false),
         authority,
         file);
+    if (registrationFile != null) {
+      Files.deleteIfExists(registrationFile);
+    }
     NodeConfiguration written = NodeConfiguration.read(file);
     if (configurationFile == null) {
       editManifest(manifest -> manifest.putEntry(NodeEntry.create(written, 0)));
@@ -168,12 +178,37 @@ public record ClusterDirectory(Path path) {
     return written;
   }
 
+  /**
+   * {@code file} keeps the nonce until the join is complete, so that a rerun adds no second node.
+   */
+  private static String readOrCreateNonce(@Nullable Path file) throws IOException {
+    String nonce = file != null && Files.exists(file) ? Files.readString(file) : "";
+    if (nonce.isEmpty()) {
+      nonce = UUID.randomUUID().toString();
+      if (file != null) {
+        DurableFiles.writePublicFile(file, nonce);
+      }
+    }
+    return nonce;
+  }
+
   /** Chooses the ports again if another registration has taken them since the map was read. */
-  private ChangeClusterResponse registerNode(String host, String zone, int basePort)
+  private ClusterNode registerNode(String host, String zone, int basePort, String nonce)
       throws IOException {
     AdminClient client = new AdminClient(readEndpoint());
     ClusterMap map = client.getClusterStatus().checkHasMap();
-    String registrationId = UUID.randomUUID().toString();
+    // A rerun with other options is another registration.
+    String registrationId =
+        UUID.nameUUIDFromBytes(
+                String.join("\n", nonce, host, zone, Integer.toString(basePort))
+                    .getBytes(StandardCharsets.UTF_8))
+            .toString();
+    for (ClusterNode node : map.getNodesList()) {
+      if (node.getRegistrationId().equals(registrationId)
+          && node.getState() == ClusterNode.State.JOINING) {
+        return node;
+      }
+    }
     while (true) {
       ChangeClusterResponse response =
           client.addNode(
@@ -182,9 +217,10 @@ public record ClusterDirectory(Path path) {
                   .setRegistrationId(registrationId)
                   .build());
       map = response.getMap();
-      String owner = ClusterMaps.getNode(map, response.getNewId()).getRegistrationId();
+      ClusterNode node = ClusterMaps.getNode(map, response.getNewId());
+      String owner = node.getRegistrationId();
       if (owner.isEmpty() || owner.equals(registrationId)) {
-        return response;
+        return node;
       }
     }
   }
