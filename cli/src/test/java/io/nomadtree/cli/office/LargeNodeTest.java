@@ -222,6 +222,30 @@ class LargeNodeTest extends LargeDataTestBase {
     commitTransaction(device, transaction -> transaction.delete(transaction.ensure(top, "draft")));
   }
 
+  @Test
+  void repeatedListingOfChildrenIsLimitedOnlyIfTheStructureChanges() {
+    commitTransaction(
+        device,
+        transaction ->
+            IntStream.range(0, 5000).forEach(_ -> transaction.insert(top, "", Map.of())));
+    Device author = openDevice(1);
+
+    Verdict verdict =
+        runTransaction(
+            author,
+            transaction -> {
+              for (int index = 0; index < 1800; index++) {
+                transaction.insert(top, "", Map.of());
+                transaction.expectChildren(top);
+              }
+            });
+
+    assertThat(verdict.getError().getMessage()).contains("repeated reads of children");
+    commitTransaction(
+        author,
+        transaction -> IntStream.range(0, 2100).forEach(_ -> transaction.expectChildren(top)));
+  }
+
   /** Returns the last commit timestamp. */
   private String addPhotos(NodeId node) {
     syncDevice(device);

@@ -79,9 +79,9 @@ final class Authorizer implements AccessCheck {
     this.tree = tree;
     this.facts = facts;
     this.needs = needs;
-    lockedCurrent =
-        new PathGrants(upload.grants(), node -> getLastPosition(node, tree.getHistory(node)));
     ancestors = new CurrentAncestors(upload, tree, facts, needs);
+    lockedCurrent =
+        new PathGrants(upload.grants(), node -> getLastPosition(node, getLockedHistory(node)));
     approximateCurrent = new PathGrants(upload.grants(), this::findRecentPosition);
   }
 
@@ -277,6 +277,12 @@ final class Authorizer implements AccessCheck {
     return ancestors.getLockedHistory(node);
   }
 
+  @Override
+  public NodeId getLockedParent(NodeId node) {
+    NodeHistory history = getLockedHistory(node);
+    return (history.isEmpty() ? tree.getHeader(node) : history.getLatest()).parent();
+  }
+
   private @Nullable Position findRecentPosition(NodeId node) {
     NodeHistory history = ancestors.findRecentHistory(node);
     return history == null ? null : getLastPosition(node, history);
@@ -385,11 +391,12 @@ final class Authorizer implements AccessCheck {
    */
   private @Nullable Position getPositionAt(NodeId node, long timestamp) {
     NodeHistory cached = findCachedHistory(node, timestamp);
-    if (cached == null) {
+    if (cached == null && !facts.isShardDown.test(node)) {
       // The same round refreshes the cache without waiting, so that later refusals need no lock.
       needs.ancestors.putIfAbsent(node, 0L);
     }
-    Header header = (cached != null ? cached : tree.getHistory(node)).getAt(timestamp);
+    Header header =
+        (cached != null ? cached : ancestors.getLockedHistory(node, timestamp)).getAt(timestamp);
     return header == null ? null : new Position(header.parent(), header.name());
   }
 

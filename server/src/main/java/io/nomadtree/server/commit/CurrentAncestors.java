@@ -5,10 +5,10 @@ import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.MissingFact;
-import io.nomadtree.server.validation.TreeFacts;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,27 @@ final class CurrentAncestors {
 
   /** Returns a history whose latest position a lock keeps unchanged until the commit. */
   NodeHistory getLockedHistory(NodeId node) {
+    return getLockedHistory(node, _ -> true);
+  }
+
+  /**
+   * As {@link #getLockedHistory(NodeId)}, and the history also has the position at {@code
+   * timestamp}. A position that held at the upload's arrival and is locked now counts in between.
+   */
+  NodeHistory getLockedHistory(NodeId node, long timestamp) {
+    long requiredThrough = Math.min(timestamp, upload.getArrivalTimestamp());
+    return getLockedHistory(
+        node,
+        entry ->
+            entry.finalThrough() >= requiredThrough && entry.history().getAt(timestamp) != null);
+  }
+
+  /** {@code isSufficient} tests an entry that is to stand in for a shard that is down. */
+  private NodeHistory getLockedHistory(NodeId node, Predicate<AncestorCache.Entry> isSufficient) {
     NodeHistory confirmed =
-        isMissing(node) && facts.isShardDown.test(node) ? findByLockedEdge(node) : null;
+        isMissing(node) && facts.isShardDown.test(node)
+            ? findByLockedEdge(node, isSufficient)
+            : null;
     if (confirmed != null) {
       return confirmed;
     }
@@ -49,7 +68,8 @@ final class CurrentAncestors {
   }
 
   /** Confirms the last known position on the parent's shard, or returns null. */
-  private @Nullable NodeHistory findByLockedEdge(NodeId node) {
+  private @Nullable NodeHistory findByLockedEdge(
+      NodeId node, Predicate<AncestorCache.Entry> isSufficient) {
     Optional<AncestorCache.Entry> located = facts.recentAncestors.get(node);
     if (located == null) {
       needs.recentAncestors.add(node);
@@ -58,13 +78,13 @@ final class CurrentAncestors {
     AncestorCache.Entry entry = located.orElse(upload.ancestors().get(node));
     if (entry == null
         || entry.history().isEmpty()
-        || entry.history().getLatest().name().isEmpty()) {
+        || entry.history().getLatest().name().isEmpty()
+        || !isSufficient.test(entry)) {
       return null;
     }
     Header header = entry.history().getLatest();
     needs.addLock(facts.getPartition(header.parent()), Lock.READ);
-    TreeFacts.Slot slot = tree.getSlot(header.parent(), header.name(), /* isTaking= */ false);
-    return slot.isPresent() && node.equals(slot.child()) ? entry.history() : null;
+    return tree.confirmPositionByEdge(node, header) ? entry.history() : null;
   }
 
   /**

@@ -58,6 +58,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   /** So many headers of a node do not count toward {@link CommitLimit#HEADER_READS}. */
   private static final int UNCOUNTED_HEADER_COUNT = 256;
 
+  /** So many listings of a node's children do not count toward {@link CommitLimit#CHILD_READS}. */
+  private static final int UNCOUNTED_LISTING_COUNT = 4;
+
   /** Ends a reader of {@link #readOptionalFacts} that needs a blocked shard. */
   private static final class BlockedOptionalFact extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -82,6 +85,12 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private final EffectWriter effects = new EffectWriter();
   private int structureVersion;
   private long headerReadCount;
+  private final Map<NodeId, Integer> listingCountsByParent = new HashMap<>();
+  private long childReadCount;
+
+  /** The results of {@link #hashChildren} since the last change of any header. */
+  private @Nullable Map<NodeId, ByteString> childrenHashesByParent;
+
   private long firstTimestamp = NodeHistory.LATEST;
   private long nonce;
   private boolean isReadingOptionalFacts;
@@ -268,6 +277,34 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   @Override
   public Slot getSlot(NodeId parent, String name, boolean isTaking) {
     Cell slot = new Cell(parent, name);
+    Slot holder = findLockedEdge(slot, isTaking);
+    if (holder != null && isBrokenEdge(slot, holder)) {
+      return Slot.UNUSED;
+    }
+    // An edge from an earlier validity interval of an ensured parent has ended with it.
+    boolean isStale =
+        holder != null
+            && holder.child() != null
+            && slot.node().isEnsured()
+            && getHeader(slot.node()).creator().isAfter(getHeader(holder.child()).writer());
+    return holder == null || isStale ? Slot.UNUSED : holder;
+  }
+
+  /**
+   * Returns whether the parent's shard alone proves that {@code child} has the named {@code
+   * position}. The lock on the slot conflicts with each move, rename and end of that child.
+   */
+  boolean confirmPositionByEdge(NodeId child, Header position) {
+    // A stored edge of a parent that the overlay has reopened is from an earlier validity interval.
+    return !canHaveBrokenEdges
+        && !isInOverlay(getHeader(position.parent()).creator())
+        && new Slot(child, true)
+            .equals(
+                findLockedEdge(
+                    new Cell(position.parent(), position.name()), /* isTaking= */ false));
+  }
+
+  private @Nullable Slot findLockedEdge(Cell slot, boolean isTaking) {
     Slot holder = slots.get(slot);
     if (!isNew(slot.node())) {
       // The attempt that creates the parent locks none of its slots, and can be visible on the
@@ -279,16 +316,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
               ? holder
               : require(facts.slots, slot, () -> needs.addQuery(new Query.Slot(slot)));
     }
-    if (holder != null && isBrokenEdge(slot, holder)) {
-      return Slot.UNUSED;
-    }
-    // An edge from an earlier validity interval of an ensured parent has ended with it.
-    boolean isStale =
-        holder != null
-            && holder.child() != null
-            && slot.node().isEnsured()
-            && getHeader(slot.node()).creator().isAfter(getHeader(holder.child()).writer());
-    return holder == null || isStale ? Slot.UNUSED : holder;
+    return holder;
   }
 
   private boolean isBrokenEdge(Cell slot, Slot holder) {
@@ -348,6 +376,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
         live.add(child);
       }
     }
+    if (listingCountsByParent.merge(parent, 1, Integer::sum) > UNCOUNTED_LISTING_COUNT) {
+      childReadCount += Math.max(live.size(), changed.size());
+      CommitLimit.CHILD_READS.checkSize(childReadCount);
+    }
     if (canHaveBrokenEdges) {
       for (Set<NodeId> children : List.of(live, changed)) {
         List<NodeId> linked =
@@ -359,6 +391,14 @@ final class WorkingTree implements TreeFacts, TreeEffects {
       }
     }
     return new Children(live, changed);
+  }
+
+  @Override
+  public ByteString hashChildren(NodeId parent) {
+    if (childrenHashesByParent == null) {
+      childrenHashesByParent = new HashMap<>();
+    }
+    return childrenHashesByParent.computeIfAbsent(parent, TreeFacts.super::hashChildren);
   }
 
   /** Returns whether {@code child}, whose history is known, is now under {@code parent}. */
@@ -640,7 +680,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
         () -> {
           working.history = previousHistory;
           working.initialFields = previousFields;
+          childrenHashesByParent = null;
         });
+    childrenHashesByParent = null;
     working.history = history.append(header);
     needs.addLock(working.partition, Lock.WRITE);
   }

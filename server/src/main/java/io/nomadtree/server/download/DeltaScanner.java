@@ -148,7 +148,10 @@ final class DeltaScanner {
             .equals(Objects.requireNonNull(link.after()).getParent())) {
           output.addTask(ScanTask.createNodeWalk(link.child(), scope));
         }
-        output.addTask(ScanTask.createDelta(link.child(), previous, scope));
+        if (!ScanTask.remainsStub(previous, scope)
+            || !Objects.equals(link.before(), link.after())) {
+          output.addTask(ScanTask.createDelta(link.child(), previous, scope));
+        }
         continue;
       }
       if (previous != null) {

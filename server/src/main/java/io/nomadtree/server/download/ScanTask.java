@@ -76,6 +76,14 @@ record ScanTask(
     return new ScanTask(Kind.DELTA, node, previous, scope, null);
   }
 
+  /**
+   * Returns whether a child in another partition needs no task while its edge is unchanged. The
+   * edge has all of a stub that can change, because such a child is not ensured and never reopens.
+   */
+  static boolean remainsStub(Scope previous, Scope scope) {
+    return previous.equals(Scope.STUB) && scope.equals(Scope.STUB);
+  }
+
   /** Returns a walk that visits only the child at {@code position}, whose scope is unchanged. */
   static ScanTask createChildWalk(Anchors.Position position, Scope childScope) {
     Scope scope =

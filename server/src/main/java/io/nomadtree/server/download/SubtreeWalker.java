@@ -239,6 +239,9 @@ final class SubtreeWalker {
     }
     boolean isLocal =
         child.placementKey() == parent.node().placementKey() || canEnter.test(child.placementKey());
+    if (previous != null && !isLocal && ScanTask.remainsStub(previous, scope)) {
+      return;
+    }
     if (previous != null && (!isLocal || hasOnlyNamedChildren(parent))) {
       output.addTask(ScanTask.createDelta(child, previous, scope));
     } else if (isLocal && !hasOnlyNamedChildren(parent) && !mustFollowTasks()) {

@@ -20,6 +20,9 @@ public enum CommitLimit {
   /** Of one evaluation. No log entry holds more, so encoding can stop there. */
   EFFECTS("bytes of effects", 48 << 20),
 
+  /** Of one evaluation. A guard can list all children of a node under an exclusive lock. */
+  CHILD_READS("repeated reads of children", 10_000_000),
+
   /** Of one evaluation, which holds its locks. A guard can read all headers of a node. */
   HEADER_READS("reads of past parents and names", 200_000_000);
 

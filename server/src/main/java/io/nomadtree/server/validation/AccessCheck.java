@@ -24,6 +24,12 @@ public interface AccessCheck {
    */
   boolean allowsUnseenMerge(NodeId mergedNode, String childName, Grants.Right right);
 
+  /**
+   * Returns the present parent of an ancestor, which a lock keeps unchanged until the commit. If
+   * the shard of {@code node} is down, that is the lock on its name under the parent.
+   */
+  NodeId getLockedParent(NodeId node);
+
   /** Returns whether the checks so far let the operation overwrite only its own chain's writes. */
   boolean isLimitedToOwnWrites();
 }

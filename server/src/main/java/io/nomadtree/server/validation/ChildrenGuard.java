@@ -2,11 +2,9 @@ package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.ObservedHash;
 import io.nomadtree.protocol.ExpectChildren;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.server.auth.Grants;
-import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,9 +23,7 @@ record ChildrenGuard(
     }
     resolver.requireLive(parent, Grants.Right.READ);
     ByteString observedHash = expect.getObservedHash();
-    if (!observedHash.isEmpty()
-        && observedHash.equals(
-            ObservedHash.ofChildren(tree.getChildren(parent, NodeHistory.LATEST).live()))) {
+    if (!observedHash.isEmpty() && observedHash.equals(tree.hashChildren(parent))) {
       return;
     }
 

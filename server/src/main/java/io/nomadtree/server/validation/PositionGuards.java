@@ -243,7 +243,7 @@ record PositionGuards(
     List<Fact> path = new ArrayList<>();
     for (NodeId current = candidate;
         !current.equals(node);
-        current = tree.getHeader(current).parent()) {
+        current = access.getLockedParent(current)) {
       if (current.isRoot()) {
         return;
       }

@@ -1,6 +1,8 @@
 package io.nomadtree.server.validation;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.ObservedHash;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.TransactionFact;
@@ -120,6 +122,11 @@ public interface TreeFacts extends Ancestry {
   List<Reference> listReferences(NodeId target, long since);
 
   Children getChildren(NodeId parent, long since);
+
+  /** Returns the hash of the live children, as an expectChildren observes it. */
+  default ByteString hashChildren(NodeId parent) {
+    return ObservedHash.ofChildren(getChildren(parent, NodeHistory.LATEST).live());
+  }
 
   /** Throws {@code LIMIT_EXCEEDED} if the result is too large for one commit. */
   Subtree getSubtree(NodeId root, long since);

@@ -38,8 +38,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs the guards and the search for a cause on a tree in memory, with operations built by hand.
  */
 class GuardsTest {
-  private static final AccessCheck ALLOW_ALL =
+  private final AccessCheck allowAll =
       new AccessCheck() {
+        @Override
+        public NodeId getLockedParent(NodeId node) {
+          return tree.getHeader(node).parent();
+        }
+
         @Override
         public long getPinnedBase() {
           return 0;
@@ -75,7 +80,7 @@ class GuardsTest {
   private final class Author {
     final long homeKey;
     final Chain chain = new Chain(_ -> null, Epochs.INITIAL);
-    final Guards guards = new Guards(tree, tree, chain, ALLOW_ALL);
+    final Guards guards = new Guards(tree, tree, chain, allowAll);
     long base = clock;
     int pendingCount;
 

@@ -9,8 +9,10 @@ import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -20,6 +22,7 @@ import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One shard of five has no majority. The root is on shard 1, and the nodes of {@link #ACCOUNT_PATH}
@@ -80,6 +84,132 @@ class DeadShardScriptTest {
               reader.getDevice().<Number>read(tree -> tree.getNode(account).getDecimal("credit")))
           .returns(credit, Number::intValue);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void refusesWithConflictWithoutShardOfAncestor(int shardId) {
+    assertRefusesDuringOutage(() -> removeMajority(shardId));
+  }
+
+  @Test
+  void refusesWithoutShardOfAncestorWhoseParentIsEnsured() {
+    NodeId territory = office.getDevice().read(tree -> tree.getNode("/territories/west").id());
+    commit(office, tx -> tx.rename(tx.resolve("/territories"), "former"));
+    commit(office, tx -> tx.move(territory, tx.ensure(NodeId.ROOT, "territories")));
+    fleet.drain(List.of(writer));
+
+    assertRefusesDuringOutage(() -> removeMajority(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void rejectsUnauthorizedEditWithoutShardOfAncestor(int shardId) {
+    commit(office, tx -> insert(tx, tx.resolve("/territories/west"), "bolt", ACCOUNT_SHARD_ID));
+    NodeId other = office.getDevice().read(tree -> tree.getNode("/territories/west/bolt").id());
+    Insert.Builder insert = Insert.newBuilder().setParent(other.toBytes());
+    Operation operation =
+        Operation.newBuilder().setInsert(insert.setPlacementKey(other.placementKey())).build();
+    TransactionId id = writer.getDevice().transact(tx -> tx.append(operation)).id();
+    writer.getMonitor().getRecorder().allowError(ErrorCode.NOT_AUTHORIZED, id);
+    removeMajority(shardId);
+
+    commit(writer, tx -> insert(tx, account, "order", ACCOUNT_SHARD_ID));
+
+    assertThat(writer.getDevice().findVerdict(id).getError().getCode())
+        .isEqualTo(ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void movesAndMergesWithoutShardOfAncestor(int shardId) {
+    NodeId[] nodes = new NodeId[3];
+    commit(writer, tx -> Arrays.setAll(nodes, i -> insert(tx, account, "n" + i, ACCOUNT_SHARD_ID)));
+    removeMajority(shardId);
+
+    commit(writer, tx -> tx.move(nodes[0], nodes[2]));
+    commit(writer, tx -> tx.merge(nodes[1], nodes[2]));
+  }
+
+  @Test
+  void refusesCycleThroughAncestorOnDeadShard() {
+    NodeId[] branch = new NodeId[1];
+    commit(office, tx -> branch[0] = insert(tx, NodeId.ROOT, "branch", 5));
+    List<String> writePaths = List.of("/territories", ACCOUNT_PATH, "/branch");
+    SimulatedDevice manager =
+        addDevice(new Principal("manager", false, List.of("/"), writePaths, List.of()), 5, "/");
+    TransactionId id =
+        manager.getDevice().transact(tx -> tx.move(tx.resolve("/territories"), branch[0])).id();
+    commit(office, tx -> tx.move(branch[0], account));
+    removeMajority(3);
+
+    manager.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    simulation.runFor(20_000);
+    // The search for the conflict reads each node of the cycle.
+    simulation.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    fleet.drain(List.of(manager));
+
+    assertThat(manager.getDevice().findVerdict(id))
+        .isNotNull()
+        .returns(GuardFailure.CYCLE, Verdict::getGuardFailure);
+  }
+
+  @Test
+  void moveWaitsWhileThePositionOfAnAncestorIsInDoubt() {
+    NodeId[] nodes = new NodeId[2];
+    commit(writer, tx -> Arrays.setAll(nodes, i -> insert(tx, account, "n" + i, ACCOUNT_SHARD_ID)));
+    cacheAncestors();
+    leaveInDoubt(tx -> tx.move(tx.resolve("/territories/west"), NodeId.ROOT));
+    TransactionId id = writer.getDevice().transact(tx -> tx.move(nodes[0], nodes[1])).id();
+
+    assertThat(uploadAddition(10_000)).isNull();
+    assertThat(writer.getDevice().findVerdict(id)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void downloadsWithoutShardOfExcludedNode(boolean changesScope) {
+    commit(office, tx -> insert(tx, account, "archive", 5));
+    excludeChildren("archive");
+    fleet.drain(List.of(writer));
+    if (changesScope) {
+      excludeChildren("archive", "notes");
+    }
+
+    assertDownloadsWithoutShard(5);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void downloadsWithoutShardOfExcludedNodeThatIsNewToTheDevice() {
+    excludeChildren("archive");
+    fleet.drain(List.of(writer));
+    commit(office, tx -> insert(tx, account, "archive", 5));
+
+    assertDownloadsWithoutShard(5);
+  }
+
+  @Test
+  void downloadsRenameOfExcludedNodeToAnotherExcludedName() {
+    commit(office, tx -> insert(tx, account, "archive", 5));
+    excludeChildren("archive", "notes");
+    fleet.drain(List.of(writer));
+    NodeId archive = office.getDevice().read(tree -> tree.getNode(ACCOUNT_PATH + "/archive").id());
+    commit(office, tx -> tx.rename(archive, "notes"));
+
+    fleet.drain(List.of(writer));
+
+    assertThat(writer.getDevice().<String>read(tree -> tree.getNode(archive).name()))
+        .isEqualTo("notes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void refusesWithoutShardOfAncestorWhoseCachedPositionCoversTheBase(int shardId) {
+    cacheAncestors();
+    fleet.drain(List.of(office));
+
+    assertRefusesDuringOutage(() -> stopReplication(shardId));
   }
 
   @ParameterizedTest
@@ -257,6 +387,38 @@ class DeadShardScriptTest {
     device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
     fleet.awaitSyncs(List.of(device));
     assertThat(device.getDevice().findVerdict(id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+  }
+
+  private void assertRefusesDuringOutage(Runnable outage) {
+    TransactionId id = writer.getDevice().transact(tx -> tx.set(account, "credit", 1)).id();
+    TransactionId conflict = office.getDevice().transact(tx -> tx.set(account, "credit", 2)).id();
+    fleet.drain(List.of(office));
+    outage.run();
+
+    commit(writer, tx -> insert(tx, account, "order", ACCOUNT_SHARD_ID));
+
+    Verdict verdict = writer.getDevice().findVerdict(id);
+    assertThat(verdict.getStatus()).isEqualTo(VerdictStatus.REFUSED);
+    assertThat(verdict.getConflict().getTransaction()).isEqualTo(conflict);
+  }
+
+  private void excludeChildren(String... names) {
+    Subscription.Builder subscription = Subscription.newBuilder().setPath(ACCOUNT_PATH);
+    for (String name : names) {
+      subscription.addExcludedPaths(ACCOUNT_PATH + "/" + name);
+    }
+    writer.getDevice().subscribe(List.of(subscription.build()));
+  }
+
+  private void assertDownloadsWithoutShard(int shardId) {
+    commit(office, tx -> tx.set(account, "credit", 7));
+    removeMajority(shardId);
+    writer.startSync(0);
+    simulation.runFor(20_000);
+
+    assertThat(writer.getDevice().<Number>read(tree -> tree.getNode(account).getDecimal("credit")))
+        .isNotNull()
+        .returns(7, Number::intValue);
   }
 
   private void sealArchive() {

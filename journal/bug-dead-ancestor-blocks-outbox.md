@@ -1,0 +1,21 @@
+# A refusal, move or merge waited for the dead shard of a mere ancestor
+
+Script: `core/dead_ancestor_blocks_outbox`. Found by a model's testing of the core server.
+
+**How it showed.** With only `/territories` on a dead shard, a transaction that was to be refused, a move or a merge got no verdict.
+The orders behind it and the downloads waited for the whole outage.
+
+**Cause.** `Authorizer.mayReveal`, the grants on the current tree and the cycle check locked each ancestor on its own shard.
+Only the rules fell back to the edge on the parent's shard. That fallback also read the child's header if the parent was ensured.
+
+**Fix.** All of them use `CurrentAncestors.getLockedHistory`, and `WorkingTree.confirmPositionByEdge` reads no header of the child.
+The cycle check stays sound: it holds a read lock on the ancestor's name, and each move, rename or end of that ancestor needs the
+exclusive one. A move that does form a cycle through the dead shard waits, because the search for its conflict reads each node of the cycle.
+
+**Cost.** An evaluation that locks ancestors also reads their headers without a lock in the same round. It was not measured.
+
+**Test.** `DeadShardScriptTest`: `refusesWithConflictWithoutShardOfAncestor`, `refusesWithoutShardOfAncestorWhoseParentIsEnsured`,
+`rejectsUnauthorizedEditWithoutShardOfAncestor` and `movesAndMergesWithoutShardOfAncestor`.
+
+**Open.** In a cluster that has had a `force-rejoin`, such work still waits. An edge can there have survived a move that the header has,
+so trusting it could commit a cycle. No fix was attempted. `OutageAfterRejoinScriptTest.movesWithoutShardOfAncestorAfterForcedRejoin` is expected to fail.

@@ -1,0 +1,93 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.Retry;
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.Simulation;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Another subject inserts a node between the refusal of an order and its retry. */
+class TakenNodeIdScriptTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, 3, 3, RetentionPolicy.DEFAULT);
+  private final SimulatedFleet fleet = new SimulatedFleet(simulation, cluster);
+
+  @Test
+  void retryCommitsAfterInsertWithAnotherNonce() {
+    assertRetryCommits(/* nonceOffset= */ 1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retryCommitsAfterInsertWithTheNonceOfTheRefusedOrder() {
+    assertRetryCommits(/* nonceOffset= */ 0);
+  }
+
+  private void assertRetryCommits(long nonceOffset) {
+    SimulatedDevice office = addDevice("office");
+    SimulatedDevice rep = addDevice("rep");
+    Transaction order =
+        rep.getDevice().transact(tx -> tx.insert(NodeId.ROOT, "order", Map.of())).transaction();
+    office.getDevice().transact(tx -> tx.insert(NodeId.ROOT, "order", Map.of()));
+    fleet.drain(List.of(office));
+    fleet.drain(List.of(rep));
+    office.getDevice().transact(tx -> tx.delete(tx.resolve("/order")));
+    fleet.drain(List.of(office));
+
+    Transaction.Builder other = order.toBuilder();
+    other.getIdBuilder().setHomeKey(5).setNonce(order.getId().getNonce() + nonceOffset);
+    other.getOperationsBuilder(0).getInsertBuilder().setName("note");
+    uploadAsOtherSubject(other.build());
+    fleet.drain(List.of(rep));
+    Retry retry = Retry.of(order.getId(), rep.getDevice().getRefusals());
+    TransactionId id = rep.getDevice().retry(retry).getFirst().id();
+    fleet.drain(List.of(rep));
+
+    Verdict verdict = rep.getDevice().findVerdict(id);
+    assertThat(verdict.getStatus()).as("%s", verdict).isEqualTo(VerdictStatus.COMMITTED);
+  }
+
+  private void uploadAsOtherSubject(Transaction transaction) {
+    SyncRequest request =
+        SyncRequest.newBuilder()
+            .setProtocolVersion(Limits.PROTOCOL_VERSION)
+            .setHomeKey(transaction.getId().getHomeKey())
+            .setSkipDownload(true)
+            .addTransactions(transaction)
+            .build();
+    cluster.call(
+        (_, _) ->
+            cluster
+                .findNode(cluster.getUrls().getFirst())
+                .sync(
+                    createWriter("other"),
+                    SimulatedLink.toInput(request),
+                    _ -> CompletableFuture.completedFuture(null)));
+  }
+
+  private SimulatedDevice addDevice(String subject) {
+    SimulatedDevice device = fleet.addDevice(createWriter(subject), new MemoryStore());
+    device.getDevice().subscribe("/");
+    fleet.drain(List.of(device));
+    return device;
+  }
+
+  private static Principal createWriter(String subject) {
+    return new Principal(subject, false, List.of(), List.of("/"), List.of());
+  }
+}
