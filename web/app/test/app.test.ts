@@ -983,6 +983,25 @@ test("Sign out removes every rep's token and accounts, in every tab", async () =
   await rep.main.getByText("No accounts yet").waitFor();
 });
 
+test("the storage events of a sign-out in another tab start one reload", async () => {
+  const rep = await openRepAtAccount("ana", "Café Solstice");
+
+  const reloadCount = await rep.page.evaluate(() => {
+    let count = 0;
+    const { navigation } = window as unknown as { navigation: EventTarget };
+    navigation.addEventListener("navigate", (event) => {
+      count++;
+      event.preventDefault();
+    });
+    localStorage.clear();
+    dispatchEvent(new StorageEvent("storage"));
+    dispatchEvent(new StorageEvent("storage"));
+    return count;
+  });
+
+  expect(reloadCount).toBe(1);
+});
+
 test("the next start completes an interrupted sign-out", async () => {
   const rep = await openRepAtAccount("ana", "Café Solstice");
   await rep.setOnline(false);
