@@ -36,3 +36,5 @@ The time was not measured.
 Expected to fail: `StoreUpgradeTest.noticesAChangeToATransactionBeforeTheUpgrade`,
 `StoreRecoveryTest.opensStoreOfFormat1OnFullDisk`, and "notices a changed byte in a transaction of format 2" in
 `store.test.ts`.
+
+A second model checked the proof. It holds for unsent transactions. It does not cover nodes, for which the download remains possible.

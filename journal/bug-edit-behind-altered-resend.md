@@ -17,3 +17,4 @@ A superseded write had the same fault if the later write repeated the backup's v
 **Second fix.** A model's test of this fix on real processes found that an `expectChildren` of SDK 0.1.0 still committed behind a superseded move, on a child that its view
 had shown elsewhere. A move names the edges of its destination only. The guard now also fails if an own operation on a current child was mispredicted.
 `unobservedExpectChildrenFailsBehindASupersededMoveOfAChild` was seen to fail before. Later SDKs record a hash of the children, and were not affected.
+A second model's testing, with a real device of 0.1.0, got `CHILDREN_CHANGED` behind a superseded move, and a commit behind one that was not superseded.

@@ -21,3 +21,5 @@ stayed in the inbox with `BASE_LOST`, because the rule left out work with a rece
 **What remains.** A resend that arrives before other work which it needs is retried with a base above the `ensure`, and never finds it.
 The receipt's redirect could replace the chain there, but it would also apply where a stored forwarding is yet to be resent. That was not tried.
 `retriesAResendUnderTheIdOfAnEnsureThatTheReleasedServerForwarded` is expected to fail.
+
+A second model's testing repeated that restore with a real server and device of 0.1.0. An insert, an `add`, an `ensure` and a reference under the derived ID committed, and were restored.

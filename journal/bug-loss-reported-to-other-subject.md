@@ -6,3 +6,4 @@
 - **Fix:** each subject's store gets one. The copies of their identities, which are outside LevelDB, name them.
 - **Cost:** a subject who has lost nothing gets a report too.
 - **Test:** "recovers the last orders of another subject than the one that met the failure" in `log-recovery.test.ts`, which failed before the fix.
+- **A second model's testing** failed pages of a log or table on real processes while another subject opened the storage. In 9 runs, the orders returned only to their author.

@@ -15,3 +15,5 @@ does not fit beside the unreadable one, it fails once and frees both.
 
 **Test.** The two tests of `FailingDiskTest` that begin with `keeps`, and "keeps a replica whose read fails during one open" in
 `store-recovery.test.ts`. `StoreAccessTest.revokedDeviceErasesAnUnreadableReplica` covers the revocation.
+
+A second model's testing failed the replica's reads on real processes. In both SDKs the files stayed, and a revocation and `resetCache` erased them.

@@ -27,3 +27,5 @@ has thrown. And a kill between the two writes leaves the same bytes, so an ordin
 **Cost.** The storage keeps its last batch in memory. No time was measured.
 
 **Test.** "discards a write whose sync fails" and "discards a failed write after an outage" in `log-recovery.test.ts`.
+
+A second model checked the proof, and found no gap for a save that either returns or throws. It saw the pending order on a real process.

@@ -6,3 +6,4 @@
 - **Fix:** `close` forgets the batch after its attempt.
 - **Cost:** none is known.
 - **Test:** "a repeated close keeps the equal write of the next storage" in `log-recovery.test.ts`, which failed before the fix.
+- **A second model's testing** repeated `close` on a real process whose system calls had failed. In 3 runs, the next storage kept its orders and its lock.

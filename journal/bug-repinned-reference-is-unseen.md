@@ -52,3 +52,5 @@ Speed was not measured.
 `PinnedReferenceScriptTest`, `HistoryAndDiffTest.pinningTheSameTargetAgainIsAChange`, and for both SDKs
 `conformance/conflicts.json` and `hashes.json`.
 `retryOfTheDeleteOfAnEarlierSdkListsARenewalThatPinsNoLaterThanTheBase` is expected to fail.
+
+A second model's testing ran an `expect` and a delete of a real device of 0.2.0 in five cases each. Only another device's renewal refused them, and a restore kept the result.

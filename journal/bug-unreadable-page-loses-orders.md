@@ -24,8 +24,9 @@ the file `read-outage` is ten minutes old.
   between for its successors.
 
 **Limits.** Nothing is read once a person has dismissed all placeholders, and a dismissed placeholder does not get its operations.
-Placeholders with drawn IDs stay beside the recovered orders. The office sees the operations of the appended ones only. A store that
-had lost all entries has a new home key, so the server cannot repeat a verdict; the error tells to check the author's work first.
+Placeholders with drawn IDs stay beside the recovered orders. The office sees the operations of the appended ones only.
+"recovers an order whose placeholder was dismissed" in `log-recovery.test.ts` is expected to fail. The server has resolved that ID, so the order
+would need a new one, and new IDs for its nodes. That was not tried.
 
 **Cost.** One more read of `device.sqlite`, or of each replaced file, for each open with an unresolved placeholder. Replaced files
 keep their space. No format changes. No time was measured.
@@ -39,3 +40,7 @@ had committed exactly once after the retries. That included stores that had lost
 `DamagedStoreTest.recoversTheOrdersOfAPageThatFailsDuringOneOpen`; `FailingDiskTest.opensOnceManyPagesHaveFailedForOverTenMinutes`.
 The first replaces an expected failure that required the raw record under its former key, where the placeholder is. It requires
 each order on the server once.
+
+**A second model's testing** failed ranges of pages in both SDKs, with two subjects, `resetCache` and lost replies. It found orders that
+[changed their subject](bug-damaged-store-changes-subject.md) or [committed twice](bug-recovered-order-commits-twice.md), and
+[a store that did not open](bug-lost-outbox-end-blocks-store.md). Its review found [a gap in the erasure](bug-replaced-file-survives-erasure.md).

@@ -139,6 +139,17 @@ the fixture and the assertion are the same, and each read of the table fails, no
 The table has one page, as before. A larger one that is wholly unreadable still blocks the store, so the known issue was removed too early.
 It is [listed again](bug-bad-sector-blocks-store.md) for that case.
 
+## Changed tests of device stores and the app
+
+A model that had written none of these changes read and ran them.
+
+| Commit | Change | Result |
+|---|---|---|
+| 55a9716c | "keeps a write whose page is unreadable during one open only" is replaced | As strict. It was expected to fail. The new test requires each order on the server once, after a person's retry |
+| 55a9716c | The erasure of `*.unreadable` is required only for a file with a chunk | Weaker: [a cut chunk survives](bug-replaced-file-survives-erasure.md). That has an expected failure now |
+| 55a9716c | "keeps a replica whose read fails during one open" | Stricter: the same assertion, and the failing open must save |
+| d5623b31 | The order with two deleted stock nodes is sent again twice | Its assertions are the same. It no longer requires that one retry suffices, which is that fix's cost |
+
 ## Changed tests of overrides
 
 A model that had written none of these changes read them.

@@ -286,6 +286,20 @@ test("erases a replaced file that has the downloaded data of format 1", async ()
   await storage.close();
 });
 
+// A record that the bad sector cuts has no intact key.
+test.fails("erases a replaced file whose only chunk of format 1 has the bad sector", async () => {
+  const directory = await createDirectory();
+  const earlier = await DirectoryStorage.open(directory);
+  await writeValue(earlier, "chunk/0000000000000000", "downloaded".repeat(2000));
+  await earlier.close();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+  const storage = await DirectoryStorage.open(directory);
+
+  await storage.eraseDeleted().finally(() => storage.close());
+
+  expect(readdirSync(directory).join()).not.toContain("unreadable");
+});
+
 test("keeps the records of a table that follow a bad sector", async () => {
   const directory = await createDirectory();
   const texts = Array.from({ length: 20 }, (_, index) => String(index + 10).repeat(1000));
@@ -402,6 +416,57 @@ test.for([
     expect(rep.getRefusals().flatMap(({ transaction }) => transaction.operations)).toEqual([]);
   },
 );
+
+test.for(["all records", "all records that have the home key"])(
+  "learns that a recovered order had committed, after the loss of %s",
+  async (loss) => {
+    const { acme } = await createTree();
+    const [directory, copy] = await Promise.all([createDirectory(), createDirectory()]);
+    const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
+    if (loss !== "all records") {
+      await (await reopenDevice()).close();
+    }
+    const author = await reopenDevice();
+    const { id } = await author.transact((tx) => tx.add(acme, "total", 1));
+    await author.close();
+    // The store lacks the verdict, as after a lost reply.
+    cpSync(directory, copy, { recursive: true });
+    await syncDevice(await openDevice({}, await DirectoryStorage.open(copy)));
+    await failPages(listLogs(directory)[0] ?? "", () => true);
+    await (await reopenDevice()).close();
+    vi.mocked(readFile).mockReset();
+    vi.mocked(open).mockReset();
+
+    const rep = await reopenDevice();
+    await syncDevice(rep);
+
+    expect(rep.getRefusals().flatMap(({ transaction }) => transaction.operations)).toEqual([]);
+    expect(await rep.findVerdict(id)).toMatchObject({ status: "committed" });
+  },
+);
+
+// The server has resolved the order's ID, and its node IDs derive from that.
+test.fails("recovers an order whose placeholder was dismissed", async () => {
+  const { openRep, acme } = await createTree();
+  const directory = await createDirectory();
+  const reopenRep = async () => openRep({}, await DirectoryStorage.open(directory));
+  let rep = await reopenRep();
+  await rep.transact((tx) => tx.insert(acme, "order", { note: "x".repeat(10_000) }));
+  await rep.transact((tx) => tx.insert(acme, "later"));
+  await rep.close();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+  rep = await reopenRep();
+  for (const { transaction } of rep.getRefusals()) {
+    await rep.dismiss(transaction.id);
+  }
+  await rep.close();
+  vi.mocked(readFile).mockReset();
+  vi.mocked(open).mockReset();
+
+  const refusals = (await reopenRep()).getRefusals();
+
+  expect(refusals).toMatchObject([{ transaction: { operations: [{ name: "order" }] } }]);
+});
 
 test("recovers the last orders of another subject than the one that met the failure", async () => {
   const { openRep, acme, path } = await createTree();

@@ -36,7 +36,7 @@ export async function recoverEntries(store: DeviceStore, outbox: Outbox): Promis
     if (!last || isEmptyPlaceholder(found) || getResolvedIds(found.transaction).length > 0) {
       continue;
     }
-    // A store that had lost all entries has a new home key. Node IDs depend only on the nonce.
+    // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
     const id = create(TransactionIdSchema, {
       ...encodeTransactionId(found.transaction.id),
       homeKey,

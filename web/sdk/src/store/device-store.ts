@@ -247,10 +247,14 @@ export class DeviceStore {
     await callStorage("erase", async () => this.storage.eraseDeleted?.());
   }
 
-  /** The copy has no home key, because a store that has lost all entries must draw a new one. */
   async #tryCopyIdentity(identity: DeviceState): Promise<void> {
-    const record = addChecksum(toBinary(DeviceStateSchema, { ...identity, homeKey: 0n }));
+    const record = addChecksum(toBinary(DeviceStateSchema, identity));
     await this.storage.writeCopy?.(this.#getKey("identity"), record).catch(() => undefined);
+  }
+
+  async #readIdentityCopy(): Promise<DeviceState | undefined> {
+    const key = this.#getKey("identity");
+    return decodeIdentity(await this.storage.readCopy?.(key).catch(() => undefined));
   }
 
   /** @param onlyDiscards whether no new chunk replaces those in `chunkDeletions` */
@@ -318,6 +322,10 @@ export class DeviceStore {
     this.#revision = revision;
     this.outboxEnd = outboxEnd;
     this.#storedIdentity = formatVersion === FORMAT_VERSION ? getIdentity(this.state) : undefined;
+    if (this.state.homeKey === 0n && this.storage.hasLostLastWrite) {
+      // The server finds the verdict of a recovered transaction only under its home key.
+      this.state = { ...this.state, homeKey: (await this.#readIdentityCopy())?.homeKey ?? 0n };
+    }
   }
 
   /** Derives a lost state from the identity and the outbox. The replica is downloaded again. */
@@ -325,7 +333,7 @@ export class DeviceStore {
     const key = this.#getKey("identity");
     const identity =
       decodeIdentity(await this.storage.read(key).catch(ignoreUnreadable)) ??
-      decodeIdentity(await this.storage.readCopy?.(key).catch(() => undefined));
+      (await this.#readIdentityCopy());
     const entries = await this.readEntries(1n);
     const last = entries.at(-1);
     if (!identity && !last) {

@@ -208,6 +208,61 @@ class DamagedStoreTest extends TabletTestBase {
   }
 
   @Test
+  void keepsTheSubjectOfItsOrdersIfBothPagesOfMetadataAreDamaged() throws IOException {
+    saveOrders(2);
+    tablet.device().resetCache();
+    closeTablet();
+    zeroPages(store.resolve("device.sqlite"), testName + "ana");
+
+    signIn("ben", "~");
+    openTablet(store);
+    assertThat(tablet.sync()).isEmpty();
+
+    signIn("ana", "~");
+    tablet.sync();
+    assertThat(tablet.getChildNames(ORDERS)).hasSize(2);
+  }
+
+  @Test
+  void uploadsTheIntactOrdersIfTheStateAndTheLastOrderAreDamaged() throws IOException {
+    saveOrders(10);
+    closeTablet();
+    zeroPages(store.resolve("device.sqlite"), testName + "ana");
+    zeroPages(store.resolve("device.sqlite"), formatName(9));
+
+    openTablet(store);
+    tablet.sync();
+
+    // A page holds up to three orders.
+    assertThat(tablet.getChildNames(ORDERS)).hasSizeBetween(7, 9);
+    assertThat(tablet.device().getRefusals()).hasSize(1);
+  }
+
+  @Test
+  void learnsThatARecoveredOrderHadCommittedAfterTheLossOfAllEntries() throws IOException {
+    TransactionId id = saveOrders(1).getFirst();
+    closeTablet();
+    // The original store lacks the verdict, as after a lost reply.
+    openTablet(copyStore());
+    tablet.syncCommit();
+    Path file = store.resolve("device.sqlite");
+    byte[] original = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(Arrays.copyOf(original, PAGE_BYTES), original.length));
+    openTablet(store);
+    closeTablet();
+    byte[] content = Files.readAllBytes(file);
+    System.arraycopy(original, PAGE_BYTES, content, PAGE_BYTES, original.length - PAGE_BYTES);
+    Files.write(file, content);
+
+    openTablet(store);
+    tablet.sync();
+
+    assertThat(tablet.device().getRefusals())
+        .noneMatch(record -> record.getTransaction().getOperationsCount() > 0);
+    assertThat(tablet.device().findVerdict(id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+  }
+
+  @Test
   void keepsAllOrdersIfTheLogOfAKilledProcessIsDamaged() throws IOException {
     saveOrders(10);
     Path copy = copyStore();

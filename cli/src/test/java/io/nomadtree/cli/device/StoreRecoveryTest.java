@@ -166,7 +166,9 @@ class StoreRecoveryTest extends TabletTestBase {
     openTablet(store);
     var pending = tablet.device().getPendingTransactions();
     closeTablet();
-    assertThat(listFilesWithText(store, "prices")).hasSize(1);
+    // The text is also in a subscription.
+    assertThat(listFilesWithText(store, "prices"))
+        .containsExactlyInAnyOrder(store.resolve("device.sqlite"), store.resolve("identity"));
     damagePage(store.resolve("device.sqlite"), /* the root of the table of nodes */ 5 * PAGE_BYTES);
     openTablet(store);
     assertThat(tablet.send("{'command':'read','node':'/'}").has("error")).isTrue();

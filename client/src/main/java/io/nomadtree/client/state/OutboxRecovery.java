@@ -70,7 +70,7 @@ final class OutboxRecovery {
           outbox.replaceRefusal(new OutboxEntry(current.sequence(), recovered, current.verdict()));
         }
       } else if (!appended.containsKey(nonce) && !hasExpired(found.sequence())) {
-        // A store that had lost all entries has a new home key. Node IDs depend only on the nonce.
+        // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
         Transaction position =
             Transaction.newBuilder()
                 .setId(TransactionIds.create(store.readState().getHomeKey(), nonce))

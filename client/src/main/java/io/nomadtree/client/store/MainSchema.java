@@ -27,11 +27,13 @@ final class MainSchema {
 
   private final Path directory;
   private final SqliteDatabase main;
+  private final IdentityFile identityFile;
   private @Nullable DeviceState storedIdentity;
 
   MainSchema(Path directory, SqliteDatabase main) {
     this.directory = directory;
     this.main = main;
+    identityFile = new IdentityFile(directory);
   }
 
   /**
@@ -160,7 +162,15 @@ final class MainSchema {
   @Nullable DeviceState loadIdentity() {
     storedIdentity =
         main.queryFirstIntact("SELECT state FROM identity", row -> parseIdentity(row.getBytes(1)));
+    if (storedIdentity != null) {
+      identityFile.tryWrite(storedIdentity);
+    }
     return storedIdentity;
+  }
+
+  /** Returns the identity from outside the database, or null if that is missing or damaged. */
+  @Nullable DeviceState findIdentityCopy() {
+    return identityFile.findIdentity();
   }
 
   static DeviceState parseIdentity(byte[] value) throws IOException {
@@ -191,6 +201,7 @@ final class MainSchema {
           }
         });
     storedIdentity = identity;
+    identityFile.tryWrite(identity);
   }
 
   boolean hasFileWithPrefix(String prefix) {

@@ -45,6 +45,16 @@ final class RecoveredRows {
     return entries;
   }
 
+  /** Returns the position of the last intact entry in {@code pages}. */
+  static OutboxEnd scanEnd(SqlitePages pages) {
+    List<OutboxEntry> entries = listAllEntries(pages);
+    if (entries.isEmpty()) {
+      return OutboxEnd.getDefaultInstance();
+    }
+    OutboxEntry last = entries.get(entries.size() - 1);
+    return SqliteOutbox.createEnd(last.sequence(), last.transaction().getId().getNonce());
+  }
+
   boolean isEmpty() {
     return transactions.isEmpty() && stateRows.isEmpty();
   }

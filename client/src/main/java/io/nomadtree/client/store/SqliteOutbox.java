@@ -82,13 +82,19 @@ final class SqliteOutbox {
     ChecksumMigration.tryMigrateColumn(database, ENTRIES.name(), "sequence", "verdict");
   }
 
-  /** Returns the position of the last row, even if its content is damaged. */
-  OutboxEnd readEnd() {
-    OutboxEnd end =
-        database.queryFirst(
+  /**
+   * Returns the position of the last row, even if its content is damaged. Returns null if a page on
+   * its path is.
+   */
+  @Nullable OutboxEnd readEnd() {
+    List<OutboxEnd> ends =
+        database.queryIntact(
             "SELECT sequence, nonce FROM outbox ORDER BY 1 DESC LIMIT 1",
             row -> createEnd(row.getLong(1), row.getLong(2)));
-    return end != null ? end : OutboxEnd.getDefaultInstance();
+    if (ends == null) {
+      return null;
+    }
+    return ends.isEmpty() ? OutboxEnd.getDefaultInstance() : ends.get(0);
   }
 
   static OutboxEnd createEnd(long sequence, long nonce) {

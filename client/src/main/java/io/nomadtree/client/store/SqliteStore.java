@@ -82,18 +82,24 @@ public final class SqliteStore implements DeviceStore {
     StateRow mainRow = StateRow.find(main);
     current = mainRow != null ? mainRow : current;
     loadDownloadedData();
+    boolean isEndLost = false;
     if (mainRow == null || current.outboxEnd().getSequence() == 0) {
-      current = current.advanceOutboxEnd(outbox.readEnd());
+      OutboxEnd end = outbox.readEnd();
+      isEndLost = end == null;
+      current = current.advanceOutboxEnd(end != null ? end : RecoveredRows.scanEnd(mainPages));
     }
     hasLostPage |=
         outbox.rebuildDamagedTables(
             mainPages, readState().getCoveredSequence(), current.outboxEnd().getSequence());
     if (mainRow == null) {
-      current = current.withState(recoverState(identity));
+      boolean needsCopy = identity == null && !isDatabaseLost;
+      current = current.withState(recoverState(needsCopy ? schema.findIdentityCopy() : identity));
     }
     OutboxRepair repair =
         OutboxRepair.find(
-            this, current.outboxEnd(), isDatabaseLost || (hasLostPage && mainRow == null));
+            this,
+            current.outboxEnd(),
+            isDatabaseLost || isEndLost || (hasLostPage && mainRow == null));
     if (repair != null) {
       commitMain(
           createNextRow(repair.state(), repair.entries()),

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another process uses a store, while strace fails its system calls from some call on. */
 class FailingDiskTest {
@@ -120,6 +121,20 @@ class FailingDiskTest {
     try (SqliteStore store = SqliteStore.open(directory)) {
       assertThat(store.readEntries(1, ENTRY_COUNT)).isEqualTo(expected);
     }
+  }
+
+  /** SQLite's second read is that of the rewritten header. */
+  @Test
+  @ExpectedToFail("The repair rewrites the first page in place")
+  void opensIfTheFirstPageStillFailsAfterItsRewrite() throws Exception {
+    saveEntries();
+    String[] injections = {
+      "--inject=read:error=EIO:when=1", "--inject=pread64:error=EIO:when=1..2"
+    };
+    runSaver(1, SqliteStore.FILE_NAME, injections);
+    backdateOutageMarker();
+
+    assertThat(runSaver(1, SqliteStore.FILE_NAME, injections)).contains("saved");
   }
 
   @Test
