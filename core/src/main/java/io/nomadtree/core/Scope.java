@@ -35,15 +35,21 @@ public record Scope(boolean carriesFields, int depth, SortedMap<String, Scope> n
     List<Rule> rules = new ArrayList<>();
     int pathCount = 0;
     for (Subscription subscription : subscriptions) {
-      pathCount += 1 + subscription.getExcludedPathsCount();
-      if (pathCount > Limits.MAX_SUBSCRIPTION_PATHS) {
-        throw new NomadtreeException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "subscriptions have more than " + Limits.MAX_SUBSCRIPTION_PATHS + " paths");
-      }
+      pathCount = addPathCount(pathCount, subscription);
       rules.add(Rule.parse(subscription));
     }
     return build(rules, 0, -1);
+  }
+
+  /** Adds the paths of {@code subscription} to {@code pathCount}, and throws past the limit. */
+  public static int addPathCount(int pathCount, Subscription subscription) {
+    int totalCount = pathCount + 1 + subscription.getExcludedPathsCount();
+    if (totalCount > Limits.MAX_SUBSCRIPTION_PATHS) {
+      throw new NomadtreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "subscriptions have more than " + Limits.MAX_SUBSCRIPTION_PATHS + " paths");
+    }
+    return totalCount;
   }
 
   /** Returns the scope of a subtree with {@code depth} levels below its top node. */

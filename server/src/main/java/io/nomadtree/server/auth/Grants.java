@@ -177,30 +177,55 @@ public final class Grants {
         .orElse(spellings.getFirst());
   }
 
-  /** Returns subscriptions that cover the readable part of {@code subscription}. For the root. */
-  public List<Subscription> narrow(Subscription subscription) {
+  /**
+   * Returns subscriptions that cover the readable part of {@code subscriptions}. For the root. Each
+   * can yield one for every grant, so it throws as soon as the result exceeds the limit on paths.
+   */
+  public List<Subscription> narrow(List<Subscription> subscriptions) {
+    List<Subscription> narrowed = new ArrayList<>(subscriptions.size());
+    int pathCount = 0;
+    for (Subscription subscription : subscriptions) {
+      for (Subscription part : narrow(subscription)) {
+        pathCount = Scope.addPathCount(pathCount, part);
+        narrowed.add(part);
+      }
+    }
+    return narrowed;
+  }
+
+  private List<Subscription> narrow(Subscription subscription) {
     List<String> path = TreePaths.parse(subscription.getPath());
     Grants position = getDescendant(path);
     if (position.allows(Right.READ)) {
       return List.of(subscription);
     }
+    List<Exclusion> exclusions =
+        subscription.getExcludedPathsList().stream()
+            .map(excluded -> new Exclusion(excluded, TreePaths.parse(excluded)))
+            .toList();
     List<Subscription> narrowed = new ArrayList<>();
-    position.narrowBelow(subscription, path, Scope.getDepth(subscription), narrowed);
+    position.narrowBelow(subscription, path, Scope.getDepth(subscription), exclusions, narrowed);
     return narrowed;
   }
 
+  private record Exclusion(String path, List<String> names) {}
+
   private void narrowBelow(
-      Subscription subscription, List<String> path, int depth, List<Subscription> narrowed) {
-    List<String> exclusions =
-        subscription.getExcludedPathsList().stream()
-            .filter(excluded -> TreePaths.startsWith(TreePaths.parse(excluded), path))
+      Subscription subscription,
+      List<String> path,
+      int depth,
+      List<Exclusion> parentExclusions,
+      List<Subscription> narrowed) {
+    List<Exclusion> exclusions =
+        parentExclusions.stream()
+            .filter(exclusion -> TreePaths.startsWith(exclusion.names(), path))
             .toList();
-    if (exclusions.stream().anyMatch(excluded -> TreePaths.parse(excluded).equals(path))) {
+    if (exclusions.stream().anyMatch(exclusion -> exclusion.names().equals(path))) {
       return;
     }
     if (allows(Right.READ)) {
-      Subscription.Builder part =
-          Subscription.newBuilder().setPath(TreePaths.format(path)).addAllExcludedPaths(exclusions);
+      Subscription.Builder part = Subscription.newBuilder().setPath(TreePaths.format(path));
+      exclusions.forEach(exclusion -> part.addExcludedPaths(exclusion.path()));
       narrowed.add((subscription.hasDepth() ? part.setDepth(depth) : part).build());
     } else if (depth > 0 && children != null) {
       new TreeMap<>(children)
@@ -210,6 +235,7 @@ public final class Grants {
                       subscription,
                       Stream.concat(path.stream(), Stream.of(name)).toList(),
                       depth - 1,
+                      exclusions,
                       narrowed));
     }
   }

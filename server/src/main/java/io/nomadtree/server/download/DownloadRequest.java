@@ -14,7 +14,6 @@ import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.ResumeState;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,7 @@ final class DownloadRequest {
       return;
     }
     Scope requestedScope = Scope.of(requested);
-    subscriptions = narrow(requested, Grants.of(principal));
+    subscriptions = Grants.of(principal).narrow(requested);
     isNarrowed = !subscriptions.equals(requested);
     if (resumed != null && isNarrowed) {
       throw new NomadtreeException(
@@ -104,14 +103,6 @@ final class DownloadRequest {
     return UnsafeByteOperations.unsafeWrap(
         digest.digest(
             SyncRequest.newBuilder().addAllSubscriptions(subscriptions).build().toByteArray()));
-  }
-
-  private static List<Subscription> narrow(List<Subscription> requested, Grants grants) {
-    List<Subscription> narrowed = new ArrayList<>(requested.size());
-    for (Subscription subscription : requested) {
-      narrowed.addAll(grants.narrow(subscription));
-    }
-    return narrowed;
   }
 
   /** Returns the scope that the device carries. A cursor of release 0.1 has no anchors. */

@@ -106,10 +106,7 @@ public final class WatchService {
     Scope.of(request.getSubscriptionsList());
     Grants grants = Grants.of(principal);
     List<Subscription> readable =
-        request.getSubscriptionsList().stream()
-            .flatMap(subscription -> grants.narrow(subscription).stream())
-            .distinct()
-            .toList();
+        grants.narrow(request.getSubscriptionsList()).stream().distinct().toList();
     // The index parses them again, on the scheduler, where an exception halts the node.
     readable.forEach(subscription -> Scope.of(List.of(subscription)));
     Watcher watcher = new Watcher(principal.subject(), readable, sink);

@@ -153,8 +153,7 @@ public final class NodeCore implements NodeService {
           Scope.of(request.getSubscriptionsList());
           Grants grants = Grants.of(principal);
           List<String> path =
-              request.getSubscriptionsList().stream()
-                  .flatMap(subscription -> grants.narrow(subscription).stream())
+              grants.narrow(request.getSubscriptionsList()).stream()
                   .map(subscription -> TreePaths.parse(subscription.getPath()))
                   .max(
                       Comparator.comparing(
