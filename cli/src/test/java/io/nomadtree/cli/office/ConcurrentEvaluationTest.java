@@ -68,6 +68,20 @@ class ConcurrentEvaluationTest extends LargeDataTestBase {
     assertThat(admin.get("/v1/tree?node=~&depth=1").requiredAt("/node/children")).isEmpty();
   }
 
+  /** Each transaction has few operations and facts, and 10 MB of effects. */
+  @Test
+  void commitsSimultaneousTransactionsWithLargeEffects() throws Exception {
+    NodeId account = insertAccount("account");
+    commitTransaction(device, tx -> tx.set(account, "note", "z".repeat(30_000)));
+
+    commitConcurrently(
+        (tx, _) -> {
+          for (int index = 0; index < 330; index++) {
+            tx.max(account, "note", "a");
+          }
+        });
+  }
+
   private NodeId insertAccount(String name) {
     commitTransaction(device, tx -> tx.insert(top, name, Map.of(), Placement.SPREAD));
     return NodeId.parse(admin.getId("~/" + name));

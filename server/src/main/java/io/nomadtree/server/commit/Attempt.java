@@ -30,7 +30,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,14 +73,24 @@ final class Attempt {
     }
   }
 
-  /** The facts exceed the upload's share of the {@link EvaluationMemory}. */
+  interface MemoryReserver {
+    /** Returns whether the attempt may hold facts and effects of these sizes. */
+    boolean tryReserve(long factBytes, long effectBytes);
+  }
+
+  /** The facts or effects exceed the upload's share of the {@link EvaluationMemory}. */
   static final class InsufficientMemory extends NomadtreeException {
     private static final long serialVersionUID = 1L;
 
     final long factBytes;
+    final long effectBytes;
 
-    InsufficientMemory(long factBytes) {
-      super(ErrorCode.OVERLOADED, "the node has no memory for " + factBytes + " bytes of facts");
+    InsufficientMemory(long factBytes, long effectBytes) {
+      super(
+          ErrorCode.OVERLOADED,
+          "the node has no memory for %d bytes of facts and %d bytes of effects"
+              .formatted(factBytes, effectBytes));
+      this.effectBytes = effectBytes;
       this.factBytes = factBytes;
     }
   }
@@ -94,8 +103,7 @@ final class Attempt {
   private final Participant homeParticipant;
   private final ShardRouter router;
 
-  /** Returns whether the attempt may hold the given number of bytes of facts. */
-  private final LongPredicate memoryReserver;
+  private final MemoryReserver memoryReserver;
 
   /** All rounds and the decision use one map, because locks are recorded by shard. */
   private final ShardMap shardMap;
@@ -120,7 +128,7 @@ final class Attempt {
       Participant homeParticipant,
       ShardRouter router,
       Set<Integer> downShardIds,
-      LongPredicate memoryReserver) {
+      MemoryReserver memoryReserver) {
     this.key = key;
     this.upload = upload;
     this.leadership = leadership;
@@ -238,9 +246,7 @@ final class Attempt {
                 ancestors.join().forEach(facts.ancestors::putAll);
                 recentAncestors.join().forEach(facts.recentAncestors::putIfAbsent);
                 received.forEach(answer -> countFactBytes(answer, needs));
-                if (!memoryReserver.test(factBytes)) {
-                  throw new InsufficientMemory(factBytes);
-                }
+                reserveMemory(/* effectBytes= */ 0);
                 received.forEach(this::addAnswer);
                 evaluate(timestamps);
               },
@@ -302,6 +308,12 @@ final class Attempt {
     CommitLimit.FACTS.checkSize(optionalFactBytes, MAX_OPTIONAL_FACT_BYTES);
   }
 
+  private void reserveMemory(long effectBytes) {
+    if (!memoryReserver.tryReserve(factBytes, effectBytes)) {
+      throw new InsufficientMemory(factBytes, effectBytes);
+    }
+  }
+
   private void addAnswer(Answer answer) {
     Objects.requireNonNull(shardRounds.get(answer.shardId)).addAnswers(answer.response.getFacts());
     if (answer.shardId != key.getShardId()) {
@@ -312,14 +324,19 @@ final class Attempt {
   private void evaluate(long[] timestamps) {
     Evaluator evaluator = new Evaluator(upload.context(), upload.chunk(), facts);
     List<Evaluator.Outcome> outcomes = new ArrayList<>();
+    long effectBytes = 0;
     for (int i = 0; i < timestamps.length; i++) {
       outcomes.add(evaluator.evaluate(upload.chunk().get(i), timestamps[i]));
+      for (EffectWriter.Part part : outcomes.getLast().effects()) {
+        effectBytes += part.serialized().size();
+      }
     }
     Needs needs = evaluator.getNeeds();
     if (needs.planNextRound()) {
       var _ = createRound(needs, /* parentsThrough= */ 0, /* isOrdered= */ false).get();
       return;
     }
+    reserveMemory(effectBytes);
     DeviceRecord device =
         upload.isComplete() ? upload.context().getUpdatedDevice(!outcomes.isEmpty()) : null;
     ShardEntry entry =

@@ -128,7 +128,7 @@ public final class Coordinator {
         request.getHomeKey(),
         () -> {
           reservationsByHomeKey.put(request.getHomeKey(), memory.new Reservation(leadership));
-          loadUpload(request, estimateHeapBytes(request, 0), result);
+          loadUpload(request, estimateHeapBytes(request, 0, 0), result);
           return result;
         });
     return result;
@@ -140,12 +140,13 @@ public final class Coordinator {
     reservationsByHomeKey.values().forEach(EvaluationMemory.Reservation::close);
   }
 
-  private long estimateHeapBytes(UploadRequest request, long factBytes) {
+  private long estimateHeapBytes(UploadRequest request, long factBytes, long effectBytes) {
     long encodedBytes = 0;
     for (ByteString transaction : request.getTransactionsList()) {
       encodedBytes += transaction.size();
     }
-    return memory.estimateHeapBytes(request.getOperationCount(), encodedBytes, factBytes);
+    return memory.estimateHeapBytes(
+        request.getOperationCount(), encodedBytes, factBytes, effectBytes);
   }
 
   /** Reads the shard's state and starts the upload, once it has {@code heapBytes}. */
@@ -301,7 +302,8 @@ public final class Coordinator {
             participant,
             router,
             downShardIds,
-            factBytes -> reservation.tryGrow(estimateHeapBytes(request, factBytes)));
+            (factBytes, effectBytes) ->
+                reservation.tryGrow(estimateHeapBytes(request, factBytes, effectBytes)));
     Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(earlierLocks);
     runningAttempts.add(key);
     leadership.execute(() -> batcher.add(key, earlierLocks != null, firstRound));
@@ -315,7 +317,7 @@ public final class Coordinator {
                 Futures.createUnavailable("the epoch changed during the upload"));
           } else if (upload.context().hasStaleReceiptSecret()) {
             abort(key, attempt);
-            loadUpload(request, estimateHeapBytes(request, 0), result);
+            loadUpload(request, estimateHeapBytes(request, 0, 0), result);
           } else if (proposal.entry().getSerializedSize() <= MAX_ENTRY_BYTES) {
             commit(upload, proposal, result);
           } else {
@@ -331,7 +333,11 @@ public final class Coordinator {
                   && blocked.outcome == PrepareResponse.Outcome.LOCK_TIMEOUT;
           if (error instanceof Attempt.InsufficientMemory insufficient) {
             // Doubling bounds the number of restarts.
-            loadUpload(request, estimateHeapBytes(request, 2 * insufficient.factBytes), result);
+            loadUpload(
+                request,
+                estimateHeapBytes(
+                    request, 2 * insufficient.factBytes, 2 * insufficient.effectBytes),
+                result);
           } else if ((isClash || error instanceof StaleShardMapException)
               && retryCount < MAX_LOCK_RETRY_COUNT) {
             retry(upload, attempt.getLocks(), retryCount + 1, result);

@@ -29,6 +29,9 @@ public final class EvaluationMemory {
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 16;
   private static final int HEAP_BYTES_PER_FACT_BYTE = 64;
 
+  /** The decision, its log entry, and the messages to followers and participants copy effects. */
+  private static final int HEAP_BYTES_PER_EFFECT_BYTE = 6;
+
   /** The estimate of an operation covers these, so a usual upload's reservation never grows. */
   private static final int INCLUDED_FACT_BYTES_PER_OPERATION = 128;
 
@@ -47,12 +50,14 @@ public final class EvaluationMemory {
     this.poolCapacityBytes = poolCapacityBytes;
   }
 
-  /** {@code encodedBytes} is the size of the transactions. */
-  long estimateHeapBytes(long operationCount, long encodedBytes, long factBytes) {
+  /** {@code encodedBytes} is the size of the transactions, whose estimate covers usual effects. */
+  long estimateHeapBytes(long operationCount, long encodedBytes, long factBytes, long effectBytes) {
     long excessFactBytes = factBytes - INCLUDED_FACT_BYTES_PER_OPERATION * operationCount;
-    return HEAP_BYTES_PER_OPERATION * operationCount
-        + HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes
-        + Math.clamp(HEAP_BYTES_PER_FACT_BYTE * excessFactBytes, 0, poolCapacityBytes);
+    long inputBytes =
+        HEAP_BYTES_PER_OPERATION * operationCount
+            + HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes
+            + Math.clamp(HEAP_BYTES_PER_FACT_BYTE * excessFactBytes, 0, poolCapacityBytes);
+    return Math.max(inputBytes, HEAP_BYTES_PER_EFFECT_BYTE * effectBytes);
   }
 
   private Pool selectPool(long byteCount) {

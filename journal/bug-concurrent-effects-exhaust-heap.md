@@ -1,0 +1,16 @@
+# The effects of concurrent small transactions exhausted the heap
+
+Script: `core/concurrent_effects_exhaust_heap`. Found by a model's testing of [the bound on effects](bug-effects-exhaust-heap.md).
+
+**How it showed.** On 12 shards, 250 stores each uploaded 500 `max` operations on a text of 40 kB, which is 20 MB of effects. All three nodes exited with
+their default heap full, and served again after a restart. 64 stores on three shards had passed.
+
+**Cause.** `EvaluationMemory` estimated such an upload at 3 MB, from its operations and facts.
+
+**Fix.** An attempt also reserves six times the size of its effects before it encodes its decision, or aborts and waits for that memory.
+All 250 uploads then committed. No attempt failed.
+
+**Cost.** Such an upload can be evaluated twice. The estimate of a usual one already covers its effects. Throughput was not measured.
+Effects are not counted during the evaluation itself, where each thread holds at most 48 MiB.
+
+**Test.** `ConcurrentEvaluationTest.commitsSimultaneousTransactionsWithLargeEffects`.
