@@ -11,3 +11,5 @@ Script: `access/k28_k30_k31_documented_gaps`. Found by a model's reproduction of
 **Cost.** One more lookup in `rules set`.
 
 **Test.** `RulesTest.insertedNodeWithTheNameOfTheRulesIsRenamed`.
+
+A second model's testing found that the writer could take the new name too, since it had the node's ID. It now has the transaction's ID, and the test takes the former name first. A namesake after a delete or merge of the rules' node passed on real processes.

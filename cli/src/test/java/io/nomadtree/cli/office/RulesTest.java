@@ -311,11 +311,13 @@ class RulesTest extends OfficeTestBase {
     admin.commit("{'op':'delete','node':'/.rules'}");
     admin.commit("{'op':'insert','parent':'/','name':'.rules','fields':{'note':'kept'}}");
     String id = admin.get("/v1/tree?node=/.rules").at("/node/id").textValue();
+    admin.commit(formatInsert("/", ".rules-" + id, "{}"));
 
     JsonNode rules = setRules("{'path':'~/west','sealed':true}");
 
     assertThat(admin.get("/v1/rules")).isEqualTo(rules);
-    assertThat(admin.get("/v1/tree?node=/.rules-%s", id).at("/node/fields/note").textValue())
+    String suffix = rules.at("/commit/transaction").textValue();
+    assertThat(admin.get("/v1/tree?node=/.rules-%s", suffix).at("/node/fields/note").textValue())
         .isEqualTo("kept");
   }
 

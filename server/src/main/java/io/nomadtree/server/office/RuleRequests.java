@@ -114,12 +114,13 @@ final class RuleRequests {
     NodeId namesake = tree.findChild(NodeId.ROOT, RuleParser.NODE_NAME);
     if (namesake != null && !namesake.equals(RuleParser.NODE)) {
       // Until the first rules exist, any writer of the root can give a node that name.
+      // It cannot predict the transaction ID, and so cannot take the new name too.
       draft.append(
           Operation.newBuilder()
               .setRename(
                   Rename.newBuilder()
                       .setNode(namesake.toBytes())
-                      .setName(RuleParser.NODE_NAME + "-" + namesake))
+                      .setName(RuleParser.NODE_NAME + "-" + TransactionIds.format(id)))
               .build());
     }
     draft.append(
