@@ -8,7 +8,7 @@
   inherit their redirects too. The retry of one dependency leaves out a dependent that needs a different redirect of another.
 - **Rejected:** finding the creator by the nonce in a node's ID, which cannot tell work that was made after the redirect. Applying the other redirect within
   the same retry was rejected too, since the IDs that it ensures would misdirect the other dependents.
-- **Cost:** a field in `Verdict` and `EarlierAttempt`, which the checker ignores, and one pass over a transaction that fails behind a failed one. Speed was not measured.
+- **Cost:** a field in `Verdict` and `EarlierAttempt`, and one pass over a transaction that fails behind a failed one. Speed was not measured.
 - **Tests:** `RetryRedirectTest.retryInheritsRedirectOfADependencyThatItsVerdictOmits` and `dependentOfTwoRetriesGetsTheRedirectsOfBoth`, and
   "a dependent of two retries" in `retry-redirects.test.ts`.
 

@@ -162,6 +162,20 @@ A model that had written none of these changes read them.
 
 `ApiServerTest.isNotReadyIfItRunsNoneOfItsReplicas` fails without the fix of 6339c7c9.
 
+## A fourth model's review
+
+That model had written none of these commits. Its forgeries are in `ForgedForwardingTest` and `ForgedDependencyTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| 3df63932 | A commit through one or two seen merges out of the survivor, also with an unseen one behind them; `NOT_AUTHORIZED` behind unseen merges, or behind a seen one within the survivor | All reported. The last two need a recorded download, as documented |
+| 3ec02c20 | A receipt with another epoch, timestamp, fallback or index of a hash; a second, empty hash for one operation | **The second hash passed.** Now reported |
+| cf10e6ac | A receipt for the dependent of an ordinary refusal; four error codes that permit a receipt, without a restore | All reported |
+| 5da56334 | `other_dependencies` that omit a failed creator, repeat `depends_on`, or list a commit or another store's refusal | **All four passed.** Now reported. Omissions are checked only for refusals, and not for pins |
+| f51f65f6 | A second forwarded `ensure` whose receipt omits the ended namesake, or adds the requested ID or the live child | All reported |
+
+The scripts `k10_quadratic_transaction` and `k28_k30_k31_documented_gaps` pass. The first keeps its original check, and adds two.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -340,14 +341,35 @@ final class Chain {
     return transaction.getOperationsList().stream().anyMatch(Operation::hasInsert);
   }
 
+  /** Returns, for each node that it names, the last failed pending predecessor to insert it. */
+  List<TransactionEntry> listFailedCreators() {
+    Set<ByteString> namedIds = new HashSet<>();
+    for (Operation operation : transaction.getOperationsList()) {
+      if (!ModelOperations.isMalformed(operation)) {
+        namedIds.addAll(ModelOperations.listNamedNodes(operation));
+      }
+    }
+    List<TransactionEntry> creators = new ArrayList<>();
+    for (OwnOperation own : listFailedOperations()) {
+      if (own.getOperation().hasInsert() && namedIds.remove(own.getOutcome().nodeId())) {
+        creators.add(own.entry());
+      }
+    }
+    return creators;
+  }
+
   private @Nullable OwnOperation findFailedOperation(Predicate<OwnOperation> condition) {
+    return listFailedOperations().stream().filter(condition).findFirst().orElse(null);
+  }
+
+  private List<OwnOperation> listFailedOperations() {
     if (failedOperations == null) {
       failedOperations = new ArrayList<>();
       for (TransactionEntry predecessor : failedPredecessors.reversed()) {
         failedOperations.addAll(listOperations(predecessor));
       }
     }
-    return failedOperations.stream().filter(condition).findFirst().orElse(null);
+    return failedOperations;
   }
 
   /** Returns the applied operations of this transaction, newest first. */

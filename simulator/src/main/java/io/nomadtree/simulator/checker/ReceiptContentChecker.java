@@ -48,6 +48,9 @@ final class ReceiptContentChecker {
             .collect(
                 Collectors.toMap(
                     Discard::getOperationIndex, Discard::getHash, (first, _) -> first));
+    if (uncheckedHashes.size() < receipt.getDiscardsCount()) {
+      wrongFields.add("discards");
+    }
     uncheckedRedirects = new HashSet<>(receipt.getRedirectsList());
     uncheckedFormerIds = new HashSet<>(receipt.getFormerNodesList());
   }

@@ -5,12 +5,15 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.Findings.Counter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,9 @@ record VerdictChecker(
         checkFoundValue(entry, guard);
       }
       tree.revertTrial();
+      if (match != null) {
+        checkDependencies(chain);
+      }
     }
     if (match == null) {
       reportDifference(entry, expected);
@@ -150,6 +156,34 @@ record VerdictChecker(
   private boolean hasCurrentValue(Fact fact, Value value) {
     List<ModelNode> nodes = Stream.ofNullable(tree.findNode(fact.nodeId())).toList();
     return DisplayedTree.ofSnapshot(nodes, Long.MAX_VALUE).hasValue(fact, value);
+  }
+
+  /** A retry inherits the redirects of the dependencies that its verdict lists. */
+  private void checkDependencies(Chain chain) {
+    TransactionEntry entry = chain.getEntry();
+    Verdict verdict = entry.getVerdict();
+    Set<TransactionId> listedIds = new HashSet<>(Set.of(verdict.getDependsOn()));
+    for (TransactionId id : verdict.getOtherDependenciesList()) {
+      TransactionEntry dependency = history.findTransaction(id);
+      if (!listedIds.add(id)
+          || id.getHomeKey() != entry.getId().getHomeKey()
+          || dependency == null
+          || (dependency.hasVerdict() && dependency.isCommitted())) {
+        report(
+            entry,
+            Promise.JUSTIFIED_REFUSAL,
+            "dependency %s is repeated, or is no failed transaction of its store"
+                .formatted(Identifiers.formatTransactionId(id)));
+      }
+    }
+    // An invalid transaction can have been rejected without its operations.
+    if (verdict.getStatus() == VerdictStatus.REFUSED) {
+      for (TransactionEntry creator : chain.listFailedCreators()) {
+        if (!listedIds.contains(creator.getId())) {
+          report(entry, Promise.JUSTIFIED_REFUSAL, "its dependencies omit " + creator);
+        }
+      }
+    }
   }
 
   private void checkCopiedReason(TransactionEntry entry, Authorization authorization) {
