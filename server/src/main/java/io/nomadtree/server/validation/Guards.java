@@ -105,7 +105,9 @@ public final class Guards {
 
   /** Adds what the retries of the failed transaction need. Call it once its effects are undone. */
   public void addDependencies(Verdict.Builder verdict) {
-    Set<TransactionId> ids = new LinkedHashSet<>(chain.listInsertDependencies());
+    // A dependent's verdict begins as a copy of its predecessor's.
+    Set<TransactionId> ids = new LinkedHashSet<>(verdict.getOtherDependenciesList());
+    ids.addAll(chain.listInsertDependencies());
     try {
       dependencies.collectDependencies(ids);
     } catch (MissingFact _) {
@@ -113,6 +115,7 @@ public final class Guards {
     }
     ids.remove(verdict.getDependsOn());
     verdict
+        .clearOtherDependencies()
         .addAllOtherDependencies(ids)
         .clearDependencyRedirects()
         .addAllDependencyRedirects(redirects.listMissedRedirects());
