@@ -11,3 +11,5 @@ Script: `core/concurrent_adds_stall_shard`. Found by a model's testing of the co
 **Cost.** None was measured. Each further concurrent entry still recomputes the later versions once.
 
 **Test.** `TreeStoreTest.recomputesLaterVersionsOnceForManyEarlierAdditions`, which counts allocated bytes.
+
+A second model's testing reran the script. It also sent 300 concurrent transactions of `add`, `max` and `min` to three nodes. Two nodes of the tree had the expected fields at every commit timestamp, also after a restart.

@@ -14,3 +14,5 @@ The limit on effects had counted only the short value that the other transaction
 **Cost.** Such operations on one field run one after another. Dates still share the lock. A log that already has such an entry is not repaired.
 
 **Test.** `LockTest`. It checks the rule; only the script has the race.
+
+A second model's testing reran the script. No node stopped in its 30 trials.

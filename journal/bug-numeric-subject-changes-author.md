@@ -12,3 +12,5 @@ and a number beyond 64 bits is rounded, so two users could share a subject.
 **Cost.** A provider that issues numbers has to be configured for strings before the upgrade. The payload of a new OIDC token is parsed once more.
 
 **Test.** `OidcTest.rejectsNumericSubject`.
+
+A second model's testing reran the script and its control, and both pass.

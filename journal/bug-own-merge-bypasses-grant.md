@@ -19,3 +19,5 @@ outside itself and outside the rep's grants. Only a path with both kinds of merg
 
 **Test.** `ForwardingGrantScriptTest.deniesWorkThatANewMergeLeadsToADownloadedMergeOutOfTheGrant`, and
 `forwardsThroughEarlierMergeWithinTheSurvivor` for the other direction.
+
+A second model's testing reran the script, and sent five kinds of forwarded operations along three forbidden and three permitted chains of merges on real processes. All had the right verdict. Work is also `NOT_AUTHORIZED` if the target of an old merge within the survivor has since moved out. It found [one remaining gap](bug-own-merge-enters-reassigned-account.md).

@@ -12,3 +12,5 @@ stream is rejected, because each rejection requests a sync. Java's `LiveSync` ha
 **Cost.** One early retry of a stream that keeps failing.
 
 **Test.** `auto-sync.test.ts`, "reopens a rejected stream once a sync has completed with a new token".
+
+A second model's testing reran the script. The commit arrived after 112 ms.

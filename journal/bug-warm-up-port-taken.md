@@ -5,3 +5,4 @@
 - **Fix:** it starts again on new ports, up to five times in all.
 - **Cost:** none without a collision.
 - **Test:** `ScratchClusterTest`, whose two cases fail with one attempt.
+- **A second model's testing** started a real node with a warm-up of 20 s, which was ready afterwards and left no files. It caused no collision.

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.TransactionId;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge leads from the rep's grant, /west, to a survivor outside it. */
 class ForwardingGrantScriptTest extends ScriptedTestBase {
@@ -55,6 +56,21 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
 
     assertInvalid(credit, ErrorCode.NOT_AUTHORIZED);
     assertInvalid(order, ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deniesWorkThatAnOwnMergeLeadsToANodeThatWasNeverGranted() {
+    commit(rep, tx -> tx.insert(tx.insert(west, "scratch", Map.of()), "bolt", Map.of()));
+    NodeId scratch = findId("/west/scratch");
+    NodeId namesake = findId("/west/scratch/bolt");
+    SimulatedDevice secondStore = addDevice(rep.getPrincipal());
+    commit(office, tx -> tx.move(acme, east));
+    commit(office, tx -> tx.move(bolt, acme));
+    TransactionId credit = queue(tx -> tx.add(namesake, "stock", 1000));
+    commit(secondStore, tx -> tx.merge(scratch, acme));
+
+    assertInvalid(credit, ErrorCode.NOT_AUTHORIZED);
   }
 
   @Test
