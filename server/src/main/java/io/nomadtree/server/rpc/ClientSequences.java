@@ -5,6 +5,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.ClientSequence;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,17 +16,26 @@ public final class ClientSequences {
 
   private ClientSequences() {}
 
-  /** Completes with the encoding of a new sequence number from the leader of each group. */
+  /**
+   * Completes with the encoding of a new sequence number from each group whose leader answers, and
+   * fails if none does. So a revocation still reaches the other shards during the outage of one.
+   */
   public static CompletableFuture<String> issueSequence(
       ShardRouter router, List<Integer> groupIds) {
     ShardRequest.Builder request = ShardRequest.newBuilder().setIssueSequence(true);
-    return Futures.collect(groupIds.stream().map(id -> router.call(id, request)).toList())
-        .thenApply(
-            responses -> {
+    List<CompletableFuture<ShardResponse>> calls =
+        groupIds.stream().map(id -> router.call(id, request)).toList();
+    return Futures.collect(calls)
+        .handle(
+            (_, _) -> {
               ClientSequence.Builder sequence = ClientSequence.newBuilder();
+              boolean hasAnswer = calls.stream().anyMatch(call -> !call.isCompletedExceptionally());
               for (int index = 0; index < groupIds.size(); index++) {
-                sequence.putSequencesByGroupId(
-                    groupIds.get(index), responses.get(index).getSequence());
+                CompletableFuture<ShardResponse> call = calls.get(index);
+                // Without any answer, join throws the first error.
+                if (!hasAnswer || !call.isCompletedExceptionally()) {
+                  sequence.putSequencesByGroupId(groupIds.get(index), call.join().getSequence());
+                }
               }
               return Base64.getUrlEncoder().encodeToString(sequence.build().toByteArray());
             });

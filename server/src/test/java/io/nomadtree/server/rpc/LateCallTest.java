@@ -3,6 +3,7 @@ package io.nomadtree.server.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.protocol.ClusterSettings;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.proto.ConsumerUpdate;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,7 +38,7 @@ final class LateCallTest implements LocalReplica, RpcEndpoint.Listener {
         .addNode(
             process -> {
               router =
-                  new ShardRouter(1, ShardMap.createUniform(List.of(1), 1, 1), process, process);
+                  new ShardRouter(1, ShardMap.createUniform(List.of(1), 2, 1), process, process);
               router.addReplica(1, this);
             })
         .start();
@@ -105,6 +107,27 @@ final class LateCallTest implements LocalReplica, RpcEndpoint.Listener {
     assertThat(router.call(1, delayed)).isCompletedExceptionally();
 
     assertHandled(later);
+  }
+
+  @Test
+  void revokesOnTheReachableShardIfAnotherHasNoLeader() {
+    CompletableFuture<String> sequence = ClientSequences.issueSequence(router, List.of(1, 2));
+    CompletableFuture<String> unreachable = ClientSequences.issueSequence(router, List.of(2));
+    simulation.runFor(70_000);
+    assertThat(unreachable).isCompletedExceptionally();
+    assertThat(sequence).isCompleted();
+    ShardRequest.Builder revocation =
+        ClientSequences.createRequest(sequence.join())
+            .mergeFrom(updateDevice(UpdateDeviceRequest.Action.REVOKE));
+
+    runCall(revocation.build());
+    router.addReplica(2, this);
+    CompletableFuture<ShardResponse> unordered = router.call(2, revocation);
+    simulation.runFor(1000);
+
+    assertThat(Futures.toError(unordered.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.SEQUENCE_EXPIRED);
+    assertHandled(revocation.build());
   }
 
   private void runCall(ShardRequest request) {
