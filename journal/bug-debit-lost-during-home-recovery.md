@@ -12,3 +12,6 @@ No release had it.
 - **Cost:** two fields in the unreleased data format.
 - **Test:** `CompletionScriptTest.appliesADebitAgainThatIsLostDuringTheRecoveryOfItsHome`. It has the faults of the former expected failure, which
   asked for `PARTLY_LOST`. It now checks that the debit is lost, and that the resend commits with each debit once.
+
+A second model's testing lost the home of 296 random transactions on real processes, with a crash or a split. Each was completed or listed as `PARTLY_LOST`, and an order whose debit a later
+override lost was listed. It did not time an override to fall within a recovery.

@@ -31,3 +31,5 @@ node has the same input for both tokens, so no rule passes both tests.
 ## Test
 
 `RevocationTest.rejectsEndedTokenOnIsolatedNodeThatMissedTheEnding` is expected to fail.
+
+A second model's review found that the proof holds while a token alone opens these routes. A second credential, such as access to the node's files, would break the programs of 0.2.0.

@@ -64,3 +64,5 @@ removed founder once a second, without end.
 `ClusterCommandsTest.removedFounderThatIsDeployedAgainStartsNoReplica` does the same on real processes, and fails without the delay.
 `removedFoundersStopTheirSecondClusterForGoodAtTheFirstNotice` failed before the notice was stored.
 `removedFoundersThatNoCurrentNodeReachesFoundNoSecondCluster` is expected to fail.
+
+A second model's review found that the argument under "What remains" holds only while a cluster founds itself at its first start. A founding command would be an exact fix, and is untried.

@@ -40,3 +40,6 @@ and a follower has none, so the node would soon lead again. The probe misses a d
 
 The simulated disk of that test now also reports its latency, so the test covers only the transfer. `DegradedClusterTest.movesTheLeadershipOffASlowDisk` covers the probe,
 with a delay of each `pread64` of a real node.
+
+A second model's testing delayed the probe's reads by 200 ms on one of three real nodes. A delay of 3 s changed no term, and one of 15 s moved the leadership.
+A node whose file system rejected direct I/O logged that, and served.

@@ -65,3 +65,6 @@ The unreleased formats have a new record, and `TimeCorrection` a field that SDKs
 A step that no leader's process has seen: `readsNoLaterValueIfTheClocksReturnWhileAllNodesAreStopped` is expected to fail. To the nodes, it equals a day of downtime
 after the repair of clocks that had been a day ahead, and there the answer is right. The displayed dates of a period with wrong clocks stay wrong.
 By reading, a commit in the second between a step back and its correction can get a date before the step.
+
+A second model's testing read 60 commits at their true instants on three real processes with faketime. Wrong minorities, pauses and a new leader refused no read. After five
+offsets of all clocks, from -1 day to +1 hour, no read was wrong. Beside the instants of those periods, two were refused that lay between a step forward and the last commit before it.

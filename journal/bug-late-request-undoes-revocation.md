@@ -28,3 +28,5 @@ and the unreleased peer protocol two new fields. Nothing is stored.
 
 **Test.** The tests of `DelayedRequestTest` whose names begin with `lateRequest`, `lateDrain` and `lateDelete`, on real processes;
 `LateCallTest.rejectsAClientSequenceAfterALaterRequestAndInTheNextTerm`; and the console's test of revoking and reinstating.
+
+A second model's testing on real processes found that [one shard's outage stopped a revocation](bug-sequence-blocks-revocation.md) on all shards.

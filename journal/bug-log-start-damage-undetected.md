@@ -53,3 +53,6 @@ Its effect on a whole cluster was not measured.
 
 `RejoinTest.waitsForAnOverrideIfTheOnlyLogIsErased` and
 `SegmentedLogTest.reportsALossAndKeepsTheSegmentIfIntactRecordsFollowTheDamage`.
+
+A second model's testing killed a sole replica 16 times under load, without its sync marker: with a missing, empty, zeroed, torn or old end marker, a copied directory, and upgrades
+from 0.2.0 and 0.1.0. It also failed the marker's write with `ENOSPC` on three nodes at once. Every restart served all acknowledged commits, and a damaged last record was reported.

@@ -25,3 +25,6 @@ Letting the shard ignore a horizon above its own lease was not built. It would p
 **Test.** `ReadLeaseScriptTest.keepsALeaseThatBeginsWhileAHorizonIsPlanned`, which failed without the fix.
 `grantsNoLeaseBelowAHorizonThatHasNotArrived` has the faults of the former expected failure. That one asked for both pages to succeed, although the root's shard had
 already passed the snapshot. `keepsALeaseThatBeginsWhileTheRootShardIsUnreachable` now covers an outage that begins before the proposal.
+
+A second model's testing paged a listing on real processes with a retention of 2 s, across splits, restarts and a pause, and got every page. Without a reader, the horizons stayed
+2 s old, also after a transfer and a restart of all nodes. It did not cut off the root's shard.

@@ -12,3 +12,5 @@ With 1,100 of each, the retry was `LIMIT_EXCEEDED`.
 **Cost.** Above that size, a `force-rejoin` of the home and of all shards with a complete copy recovers the resolution without its redirects.
 
 **Test.** `ForcedRejoinScriptTest.commitsARetryWithManyRedirectsAndPartitionsAndKeepsItsRedirects`, which failed without the fix.
+
+A second model's testing reran the script on real processes. The retry committed, and no node exited.

@@ -25,3 +25,5 @@ Each partial measure gives up step 4, or leaves run A as it is:
 A request with `base` has no such race, since every copy resolves its paths in one snapshot.
 
 **Tests.** `DelayedRequestTest` has the bug, marked as expected to fail, and the same case with `base`.
+
+A second model's review found that the proof holds. A `sequence` would help only clients that change their requests, and those can send `base`.

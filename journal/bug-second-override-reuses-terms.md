@@ -45,3 +45,6 @@ also if the clocks are right. The state store and the peer protocol have new fie
 
 `ForcedRejoinScriptTest.releasesTheLocksOfAnAttemptFromALostTerm` and `RejoinTest.keepsTheEntriesOfASecondOverrideIfAMemberOfTheFirstReturns`
 failed before the first fix. `keepsTheEntriesOfASecondOverrideIfTheClocksHaveGoneBack` and six further tests of several overrides failed without the second.
+
+A second model's review found that the proof holds. It needs wrong clocks in one history, but no node can tell which history it is in.
+On real processes, a second override with lower terms than the first kept its commit after a member of the first resumed.

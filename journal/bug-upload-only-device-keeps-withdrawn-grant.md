@@ -29,3 +29,5 @@ so a dishonest device would send none either. It was not built.
 
 `WithdrawnGrantScriptTest.deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant` is expected to fail.
 `commitsOrderThatWasSavedBeforeAnyReplyWithoutTheGrant` has the same two uploads from a device that could not know of the withdrawal.
+
+A second model's review found that the proof holds. A limit on the count or age of such work would refuse the orders of run A.
