@@ -30,6 +30,9 @@ public final class RuleChecker {
   /** Finds paths as they were at {@link #sourceTimestamp}. */
   private final RuleLocator sourceLocator;
 
+  /** Finds paths without the moves and renames of later resends. */
+  private final RuleLocator earlierLocator;
+
   private long sourceTimestamp;
 
   public RuleChecker(CompiledRules compiled, RuleTree tree) {
@@ -38,12 +41,14 @@ public final class RuleChecker {
     locator = new RuleLocator(compiled.root, tree::findPosition);
     sourceLocator =
         new RuleLocator(compiled.root, node -> tree.findPastPosition(node, sourceTimestamp));
+    earlierLocator = new RuleLocator(compiled.root, tree::findEarlierPosition);
   }
 
   /** Call it when the path of a node can have changed. */
   public void clearPaths() {
     locator.clearCache();
     sourceLocator.clearCache();
+    earlierLocator.clearCache();
   }
 
   /** Checks an insert, or an ensure that creates its node. */
@@ -55,7 +60,7 @@ public final class RuleChecker {
     }
     PathRules rules = parentRules.getChild(name);
     checkDestination(node, parent, parentRules, rules);
-    checkPermitted(rules, kind, node, null);
+    checkPermittedAt(rules, kind, node, null, parent, name);
     if (rules.fields.isEmpty() && !rules.isRestricted()) {
       return;
     }
@@ -64,7 +69,7 @@ public final class RuleChecker {
     for (InsertedFields.Cursor cursor = fields.openCursor(); cursor.nextField(); ) {
       FieldEntry entry = rules.findField(cursor);
       if (entry == null ? rules.isRestricted() : !entry.isInsertable) {
-        checkPermitted(rules, kind, node, cursor.decodeName());
+        checkPermittedAt(rules, kind, node, cursor.decodeName(), parent, name);
       }
       if (entry != null && entry.needsValue()) {
         values[entry.index] = cursor.decodeValue();
@@ -147,7 +152,7 @@ public final class RuleChecker {
     if (rules != null && parentRules != null) {
       PathRules destination = parentRules.getChild(name);
       checkDestination(node, parent, parentRules, destination);
-      checkPermitted(destination, kind, node, null);
+      checkPermittedAt(destination, kind, node, null, parent, name);
       checkSameRules(node, rules, destination);
     }
   }
@@ -219,9 +224,51 @@ public final class RuleChecker {
       PathRules rules, OperationKind kind, NodeId node, @Nullable String field) {
     Rule rule = rules.findDenyingRule(kind, field);
     if (rule != null) {
+      PathRules earlierRules = tree.wasRelocatedLater(node) ? earlierLocator.findRules(node) : null;
+      checkPermittedEarlier(rule, earlierRules, kind, node, field);
+    }
+  }
+
+  /**
+   * As {@link #checkPermitted}, for the {@code parent} and {@code name} that the node is to get.
+   */
+  private void checkPermittedAt(
+      PathRules rules,
+      OperationKind kind,
+      NodeId node,
+      @Nullable String field,
+      NodeId parent,
+      String name) {
+    Rule rule = rules.findDenyingRule(kind, field);
+    if (rule != null) {
+      checkPermittedEarlier(
+          rule, findEarlierDestination(kind, node, parent, name), kind, node, field);
+    }
+  }
+
+  private @Nullable PathRules findEarlierDestination(
+      OperationKind kind, NodeId node, NodeId parent, String name) {
+    if (kind != OperationKind.RENAME) {
+      return tree.wasRelocatedLater(parent) ? earlierLocator.findChildRules(parent, name) : null;
+    }
+    // The parent of a rename is the current one, which a later move can have written.
+    RuleTree.Position position =
+        tree.wasRelocatedLater(node) ? tree.findEarlierPosition(node) : null;
+    return position == null ? null : earlierLocator.findChildRules(position.parent(), name);
+  }
+
+  /** Throws a violation of {@code denyingRule} unless {@code earlierRules} permit the operation. */
+  private void checkPermittedEarlier(
+      Rule denyingRule,
+      @Nullable PathRules earlierRules,
+      OperationKind kind,
+      NodeId node,
+      @Nullable String field) {
+    if (earlierRules == null || earlierRules.findDenyingRule(kind, field) != null) {
       String target = field == null ? "node " + node : describeField(node, field);
       throw compiled.createViolation(
-          rule, "this token may not use " + kind.name().toLowerCase(Locale.ROOT) + " on " + target);
+          denyingRule,
+          "this token may not use " + kind.name().toLowerCase(Locale.ROOT) + " on " + target);
     }
   }
 

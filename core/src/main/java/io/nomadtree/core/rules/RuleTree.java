@@ -42,6 +42,14 @@ public interface RuleTree {
     return false;
   }
 
+  /**
+   * Returns the position that the backup and the earlier resends give {@code node}, or null if it
+   * is unknown. Only for a resend for which {@link #wasRelocatedLater} holds.
+   */
+  default @Nullable Position findEarlierPosition(NodeId node) {
+    return null;
+  }
+
   /** Returns whether a resent addition to the field has no effect, because of a later set. */
   default boolean isAdditionSuperseded(NodeId node, String field) {
     return false;

@@ -251,7 +251,7 @@ final class Authorizer implements AccessCheck {
   }
 
   /** A header repeats what its writer did not write, which can be from above the lost base. */
-  private static Position applyHeader(@Nullable Position previous, Header header) {
+  static Position applyHeader(@Nullable Position previous, Header header) {
     if (previous == null || header.isCreation()) {
       return new Position(header.parent(), header.name());
     }

@@ -87,6 +87,24 @@ record RuleFacts(
   }
 
   @Override
+  public @Nullable Position findEarlierPosition(NodeId node) {
+    try {
+      NodeHistory history = authorizer.getLockedHistory(node);
+      if (history.isEmpty()) {
+        return null;
+      }
+      // A later resend can have created an ensured node, whose ID determines its position.
+      PathGrants.Position position = Authorizer.applyHeader(null, history.headers().getFirst());
+      for (Header header : new LaterWrites(order).listEarlierHeaders(history.headers())) {
+        position = Authorizer.applyHeader(position, header);
+      }
+      return new Position(position.parent(), position.name());
+    } catch (MissingFact _) {
+      return null;
+    }
+  }
+
+  @Override
   public boolean isAdditionSuperseded(NodeId node, String field) {
     return new LaterWrites(order).supersedesAddition(new Cell(node, field));
   }

@@ -12,6 +12,13 @@ public record LaterWrites(ResendOrder order) {
     return order.locateFieldWrite(cell, OperationKind.ADD) == ResendOrder.Position.SUPERSEDED;
   }
 
+  /** Returns the {@code headers} that are from the backup or from earlier resends. */
+  public List<Header> listEarlierHeaders(List<Header> headers) {
+    return headers.stream()
+        .filter(header -> order.resend.getRelation(header.writer()) == Resend.Relation.EARLIER)
+        .toList();
+  }
+
   /** Returns whether all {@code headers} are ordered, and one is of a later move or rename. */
   public boolean includesRelocation(List<Header> headers) {
     Resend resend = order.resend;

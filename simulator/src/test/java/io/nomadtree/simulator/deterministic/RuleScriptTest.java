@@ -135,18 +135,94 @@ class RuleScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void acknowledgedOrderReturnsAfterItsAccountCameUnderOtherPermissions() {
     assertCommitted(resendOrderBehindMove("'allow':{}"));
+  }
+
+  @Test
+  void permissionsHoldForAResendIfItsAccountWasMovedSinceTheRestore() {
+    TransactionId order = resendOrderBehindMove("'allow':{}");
+    commit(office, tx -> tx.move(acme, bolt));
+
+    assertViolation(order);
+  }
+
+  @Test
+  void permissionsHoldForAResendIfBothPathsDenyIt() {
+    TransactionId order = resendOrderBehindMove("'allow':{}");
+    setRules("{'path':['/east/**','/west/**'],'roles':'rep','allow':{}}");
+
+    assertViolation(order);
+  }
+
+  @Test
+  void acknowledgedRenameAndMoveReturnAfterTheirAccountCameUnderOtherPermissions() {
+    restrictRepInEast("'allow':{}");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId edit =
+        commit(
+            rep,
+            tx -> {
+              tx.rename(acme, "acme-ltd");
+              tx.move(contact, tx.insert(acme, "staff", Map.of()));
+              tx.set(contact, "phone", "2");
+            });
+    sync(office);
+    commit(office, tx -> tx.move(acme, east));
+    restoreAndSyncInOrder(backup, office);
+
+    assertCommitted(edit);
+    assertThat(getNode("/east/acme-ltd/staff/contact").getText("phone")).isEqualTo("2");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void acknowledgedOrderReturnsIfOnlyASupersededMoveHadPermittedIt() {
+    restrictRepInEast("'allow':{}");
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.move(bolt, west));
+    sync(rep);
+    TransactionId order = commit(rep, tx -> tx.insert(bolt, "order", Map.of()));
+    SimulatedDevice manager = addDevice(Principal.createAdministrator("manager"));
+    commit(manager, tx -> tx.move(bolt, east));
+    restoreAndSyncInOrder(backup, manager, office);
+
+    assertCommitted(order);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void acknowledgedOrderReturnsAfterItsAccountCameUnderABound() {
+    assertCommitted(resendOrderBehindMove("'fields':{'stock':{'min':10}}"));
+  }
+
+  @Test
+  void boundHoldsForAResentAdditionAfterALaterMove() {
+    restrictRepInEast("'fields':{'stock':{'min':0}}");
+    BackupOperator.Backup backup = createBackup();
+    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
+    commit(buyer, tx -> tx.move(acme, east));
+    commit(buyer, tx -> tx.add(acme, "stock", 10));
+    sync(rep);
+    TransactionId order = commit(rep, tx -> tx.add(acme, "stock", -15));
+    sync(office);
+    commit(office, tx -> tx.move(acme, bolt));
+    restoreAndSyncInOrder(backup, office);
+
+    assertViolation(order);
+  }
+
+  private void restrictRepInEast(String restriction) {
+    setRules("{'path':'/east/**','roles':'rep'," + restriction + "}");
+    rep = addDevice(Principal.createAdministrator("sealed-rep").withRoles(List.of("rep")));
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
   }
 
   /**
    * Returns an order that the rep's next sync resends, after a later move of its account to /east.
    */
   private TransactionId resendOrderBehindMove(String restriction) {
-    setRules("{'path':'/east/**','roles':'rep'," + restriction + "}");
-    rep = addDevice(Principal.createAdministrator("sealed-rep").withRoles(List.of("rep")));
-    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    restrictRepInEast(restriction);
     BackupOperator.Backup backup = createBackup();
     TransactionId order =
         commit(
@@ -188,6 +264,30 @@ class RuleScriptTest extends ScriptedTestBase {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void boundOfALaterAdditionHoldsForAResentSet() {
     assertResentSetKeepsBound();
+  }
+
+  @Test
+  void resentSetDoesNotWaitForAnAdditionThatNeedsItsTransaction() {
+    BackupOperator.Backup backup = createBackup();
+    commit(
+        rep,
+        tx -> {
+          tx.set(acme, "stock", 5);
+          tx.insert(acme, "purchase", Map.of());
+        });
+    NodeId purchase = getNode("/west/acme/purchase").id();
+    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
+    commit(
+        buyer,
+        tx -> {
+          tx.set(purchase, "status", "received");
+          tx.add(acme, "stock", 10);
+        });
+    commit(office, tx -> tx.add(acme, "stock", -8, Bounds.atLeast(0)));
+
+    restoreAndSyncInOrder(backup, office, rep, buyer);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(7);
   }
 
   private void assertResentSetKeepsBound() {
