@@ -14,12 +14,12 @@ Found by a model's runs of `ReorderScenario.runWithRules`, and by its reading of
 checked with its result. Rebuilding the original path was rejected. A superseded move leaves no version, so that path can be one at which
 the work never committed. It could then bypass a bound, or be stopped by a seal that it had left.
 
-**Still open.** No fix was coded for these two.
+**Still open.** The attempts are in the files on [a later move](bug-later-move-denies-resend.md) and [a later bound](bug-resent-set-passes-later-bound.md).
 
-- A later move can put the node under an `allow` or a bound, and other resends can reach a bound first. The work waits in the inbox.
+- A later move can put the node under a bound, and other resends can reach a bound first. The work waits in the inbox.
 - In case 3, the `add`'s own bound is not checked again. A field's version stores the delta, and not the bound.
 
 **Cost.** A forged receipt passes such a seal too; see [the receipt secret](bug-receipt-secret-outlasts-key.md).
 
 **Tests.** In `RuleScriptTest`: `acknowledgedOrderReturnsAfterItsAccountWasArchived`, `boundDoesNotStopAResentAdditionThatALaterSetHasReplaced` and
-`boundHoldsForAResentSetWithItsLaterAdditions`. The first open case with `allow`, and the second, have expected failures.
+`boundHoldsForAResentSetWithItsLaterAdditions`.
