@@ -176,6 +176,22 @@ That model had written none of these commits. Its forgeries are in `ForgedForwar
 
 The scripts `k10_quadratic_transaction` and `k28_k30_k31_documented_gaps` pass. The first keeps its original check, and adds two.
 
+## The scenario `rules`
+
+A model that had not written f36fc74d ran its seeds 1 to 300 against changed servers. None fails with the unchanged one.
+
+| The server | Failed seeds |
+|---|---|
+| Ignores a receipt's grants | 24 |
+| Supersedes no resent write | 35 |
+| Applies no later addition to a resent `set` | 2, both above the 50 seeds of CI |
+| Enforces no rule on a write of a field or an `ensure` | 0 |
+
+The checker has no model of rules, and accepts each `RULE_VIOLATED` there. The scenario now asserts that the final tree keeps the bound on all counters.
+It still checks no other rule.
+
+`ReplacedKeyScriptTest` had skipped the checker. It now runs it, and accepts only a missing grant where the checker expects a commit.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.

@@ -1,16 +1,21 @@
 package io.nomadtree.simulator.deterministic;
 
 import static io.nomadtree.simulator.deterministic.RandomTransactions.ignoreLocalFailure;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Node;
 import io.nomadtree.server.auth.Principal;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,6 +24,9 @@ import java.util.stream.Stream;
  * on them.
  */
 record RandomRules(Random random, RandomTransactions transactions) {
+  private static final Pattern GLOBAL_BOUND =
+      Pattern.compile(Pattern.quote("'/**','fields':{'count':{") + "'min':(-?\\d+),'max':(\\d+)");
+
   /** Returns rules in the format of {@link RuleOperator#installRules}. */
   String createRules() {
     return Stream.of(
@@ -36,6 +44,20 @@ record RandomRules(Random random, RandomTransactions transactions) {
                 .formatted(transactions.createPath(2)))
         .filter(_ -> random.nextInt(3) > 0)
         .collect(Collectors.joining(","));
+  }
+
+  /** Asserts the bound on all counters, if {@code rules} from {@link #createRules} has one. */
+  static void assertBoundHolds(String rules, List<Node> nodes) {
+    Matcher bound = GLOBAL_BOUND.matcher(rules);
+    if (bound.find()) {
+      assertThat(nodes)
+          .flatMap(Node::getFieldsList)
+          .filteredOn(field -> field.getName().equals("count"))
+          .allSatisfy(
+              field ->
+                  assertThat(Values.toNumber(field.getValue()))
+                      .isBetween(new BigDecimal(bound.group(1)), new BigDecimal(bound.group(2))));
+    }
   }
 
   /** Returns a rep who may write at least one subtree of the root. */

@@ -78,9 +78,11 @@ final class ReorderScenario {
   private RunResult runRestores() {
     TransactionId populateId = devices.getFirst().getDevice().transact(transactions::populate).id();
     fleet.drainAll();
+    String installedRules = "";
     if (rules != null) {
       Verdict commit = devices.getFirst().getDevice().findVerdict(populateId);
-      RuleOperator.installRules(simulation, cluster, 1, commit, rules.createRules());
+      installedRules = rules.createRules();
+      RuleOperator.installRules(simulation, cluster, 1, commit, installedRules);
       devices.forEach(
           device -> device.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED));
     }
@@ -127,6 +129,9 @@ final class ReorderScenario {
           .as(() -> "silent difference\n" + HistoryPrinter.formatHistory(result.events()))
           .containsExactlyInAnyOrderElementsOf(expectedTree);
       result.counts().put("seedsRebuilt", 1L);
+    }
+    if (rules != null) {
+      RandomRules.assertBoundHolds(installedRules, readTree());
     }
     return result;
   }
