@@ -14,3 +14,5 @@ A repeated merge is no resend, so the receipt's redirect does not hold the order
 **Cost.** The order waits for the device that holds the delete.
 
 **Test.** `ReceiptScriptTest.forwardedEnsureWaitsForTheDeleteOfTheNodeThatHadItsName`, which failed without the fix. The test before it had asserted the omission, and now asserts the entry.
+
+A second model's testing reran the script on real processes, with both SDKs, three orders of return, and with and without `retry-base-lost`. Each tree returned, and the inbox was empty.

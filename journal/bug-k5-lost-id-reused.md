@@ -20,3 +20,6 @@ transactions, so nobody can precede it. The oldest device record was rejected as
 
 **Open.** `cannotTakeTheIdOfALostCommitWithoutAReceipt` is expected to fail: the resend gets `ID_REUSED`. Its backup has no
 transaction of the store, so nothing in it shows which of the two store secrets is the genuine one.
+
+A second model's testing took two lost IDs with invalid transactions, on real processes after a restore with a new key (`lost_id_new_key.py`). Both orders returned
+and the inbox was empty, also after a further backup and restore.

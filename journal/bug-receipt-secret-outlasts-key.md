@@ -26,3 +26,7 @@ issued. The restored cluster therefore treats the genuine and the forged receipt
 **Cost.** The first row of the table. A receipt has 12 more bytes, and takes a second HMAC, of 12 bytes. Speed was not measured.
 
 **Test.** `LeakedReceiptSecretTest`. Its case for a withdrawn grant is expected to fail, and so is the case of `ReplacedKeyScriptTest` for an unrecorded one.
+
+A second model's testing restored twice on real processes for each of: the same key, a new key, and a rotation before and after the restore (`key_cases.py`). Edits and backorders
+returned as documented. One more case of the table's first row waits in the inbox: a store that is newer than the backup has no record of the tree before a
+later move. It now has an expected failure, and so has a forged receipt that passes a seal. `backupAloneGivesNoGrant` fails if each signature counts as a proof of grants.

@@ -12,3 +12,5 @@ while the delete waited for that shard. The delete committed, although the order
 **Cost.** None known.
 
 **Test.** `StaleUploadScriptTest.deleteOnAViewThatIsLostDuringItsUploadKeepsAnUnseenOrder`.
+
+A second model's testing ran one forced rejoin under load on real processes, in which all 675 orders committed once. It did not try to time this race there.

@@ -1,6 +1,6 @@
 # An upload in progress undid `devices retire`
 
-Found by a model's search for [stale copies](bug-unsigned-commit-during-first-backup.md) in `UploadContext`, and shown in the simulation only.
+Found by a model's search for [stale copies](bug-unsigned-commit-during-first-backup.md) in `UploadContext`.
 
 **How it showed.** After the command had returned, a later upload still committed an order under the grants of the ended pin.
 
@@ -11,3 +11,6 @@ Found by a model's search for [stale copies](bug-unsigned-commit-during-first-ba
 **Cost.** The command waits for the subject's uploads in progress.
 
 **Test.** `StaleUploadScriptTest.uploadDoesNotUndoARetirement`.
+
+A second model's testing retired 10 subjects on real processes, each during a sync of 1,500 orders (`retire_race.py`). In 0.2.0, the orders of 4 went on to commit
+after the command had returned. With the fix none did, and the command took at most 0.4 s.

@@ -188,7 +188,7 @@ A model that had not written f36fc74d ran its seeds 1 to 300 against changed ser
 | Enforces no rule on a write of a field or an `ensure` | 0 |
 
 The checker has no model of rules, and accepts each `RULE_VIOLATED` there. The scenario now asserts that the final tree keeps the bound on all counters.
-It still checks no other rule.
+The last server then fails 3 of the first 50 seeds, and the unchanged one none of 500. It still checks no other rule.
 
 `ReplacedKeyScriptTest` had skipped the checker. It now runs it, and accepts only a missing grant where the checker expects a commit.
 

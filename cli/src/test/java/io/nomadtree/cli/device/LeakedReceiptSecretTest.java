@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.nomadtree.cli.CommandResult;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
@@ -23,6 +24,7 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -43,8 +45,11 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
   private static final long HOME_KEY = 1;
   private static final Principal REP =
       new Principal("rep", false, List.of(), List.of("/west"), List.of());
+  private static final Principal REP_OF_WHOLE_TREE =
+      new Principal(REP.subject(), false, List.of(), List.of("/"), List.of());
 
   private Path backup;
+  private Receipt receipt = Receipt.newBuilder().setEpoch(2).setTimestamp(1).build();
 
   @BeforeEach
   void takeBackup() throws IOException {
@@ -78,11 +83,43 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void receiptGivesNoEditUnderAWithdrawnGrant() throws IOException {
     restoreCluster(backup, LAYOUT);
-    sendSync(
-        new Principal(REP.subject(), false, List.of(), List.of("/"), List.of()),
-        SyncRequest.newBuilder());
+    sendSync(REP_OF_WHOLE_TREE, SyncRequest.newBuilder());
 
     assertWriteIsDenied();
+  }
+
+  @Test
+  void receiptDisplacesNoTransactionOfAnotherSubject() throws IOException {
+    restoreCluster(backup, LAYOUT);
+    sendSync(
+        Principal.createAdministrator("office"),
+        SyncRequest.newBuilder()
+            .addTransactions(Transaction.newBuilder().setId(TransactionIds.create(HOME_KEY, 1))));
+
+    assertThat(sendForgedWrite(REP).getError().getCode()).isEqualTo(ErrorCode.ID_REUSED);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void receiptPassesNoSeal() throws IOException {
+    JsonDevice office = openDevice("office");
+    office.execute(
+        "{'command':'transact','operations':[{'op':'set','node':'/','field':'status','value':'closed'}]}");
+    office.sync();
+    Path rulesFile =
+        Files.writeString(
+            directory.resolve("rules.json"),
+            "{'rules':[{'path':'/**','sealed':{'field':'status','values':['closed']}}]}"
+                .replace('\'', '"'));
+    CommandResult.runCommand("rules", "set", rulesFile, "--cluster", clusterDirectory)
+        .assertSuccess();
+    restoreCluster(createBackup("sealed"), LAYOUT);
+    receipt =
+        Receipt.newBuilder().setEpoch(Epochs.INITIAL.getCurrent()).setTimestamp(1L << 62).build();
+
+    Verdict verdict = sendForgedWrite(REP_OF_WHOLE_TREE);
+
+    assertThat(verdict.getError().getCode()).as("%s", verdict).isEqualTo(ErrorCode.RULE_VIOLATED);
   }
 
   private void replaceClusterKey() throws IOException {
@@ -102,6 +139,11 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
   }
 
   private void assertWriteIsDenied() throws IOException {
+    Verdict verdict = sendForgedWrite(REP);
+    assertThat(verdict.getError().getCode()).as("%s", verdict).isEqualTo(ErrorCode.NOT_AUTHORIZED);
+  }
+
+  private Verdict sendForgedWrite(Principal principal) throws IOException {
     SetField.Builder set =
         SetField.newBuilder()
             .setNode(NodeId.ROOT.toBytes())
@@ -112,16 +154,13 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
             .setId(TransactionIds.create(HOME_KEY, 1))
             .addOperations(Operation.newBuilder().setSet(set))
             .build();
-    List<Verdict> verdicts =
-        sendSync(
-            REP,
+    return sendSync(
+            principal,
             SyncRequest.newBuilder()
                 .addTransactions(transaction)
                 .putReceipts(transaction.getId().getNonce(), signReceipt(transaction))
-                .setSkipDownload(true));
-    assertThat(verdicts.getFirst().getError().getCode())
-        .as("%s", verdicts)
-        .isEqualTo(ErrorCode.NOT_AUTHORIZED);
+                .setSkipDownload(true))
+        .getFirst();
   }
 
   private List<Verdict> sendSync(Principal principal, SyncRequest.Builder request)
@@ -143,7 +182,6 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
             .get("receiptSecret")
             .textValue();
     Mac mac = new Hmac(HexFormat.of().parseHex(secret)).createMac();
-    Receipt receipt = Receipt.newBuilder().setEpoch(2).setTimestamp(1).build();
     for (ByteString part :
         List.of(
             ByteString.copyFromUtf8(REP.subject()),

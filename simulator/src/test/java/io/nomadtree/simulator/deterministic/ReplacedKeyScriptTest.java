@@ -6,6 +6,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.simulator.checker.CheckResult;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -23,11 +24,18 @@ final class ReplacedKeyScriptTest extends ScriptedTestBase {
     backup = createBackup();
   }
 
-  /** A recorded history does not show a replaced key, so the checker would expect all grants. */
+  /** A recorded history does not show a replaced key, so the checker expects all grants. */
   @AfterEach
   @Override
   void checkHistory() {
-    fleet.drainAll();
+    CheckResult result = fleet.finish();
+    assertThat(result.undecidedCount()).isZero();
+    assertThat(result.violations())
+        .hasSize((int) result.violationCount())
+        .allSatisfy(
+            violation ->
+                assertThat(violation.message())
+                    .contains("the token has no write grant", "expected {COMMITTED}"));
   }
 
   @Test
@@ -106,6 +114,18 @@ final class ReplacedKeyScriptTest extends ScriptedTestBase {
     restoreWithNewKey();
 
     assertCommitted(edit);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void orderOfANewStoreKeepsItsGrantOnAnAccountThatHasMoved() {
+    restrictRepToWest();
+    TransactionId order = commit(rep, tx -> tx.insert(acme, "order", Map.of()));
+    commit(office, tx -> tx.move(acme, east));
+    restoreWithNewKey();
+    sync(office);
+
+    assertCommitted(order);
   }
 
   private TransactionId editUnderUnrecordedGrant() {
