@@ -29,3 +29,6 @@ below a path. No index leads from a transaction to its nodes, and the last case 
 
 `InboxRetryTest.showsResolutionOnFailedRetriesOfStoresOnOtherShards`, `PrunedResendTest`,
 `ChangeFeedTest.reportsThePathOfAnOperationAtAnyDepth` and `ReleasedFormatsTest.resendReturnsTheNodesOfATransactionThatTheSecondReleaseHasPruned`.
+`resendReturnsAPrunedUnnamedNodeWithSpreadPlacement` is expected to fail, for the null label.
+
+A second model's testing resent a request with four labels that a cluster of 0.2.0 had pruned. Three had their IDs, and that of an unnamed `spread` node was null.

@@ -41,7 +41,11 @@ final class FormatFixtures {
    * backup "backup-2" and a clean stop. It gets a new key, a new ID and free ports.
    */
   static Path extractCluster(int formatVersion, Path directory) throws IOException {
-    extract("data-directory-" + formatVersion, directory);
+    return extractCluster("data-directory-" + formatVersion, directory);
+  }
+
+  static Path extractCluster(String fixtureName, Path directory) throws IOException {
+    extract(fixtureName, directory);
     JsonNode layout =
         JsonDevice.parse(Files.readString(directory.resolve("node-1/node.json"))).get("cluster");
     ClusterLayout.Member member =

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Today's code reads every {@linkplain FormatFixtures released format}, with the same content. */
 class ReleasedFormatsTest {
@@ -120,6 +121,61 @@ class ReleasedFormatsTest {
       assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
           .isEqualTo(JsonDevice.parse(Files.readString(files.resolve("verdict.json"))));
     }
+  }
+
+  @Test
+  void updatesAClusterThatTheSecondReleaseHasRestored() throws Exception {
+    Path mapping =
+        Files.writeString(
+            directory.resolve("mapping.json"),
+            """
+            {"tables": [{"file": "rows.csv", "columns": {"id": "text", "city": "text"}, "nodes": [{"name": "{id}"}]}]}
+            """);
+    Files.writeString(directory.resolve("rows.csv"), "id,city\nacme,B\n");
+    try (LocalCluster _ = startRestoredCluster()) {
+      CommandResult result =
+          CommandResult.runCommand(
+              "import",
+              directory,
+              "--mapping=" + mapping,
+              "--into=/",
+              "--update",
+              "--cluster=" + directory.resolve("cluster"));
+
+      assertThat(result.output()).as(result.errorOutput()).contains("changed fields: 1");
+    }
+  }
+
+  @Test
+  void resendReturnsNullOnlyForAPrunedNodeThatItCannotIdentify() throws Exception {
+    JsonNode nodes = resendPrunedRequest().get("nodes");
+
+    assertThat(nodes)
+        .isEqualTo(readClusterFile("verdict.json").withObject("/nodes").putNull("unnamed"));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendReturnsAPrunedUnnamedNodeWithSpreadPlacement() throws Exception {
+    assertThat(resendPrunedRequest()).isEqualTo(readClusterFile("verdict.json"));
+  }
+
+  private JsonNode resendPrunedRequest() throws Exception {
+    try (LocalCluster cluster = startRestoredCluster()) {
+      return new JsonClient(cluster.getEndpoint())
+          .post("/v1/transact", readClusterFile("request.json"));
+    }
+  }
+
+  private JsonNode readClusterFile(String name) throws IOException {
+    return JsonDevice.parse(Files.readString(directory.resolve("cluster").resolve(name)));
+  }
+
+  /** Commit 6cee6fea restored it, decided and pruned the JSON request, and then served a sync. */
+  private LocalCluster startRestoredCluster() throws IOException {
+    return LocalCluster.start(
+        FormatFixtures.extractCluster("release-2-restored", directory.resolve("cluster")),
+        LocalClusterOptions.createDefault());
   }
 
   @Test

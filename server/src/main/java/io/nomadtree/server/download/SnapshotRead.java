@@ -114,12 +114,12 @@ public final class SnapshotRead {
 
   /** If the backup knows no store, any device can have resends until the first one has synced. */
   private CompletableFuture<Void> checkResends(Epochs epochs) {
-    if (!epochs.isRestored()) {
-      return CompletableFuture.completedFuture(null);
-    }
     long periodStart =
         response.getTimestamp()
             - Timestamps.fromDurationMillis(RetentionPolicy.DEFAULT.resendPeriod().toMillis());
+    if (!epochs.canHaveBegunAfter(periodStart)) {
+      return CompletableFuture.completedFuture(null);
+    }
     return hasDevice(
             DeviceQuery.newBuilder()
                 .setAwaitedEpoch(epochs.getCurrent())

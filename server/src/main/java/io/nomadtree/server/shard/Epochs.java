@@ -75,6 +75,15 @@ public final class Epochs {
     return isRestored() ? state.getOriginsList().getLast().getFirstTimestamp() : 0;
   }
 
+  /**
+   * Returns whether a restore or a forced rejoin can have begun the current epoch after {@code
+   * timestamp}. A forced rejoin records no time, and a restore by a release before 0.3.0 counts as old.
+   */
+  public boolean canHaveBegunAfter(long timestamp) {
+    return isRestored()
+        && (state.getOriginsList().getLast().getIsForcedRejoin() || getFirstTimestamp() > timestamp);
+  }
+
   /** Returns the timestamp of the backup that the current epoch began with, or 0. */
   public long getRestoredTimestamp() {
     return isRestored() ? state.getOriginsList().getLast().getTimestamp() : 0;

@@ -20,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The surviving log is older than the history that the other shards retain. */
 final class PrunedRejoinScriptTest extends ForcedRejoinTestBase {
@@ -79,11 +80,28 @@ final class PrunedRejoinScriptTest extends ForcedRejoinTestBase {
     updateConsumer(ConsumerUpdate.Action.DELETE, "lagging", 0);
     pruneBeyond(start, stock);
 
-    long restartPoint =
-        new Epochs(callRootShard(ShardRequest.newBuilder().setReadEpochState(true)).getEpochState())
-            .getRestoredTimestamp();
+    long restartPoint = readRestartPoint();
     assertThat(restartPoint).matches(Timestamps::isRejoinPoint);
     assertThat(cluster.getReplicas()).allMatch(replica -> replica.getHorizon() <= restartPoint);
+  }
+
+  /** Otherwise the feed takes it for any other start, once a second rejoin has lost this one. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void marksTheRestartPointOfARejoinToTheHorizon() {
+    NodeId orders = insertNamed(LOST_SHARD_ID, "orders");
+    pruneBeyond(cluster.call((node, _) -> node.getReadServices().clock().probeAll()), orders);
+    stopReplication();
+
+    loseMajorityAndOverride();
+
+    assertThat(readRestartPoint()).matches(Timestamps::isRejoinPoint);
+  }
+
+  private long readRestartPoint() {
+    return new Epochs(
+            callRootShard(ShardRequest.newBuilder().setReadEpochState(true)).getEpochState())
+        .getRestoredTimestamp();
   }
 
   private void updateConsumer(ConsumerUpdate.Action action, String name, long position) {
