@@ -23,3 +23,6 @@ ranks, byte for byte, and [an earlier attempt](ambiguous-import-input.md) that r
 **Cost.** A file with a chance sum in one of its last two rows, such as the ranks 1 to 4, or in its only row with such a trait, needs `keepTotalRows`.
 
 **Test.** `ImportInputTest.rejectsShortSumsInTheLastRow`, and the `rejects` tests of `ImportKnownIssuesTest`.
+
+A second model's testing imported 69 variants of a file, and only the one with a total was refused for that. It found that `Summer hat` and `Totally nuts` counted as
+words for totals, so a chance sum stopped the import. They no longer do: `importsRankWhoseNameOnlyBeginsLikeAWordForTotals`.
