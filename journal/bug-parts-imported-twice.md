@@ -14,7 +14,9 @@ forbid it and devices would download it.
 
 **Fix.** An `expect` can require the `valid_from` of its node, and each transaction of a part ends with one. So no row reaches the new node, and a rerun imports the part once.
 
-**Cost.** One more operation in each transaction, in place of one read after it. `Expect` has one more field, in the unreleased sync protocol 2. The inbox's trial of a retry does not
-evaluate that field, so only the commit refuses such a retry.
+**Cost.** One more operation in each transaction, in place of one read after it. `Expect` has one more field, in the unreleased sync protocol 2.
 
 **Test.** `ImportCompletenessTest.importsNoPartTwiceIntoARecreatedTarget`, and the `importsPart` tests of `ImportKnownIssuesTest`.
+
+A second model's testing recreated the target during a part. The rerun was right, but the inbox's trial of a retry ignored `valid_from`, and had no conflict although the commit failed.
+It now reports `NODE_ENDED`: `ImportKnownIssuesTest.reportsARecreatedTargetInTheTrialOfARetry`.

@@ -3,10 +3,13 @@ package io.nomadtree.cli.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.cluster.JsonClient;
+import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -195,6 +198,8 @@ class ImportKnownIssuesTest extends BulkTestBase {
   @ValueSource(
       strings = {
         "A-1,10\nA-2,25\nFruit,35\nB-1,4\nB-2,5\n",
+        "Äpfel,10\nBirnen,25\nObstsumme Mai,35\nNägel,4\nSchrauben,5\n",
+        "Apples,10\nPears,25\nFruit subtotals,35\nNails,4\nScrews,5\n",
         "Apples,10\nPears,25\nFruit:,35\nNails,4\nScrews,5\n",
         "Яблоки,10\nГруши,25\nИТОГО за май,35\nГвозди,4\nВинты,5\n"
       })
@@ -203,6 +208,14 @@ class ImportKnownIssuesTest extends BulkTestBase {
 
     assertThat(assertExitCode(runImport(), 1))
         .contains("rows.csv:4: the row appears to hold totals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Summer hat", "Summary pad", "Totally nuts"})
+  void importsRankWhoseNameOnlyBeginsLikeAWordForTotals(String name) throws IOException {
+    writeInput("'name': '{id}'", "Cap,1\nScarf,2\n" + name + ",3\nBelt,4\nTie,5\n");
+
+    assertExitCode(runImport(), 0);
   }
 
   @Test
@@ -264,6 +277,31 @@ class ImportKnownIssuesTest extends BulkTestBase {
 
   @Test
   void importsPartOnceIntoARecreatedTargetWithoutTheAdministratorRole() throws IOException {
+    abortPartWithRecreatedTarget();
+
+    assertExitCode(importPartAsWriter(), 0);
+
+    assertThat(readSubtree(target)).hasSize(2);
+  }
+
+  @Test
+  void reportsARecreatedTargetInTheTrialOfARetry() throws Exception {
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    abortPartWithRecreatedTarget();
+    JsonNode failure = api.get("/v1/transactions", Map.of("order", "newest", "limit", "1"));
+
+    JsonNode trial =
+        api.post(
+            "/v1/inbox/retry",
+            Json.createObject()
+                .put("transaction", failure.findValue("transaction").asText())
+                .put("dryRun", true));
+
+    assertThat(trial.get("conflicts").findValuesAsText("guardFailure"))
+        .containsExactly("NODE_ENDED");
+  }
+
+  private void abortPartWithRecreatedTarget() throws IOException {
     writeInput("", "a,1\n");
     abortPart(
         4,
@@ -273,10 +311,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
             commitEdit(tx -> tx.ensure(NodeId.ROOT, target.substring(1)));
           }
         });
-
-    assertExitCode(importPartAsWriter(), 0);
-
-    assertThat(readSubtree(target)).hasSize(2);
   }
 
   @Test

@@ -60,6 +60,13 @@ final class DraftForwarding {
     return findEnding(node).kind;
   }
 
+  /** Returns the start of the node's last validity interval in the snapshot, or 0. */
+  long readValidFrom(NodeId node) {
+    long timestamp = tree.getSnapshot().getTimestamp();
+    Header header = cluster.loadPositions(List.of(node), timestamp).findHeader(node, timestamp);
+    return header == null ? 0 : header.creator().timestamp();
+  }
+
   /** Returns {@code operation} with the live targets of its merged nodes, where they have one. */
   Operation forwardOperation(Operation operation) {
     Map<NodeId, NodeId> targets = new HashMap<>();

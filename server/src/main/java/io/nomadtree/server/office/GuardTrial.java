@@ -4,6 +4,7 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Replayer.Failure;
+import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
@@ -36,6 +37,13 @@ final class GuardTrial {
       if (!tree.isLive(node) && forwarding.findEndingKind(node) == null) {
         return describeEndedNode(operation, node);
       }
+    }
+    Expect expect = requested.getExpect();
+    if (expect.getValidFrom() != 0
+        && forwarding.readValidFrom(NodeId.of(expect.getNode())) != expect.getValidFrom()) {
+      return new Failure(
+          GuardFailure.NODE_ENDED,
+          "node " + NodeId.of(expect.getNode()) + " has ended and was created again");
     }
     boolean isForwardedEnsure = operation.hasEnsure() && !operation.equals(requested);
     return isForwardedEnsure ? null : checkLiveNodes(operation);
