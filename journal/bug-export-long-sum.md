@@ -12,3 +12,5 @@ with 1 before it wrote.
 **Cost.** Rules and the feed see those additions. A value that needs over 10,000 of the longest addends is a bad row, which bounds the transaction.
 
 **Test.** `ExportTest.importsSumThatIsLongerThanAnOperand`.
+
+A second model's testing copied positive, negative and fractional sums on a root, an ensured and an inserted node, twice, and found nothing.

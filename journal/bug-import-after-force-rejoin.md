@@ -14,3 +14,5 @@ The later waves then have another base, so a surviving verdict answers them with
 **Cost.** One read for each node of such a transaction, in each rerun. Not measured.
 
 **Test.** `ImportAfterForceRejoinTest`. It uses eight paths as `--into`, because they determine which shard has what.
+
+A second model's testing repeated nine imports with references, pins and unnamed rows on six nodes. It found that [a part fails or duplicates rows](bug-rejoin-duplicates-part.md) if its `--into` was lost.

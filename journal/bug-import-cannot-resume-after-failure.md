@@ -17,3 +17,5 @@ later transactions of the plan stay valid.
 **Cost.** A run resends each failed attempt. Not measured.
 
 **Test.** `ImportCompletenessTest.resumesAfterTheCauseOfARefusalIsRemoved` and `resumesAfterARefusedTransactionIsDismissed`.
+
+A second model's testing dismissed one transaction of an import and one of a part, each of 7,000 rows. Two reruns left each row once.

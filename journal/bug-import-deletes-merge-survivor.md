@@ -15,3 +15,6 @@ the new flag `rejects_merge_survivors`, and are refused if such a record is abov
 **Cost.** A merge writes to its survivor's partition, which it only locked before. `Delete` has one more field, in the unreleased sync protocol 2. Speed was not measured.
 
 **Test.** The `keepsTheSurvivor` tests of `ImportKnownIssuesTest`.
+
+A second model's testing merged nodes during an update, retried the refused delete, and edited and deleted survivors from the Java SDKs of two releases.
+The record refused no device's work, and was in no feed, history or replica.

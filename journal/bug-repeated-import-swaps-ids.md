@@ -15,3 +15,5 @@ must not change, or a resumed run would duplicate rows. So a skipped reference n
 **Cost.** A part that is repeated with a corrected file gets other IDs. A skipped reference can leave a `set` that changes nothing.
 
 **Test.** `RepeatedImportTest.givesNoRowTheIdOfAnotherIfTheRepeatedPlanDiffers`.
+
+A second model's testing reran the script, which passed. Three repeated updates also kept all IDs.

@@ -19,3 +19,5 @@ A store that is newer than the backup is not awaited, because the cluster does n
 request and reply of a read, have one more field each, in unreleased formats.
 
 **Test.** `RepeatedImportTest.updatesNoExistingNodeUntilTheDevicesHaveResent`. `keepsAnEditThatFollowedTheLostUpdate` is expected to fail.
+
+A second model's testing reran the script, and tried a writer's token and the Java SDK of 0.2.0. It found that [a restore by 0.2.0 stopped updates](bug-old-restore-blocks-update.md).

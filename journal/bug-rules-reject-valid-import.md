@@ -17,3 +17,5 @@ An unbounded stack was rejected on paper: if each row refers to the previous and
 **Cost.** See those files. A long chain takes about one byte of heap for each row.
 
 **Test.** `ImportOrderTest.importsRowsThatSatisfyARule` and `importsLongChainOfRequiredReferences`.
+
+A second model's testing imported chains of 900 and 8,000 required references, the longer one also shuffled, and found nothing.

@@ -45,16 +45,25 @@ final class SharedTarget {
       throws InterruptedException {
     this.server = server;
     targetNames = TreePaths.parse(path);
-    ReadResponse existing = NewTarget.readNode(server, targetNames);
+    ReadResponse existing = readTarget();
     if (existing.getNodesCount() == 0) {
       ensureNode(targetNames, new Uploader(settings, existing.getEpoch(), report));
-      existing = NewTarget.readNode(server, targetNames);
+      existing = readTarget();
     }
     if (existing.getNodesCount() == 0) {
       throw new IllegalStateException("--into " + path + " was deleted during the import");
     }
     snapshot = existing;
     earlierRuns = new EarlierRuns(server);
+  }
+
+  private ReadResponse readTarget() {
+    return server.readPage(
+        ReadRequest.newBuilder()
+            .setPath(TreePaths.format(targetNames))
+            .setDepth(0)
+            .setCountsCreations(true)
+            .build());
   }
 
   /** Returns the target of the part {@code name}, whose files have {@code fingerprint}. */
@@ -164,7 +173,8 @@ final class SharedTarget {
     Part(String name, long fingerprint) {
       this.name = name;
       this.fingerprint = fingerprint;
-      planHash = fingerprint;
+      planHash =
+          new Hasher().addLong(fingerprint).addLong(snapshot.getCreationCount()).computeLong();
     }
 
     /** Resolves paths in the snapshot that an earlier run has recorded, and returns this part. */
@@ -212,11 +222,16 @@ final class SharedTarget {
 
     /**
      * A restore can lose the claim. Another plan with the same seed would then give the ID of one
-     * row to another, because an ID has the index of its insert.
+     * row to another, because an ID has the index of its insert. The hash has the target's creation
+     * count and not its {@code valid_from}, which changes if a lost creation is repeated.
      */
     @Override
     public byte[] selectSeed(int wave, long homeShardKey) {
-      return new Hasher().addBytes(deriveSeed()).addLong(planHash).computeBytes();
+      return new Hasher()
+          .addBytes(getId().toByteArray())
+          .addText(name)
+          .addLong(planHash)
+          .computeBytes();
     }
 
     private long getValidFrom() {

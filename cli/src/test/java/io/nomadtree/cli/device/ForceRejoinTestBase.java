@@ -13,7 +13,7 @@ import org.junit.jupiter.api.function.Executable;
 abstract class ForceRejoinTestBase extends RestoreTestBase {
   static final LocalClusterOptions LAYOUT = createLayout(6, 2);
 
-  private static final int LOST_SHARD_ID = 2;
+  static final int LOST_SHARD_ID = 2;
 
   /** Runs {@code workload}, and then overrides one shard with a replica that has missed it. */
   void runAndForceRejoin(Executable workload) throws Throwable {

@@ -2,20 +2,25 @@ package io.nomadtree.cli.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.client.ServerClient;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import that is repeated after {@code force-rejoin} has lost it on one of two shards. */
 @Timeout(180)
@@ -73,8 +78,75 @@ class ImportAfterForceRejoinTest extends ForceRejoinTestBase {
     }
   }
 
-  private CommandResult runImport(String path) {
-    return CommandResult.runCommand(
-        "import", directory, "--mapping", mapping, "--into", path, "--cluster", clusterDirectory);
+  @Test
+  void importsPartOnceIfTheCreationOfItsTargetIsLost() throws Throwable {
+    preparePart();
+    List<ByteString> firstIds = new ArrayList<>();
+    runAndForceRejoin(() -> firstIds.addAll(importPart()));
+
+    // The surviving rows return to the tree seconds later, so any other ID is a duplicate.
+    assertThat(importPart()).hasSize(1 + ROW_COUNT).isEqualTo(firstIds);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void importsPartOnceIfTheDeleteOfItsFormerTargetIsLost() throws Throwable {
+    JsonDevice office = preparePart();
+    office.commit("{'op':'ensure','parent':'/lost','name':'sales'}");
+    runAndForceRejoin(
+        () -> {
+          office.commit("{'op':'delete','node':'/lost/sales'}");
+          importPart();
+        });
+
+    assertThat(importPart()).hasSize(1 + ROW_COUNT);
+  }
+
+  /** Makes the rows unnamed, and inserts /lost on the shard that the forced rejoin overrides. */
+  private JsonDevice preparePart() throws IOException {
+    Files.writeString(
+        mapping,
+        """
+        {"tables": [{"file": "rows.csv", "columns": {"id": "text"}, "nodes": [{"placement": "spread"}]}]}
+        """);
+    JsonDevice office = openDevice("office");
+    while (true) {
+      office.commit("{'op':'insert','parent':'/','name':'lost','placement':'spread'}");
+      long placementKey = NodeId.of(listNodeIds("/lost").getFirst()).placementKey();
+      if (cluster.getShardMap().getShard(LOST_SHARD_ID).range().contains(placementKey)) {
+        return office;
+      }
+      office.commit("{'op':'delete','node':'/lost'}");
+    }
+  }
+
+  /** Returns the IDs of the target and its rows. */
+  private List<ByteString> importPart() {
+    checkSuccess(runImport("/lost/sales", "--parts"));
+    return listNodeIds("/lost/sales");
+  }
+
+  private List<ByteString> listNodeIds(String path) {
+    try (ServerClient server = createServerClient()) {
+      return server.readSubtree(ReadRequest.newBuilder().setPath(path).build()).stream()
+          .map(Node::getId)
+          .toList();
+    }
+  }
+
+  private CommandResult runImport(String path, String... options) {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "import",
+                directory,
+                "--mapping",
+                mapping,
+                "--into",
+                path,
+                "--cluster",
+                clusterDirectory));
+    arguments.addAll(List.of(options));
+    return CommandResult.runCommand(arguments.toArray());
   }
 }

@@ -54,6 +54,19 @@ class RepeatedImportTest extends RestoreTestBase {
   }
 
   @Test
+  void commitsOrderAfterALostPartHasCreatedItsTargetAgain() throws IOException {
+    Path backup = createBackup("backup");
+    importRows("bolt,B", "--parts");
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+
+    importRows("bolt,B", "--parts");
+    rep.sync();
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
   void commitsOrderAfterTheLostUpdateIsRepeatedWithOtherChangedFields() throws IOException {
     importRows("acme,A");
     Path backup = createBackup("backup");

@@ -22,12 +22,12 @@ import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
-import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.PackedHistories;
 import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
@@ -109,14 +109,44 @@ public final class SnapshotRead {
                 request.getChecksResends()
                     ? services.clock().getEpochs().thenCompose(read::checkResends)
                     : CompletableFuture.completedFuture(null))
+        .thenCompose(_ -> read.countCreations())
         .thenApply(_ -> read.finish());
+  }
+
+  private CompletableFuture<Void> countCreations() {
+    if (!request.getCountsCreations() || response.getNodesCount() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return readHistory(NodeId.of(response.getNodes(0).getId()))
+        .thenAccept(
+            history ->
+                response.setCreationCount(
+                    history.headers().stream()
+                        .filter(
+                            header ->
+                                header.isCreation()
+                                    && header.writer().timestamp() <= response.getTimestamp())
+                        .count()));
+  }
+
+  private CompletableFuture<NodeHistory> readHistory(NodeId node) {
+    HeadersRequest.Builder headers =
+        HeadersRequest.newBuilder()
+            .addNodes(node.toBytes())
+            .setMinimumTimestamp(response.getTimestamp());
+    return services
+        .router()
+        .callOwner(node.placementKey(), ShardRequest.newBuilder().setHeaders(headers))
+        .thenApplyAsync(
+            reply ->
+                PackedHistories.decode(reply.getHeaders().getHistories()).firstEntry().getValue(),
+            services.executor());
   }
 
   /** If the backup knows no store, any device can have resends until the first one has synced. */
   private CompletableFuture<Void> checkResends(Epochs epochs) {
     long periodStart =
-        response.getTimestamp()
-            - Timestamps.fromDurationMillis(RetentionPolicy.DEFAULT.resendPeriod().toMillis());
+        response.getTimestamp() - Timestamps.fromDurationMillis(Epochs.RESEND_PERIOD.toMillis());
     if (!epochs.canHaveBegunAfter(periodStart)) {
       return CompletableFuture.completedFuture(null);
     }
@@ -232,20 +262,10 @@ public final class SnapshotRead {
       authorize(List.copyOf(names));
       return CompletableFuture.completedFuture(true);
     }
-    HeadersRequest.Builder headers =
-        HeadersRequest.newBuilder()
-            .addNodes(node.toBytes())
-            .setMinimumTimestamp(response.getTimestamp());
-    return services
-        .router()
-        .callOwner(node.placementKey(), ShardRequest.newBuilder().setHeaders(headers))
+    return readHistory(node)
         .thenComposeAsync(
-            reply -> {
-              Header header =
-                  PackedHistories.decode(reply.getHeaders().getHistories())
-                      .firstEntry()
-                      .getValue()
-                      .getAt(response.getTimestamp());
+            history -> {
+              Header header = history.getAt(response.getTimestamp());
               if (header == null || header.isTombstone()) {
                 return CompletableFuture.completedFuture(false);
               }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.retention;
 
+import io.nomadtree.server.shard.Epochs;
 import java.time.Duration;
 
 /**
@@ -25,7 +26,7 @@ public record RetentionPolicy(Duration period, Duration pinLifetime, Duration re
   }
 
   public RetentionPolicy(Duration period, Duration pinLifetime) {
-    this(period, pinLifetime, Duration.ofDays(30));
+    this(period, pinLifetime, Epochs.RESEND_PERIOD);
   }
 
   /** Returns how far a new watermark can be behind the present, which is a day by default. */

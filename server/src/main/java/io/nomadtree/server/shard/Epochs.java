@@ -12,6 +12,7 @@ import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ public final class Epochs {
 
   /** The value of {@link #getSharedThrough} for the current epoch. */
   public static final long UNLIMITED = Long.MAX_VALUE;
+
+  /** By default, a device keeps a commit that no backup holds for this long. */
+  public static final Duration RESEND_PERIOD = Duration.ofDays(30);
 
   private final EpochState state;
 
@@ -77,11 +81,13 @@ public final class Epochs {
 
   /**
    * Returns whether a restore or a forced rejoin can have begun the current epoch after {@code
-   * timestamp}. A forced rejoin records no time, and a restore by a release before 0.3.0 counts as old.
+   * timestamp}. A forced rejoin records no time, and a restore by a release before 0.3.0 counts as
+   * old.
    */
   public boolean canHaveBegunAfter(long timestamp) {
     return isRestored()
-        && (state.getOriginsList().getLast().getIsForcedRejoin() || getFirstTimestamp() > timestamp);
+        && (state.getOriginsList().getLast().getIsForcedRejoin()
+            || getFirstTimestamp() > timestamp);
   }
 
   /** Returns the timestamp of the backup that the current epoch began with, or 0. */
