@@ -14,3 +14,6 @@ All 250 uploads then committed. No attempt failed.
 Effects are not counted during the evaluation itself, where each thread holds at most 48 MiB.
 
 **Test.** `ConcurrentEvaluationTest.commitsSimultaneousTransactionsWithLargeEffects`.
+
+A second model's testing reran the script. It also mixed effects of 0.3 to 20 MB with usual uploads: from 40 stores that shared a counter, and from 80
+while one node was killed and another paused. Each transaction committed once, within 33 s, and no node exited by itself. Usual uploads took up to 12 s on a busy host.

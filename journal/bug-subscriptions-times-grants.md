@@ -13,3 +13,6 @@ One sync with 9,000 long excluded paths took 16 s.
 **Cost.** The two other routes now reject the subscriptions that a sync always rejected.
 
 **Test.** `ManyGrantsTest`. Only the script measures the excluded paths.
+
+A second model's testing reran the script, and synced a Java device with 500 granted accounts and up to 10,000 narrowed paths. At 10,500 the download
+was rejected, as in 0.2.0, and the outbox still got its verdicts, also in a store that had never synced.

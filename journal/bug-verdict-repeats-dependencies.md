@@ -5,3 +5,4 @@
 - **Fix:** it lists the same transactions, each once.
 - **Cost:** none.
 - **Test:** `DeterministicSimulationTest`, in which two tests fail without it.
+- **A second model's testing:** on a real node, each of 200 chained dependents of three refusals listed its two other dependencies once.

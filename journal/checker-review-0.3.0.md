@@ -192,6 +192,11 @@ The last server then fails 3 of the first 50 seeds, and the unchanged one none o
 
 `ReplacedKeyScriptTest` had skipped the checker. It now runs it, and accepts only a missing grant where the checker expects a commit.
 
+## A model's review of 062f2526
+
+That model had not written the commit. By reading, it only adds reports, and so accepts nothing new. The forged histories and 300 new `conflict` seeds, from 910000, pass.
+Each of the seven test cases of d0fbfa76 and a11c10e9 failed once the bound or check that it covers was disabled.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.
