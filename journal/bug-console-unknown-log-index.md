@@ -5,3 +5,4 @@
 - **Cause:** the index is the maximum over the replicas that answered.
 - **Fix:** the cell is empty if none did, as its neighbors are. No cost is known.
 - **Test:** "follows the moves of a drain, and reads the tree after them" in `console.test.ts`, which failed before the fix.
+- **A second model's testing** reran `console.test.ts` and `unsent-work.test.ts` in a browser, and found nothing.

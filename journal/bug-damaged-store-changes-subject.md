@@ -7,3 +7,5 @@
 - **Fix:** the file `identity` has a copy, as in TypeScript. It is part of format 3, and each open writes it if it is missing or outdated.
 - **Cost:** one small read for each open, and one unsynced write for each change of the identity. No time was measured.
 - **Test:** `DamagedStoreTest.keepsTheSubjectOfItsOrdersIfBothPagesOfMetadataAreDamaged`, which failed before the fix.
+- **A second model's testing** reran `page_fuzz`, and interrupted the write of `identity` with a kill and with `ENOSPC`. The next open rewrote the file, and a later failure of all pages
+  but the first kept the subject and the home key. [TypeScript did not rewrite its copy](bug-identity-copy-stays-lost.md).

@@ -6,3 +6,5 @@
 - **Fix:** each frame resets the count, as in TypeScript.
 - **Cost:** on a link whose first frame takes over 3 s, each reconnection times out once for each node again.
 - **Test:** `WatchTimeoutTest`, which failed before the fix.
+- **A second model's testing** cut a real device's stream three times, behind a proxy that then stayed silent. Each time, the second attempt began about 4 s after the first.
+  A stream whose first frame took 4 s connected on its second attempt, and stayed open.

@@ -7,6 +7,7 @@ import {
   statSync,
   symlinkSync,
   utimesSync,
+  writeFileSync,
 } from "node:fs";
 import { link, open, readFile, truncate } from "node:fs/promises";
 import { join } from "node:path";
@@ -14,6 +15,7 @@ import { ClassicLevel } from "classic-level";
 import { afterEach, expect, inject, test, vi } from "vitest";
 import { issueToken } from "../../test-support/cluster.js";
 import { DirectoryStorage } from "../src/node.js";
+import { encodeTransactionId } from "../src/wire/value-codec.js";
 import { createTree, listNodes, openDevice, readField, syncDevice } from "./fixtures.js";
 import { createDirectory } from "./store-files.js";
 
@@ -300,6 +302,27 @@ test.fails("erases a replaced file whose only chunk of format 1 has the bad sect
   expect(readdirSync(directory).join()).not.toContain("unreadable");
 });
 
+// The erasure deletes the whole file.
+test.fails(
+  "keeps the unreadable entry of a replaced file that has a chunk of format 1",
+  async () => {
+    const directory = await createDirectory();
+    const earlier = await DirectoryStorage.open(directory);
+    await writeValue(earlier, "chunk/0000000000000000", "downloaded");
+    await writeValue(earlier, "entry/0000000000000001", "order".repeat(4000));
+    await earlier.close();
+    await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+    const storage = await DirectoryStorage.open(directory);
+
+    await storage.eraseDeleted();
+
+    vi.mocked(readFile).mockReset();
+    vi.mocked(open).mockReset();
+    const records = await storage.readReplacedRecords().finally(() => storage.close());
+    expect(records.map(({ key }) => key)).toContain("entry/0000000000000001");
+  },
+);
+
 test("keeps the records of a table that follow a bad sector", async () => {
   const directory = await createDirectory();
   const texts = Array.from({ length: 20 }, (_, index) => String(index + 10).repeat(1000));
@@ -442,6 +465,35 @@ test.for(["all records", "all records that have the home key"])(
 
     expect(rep.getRefusals().flatMap(({ transaction }) => transaction.operations)).toEqual([]);
     expect(await rep.findVerdict(id)).toMatchObject({ status: "committed" });
+  },
+);
+
+// A full disk leaves the copy missing, and a kill leaves it empty or outdated.
+test.for(["missing", "empty", "outdated"])(
+  "an open rewrites a copy of the identity that is %s",
+  async (damage) => {
+    const { acme } = await createTree();
+    const directory = await createDirectory();
+    const copyPath = join(directory, "copies", "identity");
+    const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
+    await (await reopenDevice()).close();
+    const outdatedCopy = readFileSync(copyPath);
+    const author = await reopenDevice();
+    const { id } = await author.transact((tx) => tx.add(acme, "total", 1));
+    await author.close();
+    if (damage === "missing") {
+      rmSync(copyPath);
+    } else {
+      writeFileSync(copyPath, damage === "empty" ? "" : outdatedCopy);
+    }
+
+    await (await reopenDevice()).close();
+
+    for (const name of readdirSync(directory).filter((each) => /\.(ldb|log)$/.test(each))) {
+      rmSync(join(directory, name));
+    }
+    const later = await (await reopenDevice()).transact((tx) => tx.add(acme, "total", 1));
+    expect(encodeTransactionId(later.id).homeKey).toBe(encodeTransactionId(id).homeKey);
   },
 );
 

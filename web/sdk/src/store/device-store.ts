@@ -247,6 +247,14 @@ export class DeviceStore {
     await callStorage("erase", async () => this.storage.eraseDeleted?.());
   }
 
+  /** Rewrites the copy of the identity if a kill or a full disk has left it missing or outdated. */
+  async tryRepairIdentityCopy(): Promise<void> {
+    const identity = getIdentity(this.state);
+    if (this.#stateRecord && !dequal(identity, await this.#readIdentityCopy())) {
+      await this.#tryCopyIdentity(identity);
+    }
+  }
+
   async #tryCopyIdentity(identity: DeviceState): Promise<void> {
     const record = addChecksum(toBinary(DeviceStateSchema, identity));
     await this.storage.writeCopy?.(this.#getKey("identity"), record).catch(() => undefined);

@@ -35,6 +35,9 @@ export async function openSubjectStore(
       state: { subject, subscriptions: subscriptions ?? first.state.subscriptions },
     });
   }
+  for (const loaded of new Set([first, store])) {
+    await loaded.tryRepairIdentityCopy();
+  }
   await recordLastSubject(storage, store);
   return store;
 }

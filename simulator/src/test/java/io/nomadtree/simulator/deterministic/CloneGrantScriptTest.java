@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A clone of a store records other grants. With the default retention, a watermark advances only
@@ -47,6 +48,22 @@ class CloneGrantScriptTest extends ScriptedTestBase {
 
     assertCommitted(order);
     assertCommitted(laterOrder);
+  }
+
+  @Test
+  @ExpectedToFail("Only a cursor restores the pin, and resetCache erases the cursor")
+  void commitsOrderAfterResetCacheAlthoughCloneAdvancedThePin() {
+    restrictRepToWest();
+    SimulatedDevice clone = fleet.addClone(rep);
+    TransactionId order = queue(tx -> tx.insert(acme, "1", Map.of()));
+    rep.getDevice().resetCache();
+    commit(office, tx -> tx.move(acme, east));
+    sync(clone);
+    sync(clone);
+
+    sync(rep);
+
+    assertCommitted(order);
   }
 
   @Test
