@@ -12,3 +12,5 @@ The second condition keeps a clock that is ahead from rejecting a renewal.
 **Cost.** None.
 
 **Test.** "a link that is %s does not replace a sign-in" in `web/test/sign-in.test.ts`.
+
+A second model's testing reran the script, and found no bug with six valid and two invalid links in Chromium, offline or with a clock that is ahead among them.

@@ -11,3 +11,5 @@ Script: `clients/console_blank_in_posix_locale`. Found by a model's testing of t
 **Cost.** None.
 
 **Test.** "the console starts if navigator.language is not a language tag" in `web/test/sign-in.test.ts`.
+
+A second model's testing reran the script in WebKitGTK, and it passed.

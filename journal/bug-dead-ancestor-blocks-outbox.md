@@ -10,7 +10,7 @@ Only the rules fell back to the edge on the parent's shard. That fallback also r
 
 **Fix.** All of them use `CurrentAncestors.getLockedHistory`, and `WorkingTree.confirmPositionByEdge` reads no header of the child.
 The cycle check stays sound: it holds a read lock on the ancestor's name, and each move, rename or end of that ancestor needs the
-exclusive one. A move that does form a cycle through the dead shard waits, because the search for its conflict reads each node of the cycle.
+exclusive one. A move that does form a cycle through the dead shard [needed a second fix](bug-cycle-refusal-waits-for-dead-ancestor.md).
 
 **Cost.** An evaluation that locks ancestors also reads their headers without a lock in the same round. It was not measured.
 
@@ -19,3 +19,7 @@ exclusive one. A move that does form a cycle through the dead shard waits, becau
 
 **Open.** In a cluster that has had a `force-rejoin`, such work still waits. An edge can there have survived a move that the header has,
 so trusting it could commit a cycle. No fix was attempted. `OutageAfterRejoinScriptTest.movesWithoutShardOfAncestorAfterForcedRejoin` is expected to fail.
+
+A second model's testing reran the script, and found no cycle and no leak on three processes. Of ten pairs of opposite moves during an outage, one move of each committed,
+and none of eight moves that only a stale cached position would allow. A replay of 2,313 random moves around two kills and two pauses, 58 of them across a dead ancestor,
+had no cycle. Five refusals whose ancestor had left the grants hid their conflict.

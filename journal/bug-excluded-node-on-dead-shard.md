@@ -15,3 +15,5 @@ Script: `core/excluded_node_on_dead_shard_blocks_download`. Found by a model's t
 **Open.** If the node took its excluded path after the device's last download, the download still waits. A new stub has `validFrom`, which
 only the child's shard stores. A fix needs that timestamp in the stored link, also for existing links; there was no time to attempt it.
 `downloadsWithoutShardOfExcludedNodeThatIsNewToTheDevice` is expected to fail.
+
+A second model's testing reran the script. With random exclusions, depths and 724 edits, and no outage, 300 incremental downloads equalled fresh ones.

@@ -12,3 +12,5 @@ Script: `failed_join_registers_nodes`. Found by a model's testing of the operato
 **Cost.** One synced file for each join.
 
 **Test.** `MembershipCommandsTest.registersOneNodeHoweverOftenTheJoinFails`.
+
+A second model's testing reran the script, and found no bug with two joins that failed alternately after their registration, a relative `--config`, or a rerun after a drain of the joining node.

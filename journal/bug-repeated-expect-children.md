@@ -13,3 +13,6 @@ four listings of each node.
 **Cost.** This is a new limit: a single transaction past it is `LIMIT_EXCEEDED`, and committed slowly before. A chunk past it is halved.
 
 **Test.** `LargeNodeTest.repeatedListingOfChildrenIsLimitedOnlyIfTheStructureChanges`.
+
+A second model's testing reran the script, and found no stale hash after six kinds of change in one upload, committed or rolled back. With 20,000 children,
+an outbox of 600 guarded inserts and a transaction of 700 merges committed, and 600 stale guards were refused.

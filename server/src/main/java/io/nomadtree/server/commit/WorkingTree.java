@@ -39,6 +39,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -302,6 +303,18 @@ final class WorkingTree implements TreeFacts, TreeEffects {
             .equals(
                 findLockedEdge(
                     new Cell(position.parent(), position.name()), /* isTaking= */ false));
+  }
+
+  @Override
+  public boolean isKnownOnlyByUnchangedEdge(NodeId node, long timestamp) {
+    return peekHistory(node) == null
+        && facts
+            .recentAncestors
+            .getOrDefault(node, Optional.empty())
+            .map(AncestorCache.Entry::history)
+            .filter(history -> !history.isEmpty())
+            .filter(history -> history.getLatest().writer().timestamp() <= timestamp)
+            .isPresent();
   }
 
   private @Nullable Slot findLockedEdge(Cell slot, boolean isTaking) {

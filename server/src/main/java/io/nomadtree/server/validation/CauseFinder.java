@@ -74,6 +74,13 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         failed.guard == GuardFailure.NODE_ENDED || failed.guard == GuardFailure.NODE_MISSING;
     Set<Fact> changedFacts = needsLiveNode ? Set.of() : new HashSet<>(failed.facts);
     Set<Fact> facts = new LinkedHashSet<>(failed.facts);
+    if (failed.guard == GuardFailure.CYCLE) {
+      // Such a fact explains nothing, and reading it would wait for a shard that is down.
+      facts.removeIf(
+          fact ->
+              tree.isKnownOnlyByUnchangedEdge(fact.node(), chain.getEffectiveBase())
+                  && chain.listOperationsInView(fact).isEmpty());
+    }
     List<NodeId> nodes = new ArrayList<>(involvedNodes);
     if (failed.guard == GuardFailure.NAME_TAKEN) {
       // The first fact is the holder's. A rename does not name the parent.

@@ -121,6 +121,14 @@ public interface TreeFacts extends Ancestry {
   /** Returns at least the references to {@code target} that were written after {@code since}. */
   List<Reference> listReferences(NodeId target, long since);
 
+  /**
+   * Returns whether only the edge of {@code node} was read, because its shard is down, and that
+   * edge was written at or below {@code timestamp}.
+   */
+  default boolean isKnownOnlyByUnchangedEdge(NodeId node, long timestamp) {
+    return false;
+  }
+
   Children getChildren(NodeId parent, long since);
 
   /** Returns the hash of the live children, as an expectChildren observes it. */

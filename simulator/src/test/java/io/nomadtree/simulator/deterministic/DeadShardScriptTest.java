@@ -140,18 +140,40 @@ class DeadShardScriptTest {
         addDevice(new Principal("manager", false, List.of("/"), writePaths, List.of()), 5, "/");
     TransactionId id =
         manager.getDevice().transact(tx -> tx.move(tx.resolve("/territories"), branch[0])).id();
-    commit(office, tx -> tx.move(branch[0], account));
+    TransactionId conflict = office.getDevice().transact(tx -> tx.move(branch[0], account)).id();
+    fleet.drain(List.of(office));
     removeMajority(3);
 
     manager.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
     simulation.runFor(20_000);
-    // The search for the conflict reads each node of the cycle.
-    simulation.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
-    fleet.drain(List.of(manager));
 
     assertThat(manager.getDevice().findVerdict(id))
         .isNotNull()
-        .returns(GuardFailure.CYCLE, Verdict::getGuardFailure);
+        .returns(GuardFailure.CYCLE, Verdict::getGuardFailure)
+        .returns(conflict, verdict -> verdict.getConflict().getTransaction());
+  }
+
+  @Test
+  void namesMoveOfAncestorOnDeadShardAsCauseOfCycle() {
+    NodeId[] branch = new NodeId[1];
+    commit(office, tx -> branch[0] = insert(tx, NodeId.ROOT, "branch", 5));
+    List<String> writePaths = List.of("/", "/branch/west/acme");
+    SimulatedDevice manager =
+        addDevice(new Principal("manager", false, List.of("/"), writePaths, List.of()), 5, "/");
+    TransactionId id = manager.getDevice().transact(tx -> tx.move(branch[0], account)).id();
+    TransactionId conflict =
+        office.getDevice().transact(tx -> tx.move(tx.resolve("/territories/west"), branch[0])).id();
+    fleet.drain(List.of(office));
+    removeMajority(3);
+
+    manager.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    simulation.runFor(20_000);
+    simulation.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    fleet.drain(List.of(manager));
+
+    Verdict verdict = manager.getDevice().findVerdict(id);
+    assertThat(verdict.getGuardFailure()).isEqualTo(GuardFailure.CYCLE);
+    assertThat(verdict.getConflict().getTransaction()).isEqualTo(conflict);
   }
 
   @Test
