@@ -24,3 +24,6 @@ is no help, because it is the backup's, which has no bound. A receipt that liste
 **Tests.** In `RuleScriptTest`, `acknowledgedOrderReturnsAfterItsAccountCameUnderOtherPermissions` and
 `acknowledgedRenameAndMoveReturnAfterTheirAccountCameUnderOtherPermissions` fail without the fix. `boundHoldsForAResentAdditionAfterALaterMove` fails with the
 failed attempt. `acknowledgedOrderReturnsIfOnlyASupersededMoveHadPermittedIt` and `acknowledgedOrderReturnsAfterItsAccountCameUnderABound` are expected to fail.
+
+A second model's testing ran 22 histories of moves and renames on real processes, each with both SDKs (`allow_cases.py`). Pending work stayed denied, and 18 returned whole.
+The other three showed [another bug](bug-later-relocation-denies-relocation.md).

@@ -59,7 +59,8 @@ public final class RuleChecker {
       return;
     }
     PathRules rules = parentRules.getChild(name);
-    checkDestination(node, parent, parentRules, rules);
+    checkUnsealed(parent, parentRules);
+    checkDestination(node, parent, rules, /* checkedSeals= */ List.of());
     checkPermittedAt(rules, kind, node, null, parent, name);
     if (rules.fields.isEmpty() && !rules.isRestricted()) {
       return;
@@ -151,7 +152,11 @@ public final class RuleChecker {
     PathRules parentRules = locator.findParentRules(parent);
     if (rules != null && parentRules != null) {
       PathRules destination = parentRules.getChild(name);
-      checkDestination(node, parent, parentRules, destination);
+      // A rename keeps the ancestors, whose seals the check of the source has covered.
+      if (kind != OperationKind.RENAME) {
+        checkUnsealed(parent, parentRules);
+      }
+      checkDestination(node, parent, destination, rules.seals);
       checkPermittedAt(destination, kind, node, null, parent, name);
       checkSameRules(node, rules, destination);
     }
@@ -248,13 +253,16 @@ public final class RuleChecker {
 
   private @Nullable PathRules findEarlierDestination(
       OperationKind kind, NodeId node, NodeId parent, String name) {
-    if (kind != OperationKind.RENAME) {
-      return tree.wasRelocatedLater(parent) ? earlierLocator.findChildRules(parent, name) : null;
-    }
-    // The parent of a rename is the current one, which a later move can have written.
+    // A later resend can have written the parent that a rename keeps, or the name that a move
+    // keeps.
+    boolean isRelocation = kind == OperationKind.RENAME || kind == OperationKind.MOVE;
     RuleTree.Position position =
-        tree.wasRelocatedLater(node) ? tree.findEarlierPosition(node) : null;
-    return position == null ? null : earlierLocator.findChildRules(position.parent(), name);
+        isRelocation && tree.wasRelocatedLater(node) ? tree.findEarlierPosition(node) : null;
+    if (kind == OperationKind.RENAME) {
+      return position == null ? null : earlierLocator.findChildRules(position.parent(), name);
+    }
+    RuleLocator parentLocator = tree.wasRelocatedLater(parent) ? earlierLocator : locator;
+    return parentLocator.findChildRules(parent, position == null ? name : position.name());
   }
 
   /** Throws a violation of {@code denyingRule} unless {@code earlierRules} permit the operation. */
@@ -336,10 +344,11 @@ public final class RuleChecker {
 
   /** A seal on a field does not keep a node from getting to its path. */
   private void checkDestination(
-      NodeId node, NodeId parent, PathRules parentRules, PathRules rules) {
-    checkUnsealed(parent, parentRules);
+      NodeId node, NodeId parent, PathRules rules, List<Rule> checkedSeals) {
     for (Rule rule : rules.seals) {
-      if (PathRules.isAlwaysSealed(rule) && !tree.wasRelocatedLater(parent)) {
+      if (PathRules.isAlwaysSealed(rule)
+          && !checkedSeals.contains(rule)
+          && !tree.wasRelocatedLater(parent)) {
         throw compiled.createViolation(rule, "node " + node + " is sealed");
       }
     }

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules meet a state that the original order never had, because the office resends first. */
@@ -28,6 +30,8 @@ final class ResentRuleScriptTest extends ScriptedTestBase {
         1,
         getVerdict(queue(tx -> tx.set(acme, "phone", "2"))),
         "{'path':'/**','fields':{'stock':{'min':0}}},"
+            + "{'path':'/west/*/closed','exceptRoles':'admin','allow':{}},"
+            + "{'path':'/west/*/sealed','exceptRoles':'admin','sealed':true},"
             + "{'path':'/east/**','exceptRoles':'admin','sealed':true}");
     rep = addDevice(new Principal("sales-rep", false, List.of(), List.of("/"), List.of()));
     rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
@@ -108,6 +112,54 @@ final class ResentRuleScriptTest extends ScriptedTestBase {
     restoreAndSyncInOrder(backup, office);
 
     assertCommitted(move);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void setCommitsIfItsTransactionAddsEnoughInTwoOperations() {
+    assertCommitted(
+        resendSetBehindOrder(
+            tx -> {
+              tx.add(acme, "stock", 1);
+              tx.add(acme, "stock", 9);
+            }));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"closed", "sealed"})
+  void moveCommitsAfterALaterRenameToARestrictedName(String name) {
+    NodeId lead = shareEnsured(west, "lead");
+    TransactionId move = commit(rep, tx -> tx.move(contact, lead));
+    sync(office);
+    commit(office, tx -> tx.rename(contact, name));
+
+    restoreAndSyncInOrder(backup, office);
+
+    assertCommitted(move);
+    assertThat(getNode("/west/lead/" + name).id()).isEqualTo(contact);
+  }
+
+  @Test
+  void renameCommitsAfterItsNodeWasArchived() {
+    assertCommitted(resendRenameBehindMove());
+    assertThat(getNode("/east/acme-ltd").id()).isEqualTo(acme);
+  }
+
+  @Test
+  void sealHoldsForARenameIfItsNodeWasMovedSinceTheRestore() {
+    TransactionId rename = resendRenameBehindMove();
+    commit(office, tx -> tx.move(acme, bolt));
+
+    assertInvalid(rename, ErrorCode.RULE_VIOLATED);
+  }
+
+  /** Returns a rename that the rep's next sync resends, after a later move of its node to /east. */
+  private TransactionId resendRenameBehindMove() {
+    TransactionId rename = commit(rep, tx -> tx.rename(acme, "acme-ltd"));
+    sync(office);
+    commit(office, tx -> tx.move(acme, east));
+    restoreAndSyncInOrder(backup, office);
+    return rename;
   }
 
   /**
