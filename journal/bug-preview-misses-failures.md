@@ -11,3 +11,4 @@
 - **Cost:** the first preview of a delete or merge after a save or sync reads up to 100,000 nodes and their children. Speed was not measured. Such retries now throw a conflict
   in place of getting a failed verdict.
 - **Tests:** `RetryPreviewScriptTest`, and the two "previews" tests of `retry.test.ts`. All six failed without the fix.
+- **A second model's testing** compared nine retries in both SDKs with the verdicts that SDK 0.2.0 got for them. Seven agreed, and two were [wrongly rejected](bug-preview-blames-uncarried-node.md).

@@ -172,3 +172,28 @@ test("consents to an overwrite that SDK 0.1.0 has made behind an otherwise", asy
 
   expect(await syncDevice(rep)).toEqual(["committed"]);
 });
+
+test.each(["reopened", "stale"])(
+  "retries an order with an uncarried reference target if its parent is %s",
+  async (variant) => {
+    const { office, openRep, acme, bolt } = await createTree();
+    const { bolt: payer } = await createTree();
+    const { result: orders } = await office.transact((tx) => tx.ensure(acme, "orders"));
+    await syncDevice(office);
+    const rep = await openRep();
+    const parent = variant === "reopened" ? orders : acme;
+    const { id } = await rep.transact((tx) =>
+      tx.insert(parent, "4711", { payer: { ref: payer, pinned: false } }),
+    );
+    await commitTransaction(office, (tx) => tx.delete(parent));
+    await rep.sync({ uploadOnly: true });
+    if (variant === "reopened") {
+      await commitTransaction(office, (tx) => tx.ensure(acme, "orders"));
+      await syncDevice(rep);
+    }
+
+    await rep.retry(id, { redirects: new Map(variant === "stale" ? [[acme, bolt]] : []) });
+
+    expect(await syncDevice(rep)).toEqual(["committed"]);
+  },
+);

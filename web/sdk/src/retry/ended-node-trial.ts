@@ -2,7 +2,7 @@ import { GuardError } from "../model/errors.js";
 import { isEnsured, type NodeId } from "../model/ids.js";
 import { findCreatedNode, mapNodes, type Operation } from "../model/operation.js";
 import type { Refusal, Transaction } from "../model/transaction.js";
-import type { Overlay } from "../view/overlay.js";
+import type { LocalView } from "../view/local-view.js";
 
 /**
  * Returns a function that throws for an operation which needs the node that `verdict` has found
@@ -11,9 +11,9 @@ import type { Overlay } from "../view/overlay.js";
 export function createEndedNodeTrial(
   original: Transaction,
   verdict: Refusal["verdict"] | undefined,
-  overlay: Overlay,
+  view: LocalView,
 ): (operation: Operation) => void {
-  const node = verdict && findEndedNode(original, verdict, overlay);
+  const node = verdict && findEndedNode(original, verdict, view);
   const isDeleted = verdict?.status === "refused" && verdict.conflict.op === "delete";
   return (operation) => {
     if (
@@ -26,11 +26,14 @@ export function createEndedNodeTrial(
   };
 }
 
-/** An ensured node can have been reopened since `verdict`, so it does not count. */
+/**
+ * `verdict` does not say which node of its operation had ended. One that `view` shows can be that
+ * node if `view` is older than the conflict, or if an ensure has reopened it.
+ */
 function findEndedNode(
   { id, operations }: Transaction,
   verdict: Refusal["verdict"],
-  overlay: Overlay,
+  view: LocalView,
 ): NodeId | undefined {
   const failed = operations[verdict.operationIndex];
   if (
@@ -42,9 +45,14 @@ function findEndedNode(
   ) {
     return undefined;
   }
-  const [node, other] = listRequiredNodes(failed).filter((each) => !overlay.findLiveNode(each));
+  const { conflict } = verdict;
+  const isLive = (each: NodeId) => Boolean(view.overlay.findLiveNode(each));
+  const required = listRequiredNodes(failed);
+  const named = required.find((each) => each === conflict.node);
+  const isStale = view.watermark < conflict.commitTimestamp;
+  const [node, other] = named ? [named] : required.filter((each) => isStale || isEnsured(each) || !isLive(each));
   const isOwn = operations.some((each, index) => findCreatedNode(id, index, each) === node);
-  return node && !other && !isOwn && !isEnsured(node) ? node : undefined;
+  return node && !other && !isOwn && !isEnsured(node) && !isLive(node) ? node : undefined;
 }
 
 function listRequiredNodes(operation: Operation): NodeId[] {

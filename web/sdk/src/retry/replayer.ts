@@ -151,7 +151,7 @@ class Attempt {
   ) {
     this.mapNode = redirects.beginReplay(plan.transaction);
     this.#trial = new ReplayTrial(draft, plan.transaction.base);
-    this.#checkEndedNode = createEndedNodeTrial(plan.transaction, plan.verdict, draft.view.overlay);
+    this.#checkEndedNode = createEndedNodeTrial(plan.transaction, plan.verdict, draft.view);
   }
 
   run(): RetryConflict[] {

@@ -1,5 +1,6 @@
 package io.nomadtree.core;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
@@ -18,8 +19,11 @@ final class EndedNodeTrial {
   private @Nullable NodeId endedNode;
   private final boolean isDeleted;
 
-  /** An ensured node can have been reopened since {@code verdict}, so it does not count. */
-  EndedNodeTrial(Transaction original, Verdict verdict, Observations.View view) {
+  /**
+   * {@code verdict} does not say which node of its operation had ended. One that the view shows can
+   * be that node if the view is older than the conflict, or if an ensure has reopened it.
+   */
+  EndedNodeTrial(Transaction original, Verdict verdict, Replayer.Draft draft) {
     isDeleted = verdict.getConflict().getKind() == OperationKind.DELETE;
     if (verdict.getGuardFailure() != GuardFailure.NODE_ENDED
         || verdict.getStatus() != VerdictStatus.REFUSED
@@ -30,10 +34,16 @@ final class EndedNodeTrial {
     Set<NodeId> nodes =
         new HashSet<>(
             OperationNodes.listRequiredNodes(original.getOperations(verdict.getOperationIndex())));
-    nodes.removeIf(view::isLive);
+    ByteString conflictNode = verdict.getConflict().getNode();
+    if (nodes.stream().anyMatch(each -> each.toBytes().equals(conflictNode))) {
+      nodes = Set.of(NodeId.of(conflictNode));
+    } else if (draft.getBase() >= verdict.getConflict().getCommitTimestamp()) {
+      nodes.removeIf(each -> !each.isEnsured() && draft.getView().isLive(each));
+    }
     NodeId node = nodes.size() == 1 ? nodes.iterator().next() : null;
     if (node != null
         && !node.isEnsured()
+        && !draft.getView().isLive(node)
         && node.group() != Resolutions.getFirstAttempt(original).getNonce()) {
       endedNode = node;
     }

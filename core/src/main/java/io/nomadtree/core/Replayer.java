@@ -31,6 +31,8 @@ public final class Replayer {
     /** Returns the base with the draft's operations applied. */
     Observations.View getView();
 
+    long getBase();
+
     void setFirstAttempt(TransactionId id);
 
     void setRedirects(List<Redirect> redirects);
@@ -186,7 +188,7 @@ public final class Replayer {
       this.draft = draft;
       firstAttempt = Resolutions.getFirstAttempt(original);
       trial = new ReplayTrial(draft.getView(), original.getBase());
-      endedNodeTrial = new EndedNodeTrial(original, verdict, draft.getView());
+      endedNodeTrial = new EndedNodeTrial(original, verdict, draft);
       mapping = redirects.beginReplay(original);
       renamer = new FieldRenamer(original, verdict, draft.getRules(), mapping);
     }

@@ -162,6 +162,11 @@ public final class TransactionDraft implements Replayer.Draft {
   }
 
   @Override
+  public long getBase() {
+    return transaction.getBase();
+  }
+
+  @Override
   public ViewRules getRules() {
     return rules;
   }

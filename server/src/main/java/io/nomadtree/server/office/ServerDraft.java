@@ -154,6 +154,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   }
 
   @Override
+  public long getBase() {
+    return transaction.getBase();
+  }
+
+  @Override
   public ViewRules getRules() {
     if (rules == null) {
       rules = rulesLoader.get();

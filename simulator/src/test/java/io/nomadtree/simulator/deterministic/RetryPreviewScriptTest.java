@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.protocol.TransactionId;
 import java.util.List;
@@ -56,6 +57,52 @@ class RetryPreviewScriptTest extends ScriptedTestBase {
 
     assertThat(previewRetry(delete)).hasSize(1);
     assertCommitted(queueRetry(createRetry(delete).consent(previewRetry(delete).getFirst())));
+  }
+
+  @Test
+  void acceptsAnUncarriedReferenceTargetOnceTheParentIsReopened() {
+    restrictRepToWestScope();
+    NodeId orders = shareEnsured(acme, "orders");
+    TransactionId order = queueOrderWithReference(orders);
+    share(tx -> tx.delete(orders));
+    shareEnsured(acme, "orders");
+
+    assertCommitted(queueRetry(createRetry(order)));
+  }
+
+  @Test
+  void acceptsAnUncarriedReferenceTargetBeforeTheDeleteIsDownloaded() {
+    restrictRepToWestScope();
+    TransactionId order = queueOrderWithReference(contact);
+    commit(office, tx -> tx.delete(acme));
+    upload(rep);
+
+    assertCommitted(queueRetry(createRetry(order).redirect(contact, west)));
+  }
+
+  @Test
+  void listsAnOrderWithAReferenceBelowADeletedAccount() {
+    TransactionId order = queueOrderWithReference(contact);
+    share(tx -> tx.delete(acme));
+
+    assertThat(previewRetry(order)).hasSize(1);
+  }
+
+  @Test
+  void listsAReferenceToADeletedNodeBelowAnEnsuredParent() {
+    TransactionId order = queueOrderWithReference(shareEnsured(acme, "orders"));
+    share(tx -> tx.delete(bolt));
+
+    assertThat(previewRetry(order)).hasSize(1);
+  }
+
+  private void restrictRepToWestScope() {
+    rep.getDevice().subscribe("/west");
+    sync(rep);
+  }
+
+  private TransactionId queueOrderWithReference(NodeId parent) {
+    return queue(tx -> tx.insert(parent, "4711", Map.of("payer", NodeReference.live(bolt))));
   }
 
   private List<RetryConflict> previewRetry(TransactionId id) {
