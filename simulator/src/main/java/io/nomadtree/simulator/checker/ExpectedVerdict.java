@@ -231,6 +231,10 @@ final class ExpectedVerdict {
   private Option createGuardVerdict(CauseSearch.Cause cause) {
     Verdict.Builder verdict =
         createFailedVerdict().setGuardFailure(Objects.requireNonNull(failedGuard).kind());
+    if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED) {
+      verdict.addAllDependencyRedirects(
+          RedirectRule.listMissedRedirects(tree, history.getEpochs(), chain));
+    }
     List<Write> writes = List.of();
     switch (cause) {
       case CauseSearch.Conflict conflict -> {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
@@ -45,7 +46,7 @@ final class RedirectRule {
                 .thenComparingInt(node -> -node.getCreation().operationIndex()))
         .forEach(
             node ->
-                node.getCreation().transaction().decodeContent().getRedirectsList().stream()
+                listRedirects(node).stream()
                     .filter(redirect -> !redirect.getFrom().equals(redirect.getTo()))
                     .forEach(redirect -> nodesBySource.putIfAbsent(redirect.getFrom(), node)));
     transaction.getRedirectsList().forEach(own -> nodesBySource.remove(own.getFrom()));
@@ -55,6 +56,27 @@ final class RedirectRule {
         .forEach(
             own -> nodesBySource.remove(Identifiers.getEnsuredId(own.getParent(), own.getName())));
     return nodesBySource;
+  }
+
+  /** Returns the missed redirects whose sources the transaction names or pins. */
+  static List<Redirect> listMissedRedirects(ModelTree tree, Epochs epochs, Chain chain) {
+    Map<ByteString, ModelNode> nodesBySource = mapMissedRedirects(tree, epochs, chain);
+    nodesBySource
+        .keySet()
+        .retainAll(
+            chain.getTransaction().getOperationsList().stream()
+                .flatMap(operation -> listUsedNodes(operation).stream())
+                .toList());
+    return nodesBySource.entrySet().stream()
+        .flatMap(
+            entry ->
+                listRedirects(entry.getValue()).stream()
+                    .filter(redirect -> redirect.getFrom().equals(entry.getKey())))
+        .toList();
+  }
+
+  private static List<Redirect> listRedirects(ModelNode insertedNode) {
+    return insertedNode.getCreation().transaction().decodeContent().getRedirectsList();
   }
 
   /** Returns the nodes that {@code operation} names or pins. */

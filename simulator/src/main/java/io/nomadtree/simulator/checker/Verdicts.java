@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -64,7 +65,7 @@ final class Verdicts {
   /**
    * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
    * leaves out the position in commit order, the error's message, the conflict's details, the found
-   * value and the other dependencies with their redirects.
+   * value, the other dependencies, and the missed redirects that another failure lists.
    */
   static Verdict normalize(Verdict verdict) {
     Verdict.Builder result =
@@ -75,6 +76,10 @@ final class Verdicts {
             .clearReceipt()
             .clearOtherDependencies()
             .clearDependencyRedirects();
+    if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED) {
+      result.addAllDependencyRedirects(
+          verdict.getDependencyRedirectsList().stream().sorted(REDIRECT_ORDER).toList());
+    }
     if (verdict.getRedirectsCount() > 1) {
       result
           .clearRedirects()
@@ -140,7 +145,9 @@ final class Verdicts {
     verdict.getFallbackIndexesList().forEach(index -> parts.add("fallback " + index));
     verdict.getSupersededIndexesList().forEach(index -> parts.add("superseded " + index));
     verdict.getRecomputedIndexesList().forEach(index -> parts.add("recomputed " + index));
-    for (Redirect redirect : verdict.getRedirectsList()) {
+    List<Redirect> redirects = new ArrayList<>(verdict.getRedirectsList());
+    redirects.addAll(verdict.getDependencyRedirectsList());
+    for (Redirect redirect : redirects) {
       parts.add(
           "redirect %d: %s -> %s"
               .formatted(
