@@ -97,7 +97,7 @@ final class DeviceLoader {
         entry.addUpload(
             requestEpoch,
             isListedAsFailed,
-            upload.getReceiptsOrDefault(sent.getId().getNonce(), Receipt.getDefaultInstance()));
+            upload.getReceiptsMap().get(sent.getId().getNonce()));
         checkFailedList(entry, isListedAsFailed);
       }
     }

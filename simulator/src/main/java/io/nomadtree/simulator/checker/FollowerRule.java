@@ -16,7 +16,7 @@ enum FollowerRule {
     Operation operation = chain.getOperation();
     if (!operation.getIsReplayed()
         || operation.getAdd().getPredictsFallback()
-        || chain.getPendingBase() == 0) {
+        || (chain.getPendingBase() == 0 && !chain.getEntry().hasPresentedReceipt())) {
       return NONE;
     }
     TransactionEntry first = chain.getEntry().getFirstAttempt();

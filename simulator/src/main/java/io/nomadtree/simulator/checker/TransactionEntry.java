@@ -27,7 +27,7 @@ final class TransactionEntry {
   /** A device that sent the transaction, and the grants of its token. */
   record Sender(DeviceEntry device, Grants grants) {}
 
-  private record Upload(int epoch, boolean isListedAsFailed, Receipt receipt) {}
+  private record Upload(int epoch, boolean isListedAsFailed, @Nullable Receipt receipt) {}
 
   private final TransactionId id;
   private final List<Sender> senders = new ArrayList<>(1);
@@ -104,7 +104,7 @@ final class TransactionEntry {
   }
 
   /** {@code epoch} is 0 if the request named none. */
-  void addUpload(int epoch, boolean isListedAsFailed, Receipt presented) {
+  void addUpload(int epoch, boolean isListedAsFailed, @Nullable Receipt presented) {
     Upload upload = new Upload(epoch, isListedAsFailed, presented);
     if (!uploads.contains(upload)) {
       uploads.add(upload);
@@ -132,7 +132,12 @@ final class TransactionEntry {
    * Returns the receipt of each request in the epoch of its verdict. It is empty for one without.
    */
   List<Receipt> listPresentedReceipts() {
-    return streamDecidingUploads().map(Upload::receipt).toList();
+    return streamDecidingUploads().map(upload -> upload.receipt == null ? Receipt.getDefaultInstance() : upload.receipt).toList();
+  }
+
+  /** The receipt of waiting work can be empty. */
+  boolean hasPresentedReceipt() {
+    return streamDecidingUploads().anyMatch(upload -> upload.receipt != null);
   }
 
   private Stream<Upload> streamDecidingUploads() {

@@ -1,0 +1,162 @@
+package io.nomadtree.simulator.checker;
+
+import static io.nomadtree.protocol.ErrorCode.BASE_LOST;
+import static io.nomadtree.protocol.GuardFailure.NODE_MISSING;
+import static io.nomadtree.protocol.GuardFailure.VALUE_CHANGED;
+import static io.nomadtree.simulator.checker.Operations.add;
+import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.set;
+import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.SETUP_TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.simulator.checker.Scenario.Upload;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** The retry of waiting work behind a later write, with its correct and with forged verdicts. */
+class ForgedFollowerTest {
+  private static final int WRITE_INDEX = 2;
+
+  private final Scenario scenario = new Scenario();
+  private final Scenario.Device office = scenario.addDevice("office");
+  private final Scenario.Device rep = scenario.addDevice("rep");
+
+  @CartesianTest
+  void onlyFollowerDecidesAWaitingAddition(
+      @Values(strings = {"set", "max", "add", "otherField", "unseen", "otherStore", "otherChain"})
+          String variant,
+      @Values(strings = {"applied", "superseded", "failed"}) String outcome) {
+    Upload waiting = sendWaitingOrder(add(ACME, "visits", 1));
+    if (variant.equals("unseen")) {
+      rep.receiveVerdicts();
+    }
+    Operation write =
+        switch (variant) {
+          case "max" -> Operations.max(ACME, "visits", 9);
+          case "add" -> add(ACME, "visits", 9);
+          default -> set(ACME, variant.equals("otherField") ? "other" : "visits", 9);
+        };
+    (variant.equals("otherStore") ? office : rep).commit(insert(ACME, "4712"), write);
+    Upload retry = sendRetry(variant.equals("otherChain") ? office : rep, waiting);
+
+    if (outcome.equals("failed")) {
+      retry.setOperationIndex(WRITE_INDEX).reject(BASE_LOST, VALUE_CHANGED);
+    } else {
+      commitRetry(retry, outcome.equals("superseded"));
+    }
+
+    assertAccepted(
+        outcome.equals(
+            switch (variant) {
+              case "set" -> "superseded";
+              case "max", "otherChain" -> "failed";
+              default -> "applied";
+            }));
+  }
+
+  @CartesianTest
+  void onlyFollowerOfTheSameKindSupersedesAMoveOrRename(
+      @Values(booleans = {false, true}) boolean isMove,
+      @Values(booleans = {false, true}) boolean isFollowerMove,
+      @Values(booleans = {false, true}) boolean isSuperseded) {
+    Operation edit =
+            isMove
+                ? Operations.move(ACME_CONTACT, Scenario.EAST)
+                : Operations.rename(ACME_CONTACT, "first");
+    Upload waiting = sendWaitingOrder(edit);
+    if (isMove == isFollowerMove) {
+      // The follower then finds the position that it has observed.
+      office.commit(edit);
+    }
+    rep.commit(
+        insert(ACME, "4712"),
+        isFollowerMove
+            ? Operations.move(ACME_CONTACT, Scenario.WEST)
+            : Operations.rename(ACME_CONTACT, "second"));
+
+    commitRetry(sendRetry(rep, waiting), isSuperseded);
+
+    assertAccepted(isSuperseded == (isMove == isFollowerMove));
+  }
+
+  @CartesianTest
+  void supersededAdditionKeepsItsBound(@Values(ints = {95, 96}) int debt) {
+    Upload waiting = sendWaitingOrder(Operations.addWithin(ACME, "debt", 5, "0", "100"));
+    rep.commit(insert(ACME, "4712"), set(ACME, "debt", debt));
+
+    commitRetry(sendRetry(rep, waiting), /* isSuperseded= */ true);
+
+    assertAccepted(debt == 95);
+  }
+
+  @CartesianTest
+  void receiptListsTheSupersededWrite(@Values(booleans = {false, true}) boolean isListed) {
+    Upload waiting = sendWaitingOrder(add(ACME, "visits", 1));
+    rep.commit(insert(ACME, "4712"), set(ACME, "visits", 9));
+    Upload retry = sendRetry(rep, waiting);
+    retry.verdict.clearReceipt().addSupersededIndexes(WRITE_INDEX);
+    if (isListed) {
+      retry.verdict.getReceiptBuilder().addSupersededIndexes(WRITE_INDEX - 1);
+    }
+
+    retry.signReceipt().commit();
+
+    assertAccepted(isListed);
+  }
+
+  @CartesianTest
+  void followerSupersedesADependentThatPresentsItsReceipt(
+      @Values(booleans = {false, true}) boolean presentsReceipt,
+      @Values(booleans = {false, true}) boolean isFollower,
+      @Values(booleans = {false, true}) boolean isSuperseded) {
+    Upload waiting = sendWaitingOrder(insert(ACME, "visit"));
+    Upload dependent = rep.send(insert(waiting.getNodeId(1), "line"), add(ACME, "visits", 1));
+    dependent.verdict.setError(waiting.verdict.getError()).getReceiptBuilder();
+    dependent.setEffectiveBase(0).failWith(NODE_MISSING, waiting);
+    if (!isFollower) {
+      rep.advanceBase();
+    }
+    rep.commit(insert(ACME, "4712"), set(ACME, "visits", 9));
+    commitRetry(sendRetry(rep, waiting), /* isSuperseded= */ false);
+    rep.advanceBase();
+
+    commitRetry(presentsReceipt ? sendRetry(rep, dependent) : rep.retry(dependent), isSuperseded);
+
+    assertAccepted(isSuperseded == (presentsReceipt && isFollower));
+  }
+
+  /** The order fails on a lost account, which then returns. It stays in the rep's view. */
+  private Upload sendWaitingOrder(Operation write) {
+    Upload account = office.send(insert(ACME, "branch")).signReceipt().commit();
+    rep.advanceBase();
+    Transaction order = rep.save(insert(account.getNodeId(0), "4711"), write);
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    Upload waiting = rep.send(order).setEffectiveBase(0).reject(BASE_LOST, NODE_MISSING);
+    rep.download();
+    office.resend(account).commit();
+    office.advanceBase();
+    return waiting;
+  }
+
+  private static Upload sendRetry(Scenario.Device device, Upload waiting) {
+    device.advanceBase();
+    return device.resend(device.saveRetry(waiting), waiting.verdict.getReceipt());
+  }
+
+  private static void commitRetry(Upload retry, boolean isSuperseded) {
+    retry.verdict.clearReceipt();
+    if (isSuperseded) {
+      retry.verdict.addSupersededIndexes(WRITE_INDEX);
+    }
+    retry.commit();
+  }
+
+  private void assertAccepted(boolean expected) {
+    CheckResult result = scenario.check();
+    assertThat(result.isPassed()).as(result.formatSummary()).isEqualTo(expected);
+  }
+}
