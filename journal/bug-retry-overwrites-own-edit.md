@@ -20,3 +20,7 @@ A retry reads the versions of each fact that it overwrites, and those of a count
 
 **Test.** `SuccessorScriptTest`, of which five tests failed without this fix. `orderThatSetsAnotherValueDoesNotWait` holds the exception.
 `automaticRetryDoesNotOverwriteAValueThatWasChangedBackAfterAnOrder` failed without `QueueOrder`. `waitingOrderHasNoEffectOnWhatALaterOrderOverwroteAlsoAfterASecondRestore` covers the `add` and the receipt.
+
+**A second model's testing** ran additions, moves and renames with both SDKs and `retry-base-lost` on real processes. It found that the rule [missed dependents](bug-dependent-retry-overtaken.md),
+and added `waitingMoveOrRenameHasNoEffectBehindAFollowerThatUndidIt` and `RestoreFollowerTest`. Behind a follower's `max`, `transactions retry` commits a waiting `add`, and an unchanged retry on the device does not.
+SDK 0.2.0 presents no receipts, so its retries still come last.

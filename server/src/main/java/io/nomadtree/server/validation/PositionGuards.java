@@ -204,7 +204,7 @@ record PositionGuards(
   }
 
   private ResendOrder.Position locateWrite(Fact fact, Writer writer) {
-    if (!order.resend.hasReceipt() && !order.resend.wasPendingAtRestore()) {
+    if (!order.resend.hasReceipt() && !order.resend.canHaveWaited()) {
       return ResendOrder.Position.LAST;
     }
     boolean isLive = resolver.findEnd(fact.node(), Grants.Right.WRITE, "") == null;

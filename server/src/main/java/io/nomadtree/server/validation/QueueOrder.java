@@ -23,7 +23,7 @@ record QueueOrder(TreeFacts tree, FactHistory history, Chain chain, ResendOrder 
     Resend resend = order.resend;
     Transaction retry = chain.getCurrent().envelope;
     if (resend.hasReceipt()
-        || !resend.wasPendingAtRestore()
+        || !resend.canHaveWaited()
         || !chain.getCurrentOperation().isReplayed()) {
       return false;
     }

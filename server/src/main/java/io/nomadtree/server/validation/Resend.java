@@ -74,6 +74,7 @@ public final class Resend {
   private Map<Integer, List<Redirect>> namesakesByIndex = Map.of();
   private @Nullable Receipt receipt;
   private long pendingBase;
+  private boolean hasPendingReceipt;
 
   public Resend(Chain chain, Epochs epochs, CommutingRuns runs) {
     this.chain = chain;
@@ -86,8 +87,10 @@ public final class Resend {
    *
    * @param verified null unless the transaction is a resend, and has no invalid signature
    * @param claimedBase the {@code pending_base} of {@link Receipt}, or 0
+   * @param hasPendingReceipt whether it presents the receipt of an attempt that has never committed
    */
-  public void beginTransaction(@Nullable Receipt verified, long claimedBase) {
+  public void beginTransaction(@Nullable Receipt verified, long claimedBase, boolean hasPendingReceipt) {
+    this.hasPendingReceipt = hasPendingReceipt;
     pendingBase = claimedBase;
     receipt = verified;
     discardedHashes.clear();
@@ -172,6 +175,11 @@ public final class Resend {
   /** Returns an upper bound of the base that the work had before a restore, or 0. */
   long getClaimedBase() {
     return receipt == null ? pendingBase : receipt.getTimestamp();
+  }
+
+  /** Work that was made after the restore has no pending base, but can wait for its dependency. */
+  boolean canHaveWaited() {
+    return wasPendingAtRestore() || hasPendingReceipt;
   }
 
   boolean wasPendingAtRestore() {

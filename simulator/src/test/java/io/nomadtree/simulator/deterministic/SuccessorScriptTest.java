@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.auth.Principal;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -311,6 +313,45 @@ class SuccessorScriptTest extends ScriptedTestBase {
     syncWaitingOrder();
 
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(95);
+  }
+
+  @Test
+  void dependentOfAWaitingOrderHasNoEffectOnWhatALaterOrderOverwrote() {
+    queueWaitingOrder(tx -> tx.insert(acme, "visit", Map.of()));
+    queue(
+        tx -> {
+          tx.insert(tx.resolve("/west/acme/visit"), "line", Map.of());
+          tx.add(acme, "visits", 1);
+        });
+    queue(
+        tx -> {
+          tx.insert(acme, "4712", Map.of());
+          tx.set(acme, "visits", 100);
+        });
+
+    syncWaitingOrder();
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingMoveOrRenameHasNoEffectBehindAFollowerThatUndidIt(boolean isMove) {
+    Consumer<TransactionBuilder> edit =
+        isMove ? tx -> tx.move(contact, bolt) : tx -> tx.rename(contact, "buyer");
+    BackupOperator.Backup backup = queueWaitingOrder(edit);
+    queue(isMove ? tx -> tx.move(contact, acme) : tx -> tx.rename(contact, "contact"));
+    // The follower then finds the position that it has observed, and does not wait.
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    commit(clerk, edit);
+
+    syncWaitingOrder();
+    assertThat(findId("/west/acme/contact")).isEqualTo(contact);
+    restoreAndSyncInOrder(backup, office, clerk, rep);
+
+    assertThat(findId("/west/acme/contact")).isEqualTo(contact);
+    assertThat(findId("/west/acme/branch/4711")).isNotNull();
   }
 
   /** Queues an order for a lost account, with {@code edit}. Later work has the new epoch. */

@@ -1,0 +1,45 @@
+package io.nomadtree.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.cli.CommandResult;
+import io.nomadtree.server.cluster.ClusterOrigin;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An order waits after a restore, while a later order of its device commits. */
+class RestoreFollowerTest extends RestoreTestBase {
+  @ParameterizedTest
+  @CsvSource({"set, value, 0, 100", "add, delta, 1, 102"})
+  void serverRetriesOnlyWorkThatCommutesWithTheLaterOrder(
+      String operation, String operandKey, int commitCount, String expectedVisits)
+      throws IOException {
+    startCluster(createLayout(1, 1), new ClusterOrigin(false, null));
+    JsonDevice office = openDevice("office");
+    office.commit("{'op':'insert','parent':'/','name':'acme'}");
+    Path backup = createBackup("backup");
+    office.commit("{'op':'insert','parent':'/acme','name':'branch'}");
+    JsonDevice rep = openDevice("rep");
+    rep.transact(
+        "{'op':'insert','parent':'/acme/branch','name':'4711','fields':{'total':5}}",
+        "{'op':'add','node':'/acme','field':'visits','delta':1}");
+    rep.transact(
+        "{'op':'insert','parent':'/acme','name':'4712'}",
+        "{'op':'%s','node':'/acme','field':'visits','%s':100}".formatted(operation, operandKey));
+    restoreCluster(backup, createLayout(1, 1));
+    // The later order then finds the value that it has observed, and does not wait.
+    openDevice("clerk").commit("{'op':'add','node':'/acme','field':'visits','delta':1}");
+    List.of(rep, office).forEach(JsonDevice::sync);
+
+    CommandResult result =
+        CommandResult.runCommand("transactions", "retry-base-lost", "--cluster", clusterDirectory);
+    List.of(rep, rep).forEach(JsonDevice::sync);
+
+    assertThat(result.output()).contains("Committed: " + commitCount + ".");
+    assertThat(rep.getField("/acme/branch/4711", "total")).isEqualTo("5");
+    assertThat(rep.getField("/acme", "visits")).isEqualTo(expectedVisits);
+  }
+}
