@@ -33,6 +33,11 @@ Work that uses a node of another store's unseen retry needs that store's home sh
 
 **Limits.** An ensured node and a field do not record who was to write them, so a refund of another device that names neither the order nor a descendant is not linked to it.
 `refundOfAnotherDeviceThatNamesNoInsertedNodeDoesNotCreditTheOldAccount` is expected to fail.
-Work that had seen an office's redirect, which a restore lost and the office repeated, counts as having missed it.
+Work that had seen an office's redirect, which a restore lost and the office repeated, counts as having missed it. Its retry then changes the new account.
+Pending work and the backup are the same whether or not the lost retry had the redirect, so the server cannot tell. A receipt could tell it for acknowledged work, if each commit read the redirects of its nodes' creators.
+That was not built. `RestoreRedirectTest.workThatHadSeenARedirectWhichTheOfficeRepeatsKeepsItsAccount` is expected to fail.
 
 **Tests.** `RedirectScriptTest`, `RestoreRedirectTest` and `server-faults.test.ts`. Nine cases of the first two failed without the fix.
+
+**A second model's testing** ran missed and seen redirects on real processes, with the Java and TypeScript SDKs of all three releases. No ordinary order was refused. Both SDKs of 0.2.0 and the TypeScript SDK of 0.1.0
+got the new verdict, and kept syncing. Their retries do not inherit the redirect, but the inbox's do.

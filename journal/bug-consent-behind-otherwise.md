@@ -14,4 +14,4 @@ If the commit takes the other branch, the field is unpredicted, so the `set` pas
 **Cost.** None known.
 
 **Tests.** `ReleasedOutboxScriptTest.overwriteBehindAFallbackCommitsWithConsent` and the same case in `retry.test.ts`, which failed without the fix.
-`consentBehindAFallbackDoesNotCoverTheOtherOutcome` holds the other branch. The inbox's retry has no test of its own.
+`consentBehindAFallbackDoesNotCoverTheOtherOutcome` holds the other branch. A second model's testing added `RetryConsentTest.consentsToAnOverwriteThatAnEarlierSdkHasMadeBehindAFallback` for the inbox, which passed.

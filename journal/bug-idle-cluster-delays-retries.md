@@ -13,3 +13,5 @@ The watermark still counts, in case the clock is set back.
 **Cost.** One early attempt if the clock jumps ahead, or if the latest attempt was uploaded long after it was saved.
 
 **Tests.** `PendingWorkGapScriptTest.retryIntervalElapsesInAnIdleCluster`, and the same case on real processes in `server-faults.test.ts`. Both failed without the fix.
+
+In a second model's testing on real processes, each SDK made 10 attempts in 60 syncs of an idle cluster. The order committed 3 s and 6 s after its node had returned.

@@ -6,3 +6,4 @@
 - **Fix:** it derives from the transaction's ID and the operation's index. The ID derives from the idempotency key and a secret that the backup holds.
 - **Cost:** one hash for each such insert. Nodes that an earlier release inserted keep their random keys, so a repetition does not find them.
 - **Test:** `RestoreTest.repeatedJsonTransactionGivesItsNodesTheSameIds`, which failed without the fix.
+- **A second model's testing** ran the script again, and it passed.

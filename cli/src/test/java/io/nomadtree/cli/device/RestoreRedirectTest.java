@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A restore loses the credit of acme, so a person redirects its order to bolt. A refund follows.
@@ -128,6 +129,29 @@ class RestoreRedirectTest extends RestoreTestBase {
     assertThat(listCredits()).containsExactly("0", "0");
     retryRefund(/* isOfficeRetry= */ false, rep, refund);
     assertThat(listCredits()).containsExactly("0", "50");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void workThatHadSeenARedirectWhichTheOfficeRepeatsKeepsItsAccount() throws IOException {
+    queueOrder();
+    office.commit(formatAdd("/acme", 0));
+    office.commit(formatAdd("/acme", -1));
+    rep.sync();
+    redirectOrder();
+    rep.sync();
+    String credit =
+        rep.transact(
+            "{'op':'set','node':'/bolt/order','field':'note','value':'moved'}",
+            formatAdd("/acme", 5));
+    rep.sync();
+    restoreCluster(backup, createLayout(1, 1));
+    rep.sync();
+
+    redirectOrder();
+    retryRefund(/* isOfficeRetry= */ true, rep, credit);
+
+    assertThat(listCredits()).containsExactly("5", "0");
   }
 
   private void retryRefund(boolean isOfficeRetry, JsonDevice author, String refund) {

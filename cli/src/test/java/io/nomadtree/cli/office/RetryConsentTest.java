@@ -11,6 +11,12 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Fallback;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.protocol.Transaction;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -59,6 +65,41 @@ class RetryConsentTest extends OfficeTestBase {
     JsonNode orders = admin.get("/v1/tree?node=~/west/acme/orders").at("/node/children");
     assertThat(admin.summarize(orders, "/name")).containsExactly("4711", "4712");
     assertThat(listInbox()).isEmpty();
+  }
+
+  @Test
+  void consentsToAnOverwriteThatAnEarlierSdkHasMadeBehindAFallback() {
+    MemoryStore store = new MemoryStore();
+    ClientOptions options = ClientOptions.of(cluster.getUrls(), west.token());
+    try (Device device = Device.open(store, options)) {
+      device.subscribe(topPath);
+      device.sync(SYNC_TIMEOUT);
+      device.transact(
+          tx -> {
+            NodeId order = tx.insert(acme, "4711", Map.of());
+            tx.set(acme, "stock", 20);
+            tx.add(acme, "stock", -1, Bounds.atLeast(0), Fallback.set(order, "hold", true));
+          });
+    }
+    // Only SDK 0.1.0 accepts the set behind the addition.
+    OutboxEntry entry = store.readEntries(0, 1).getFirst();
+    Transaction queued = entry.transaction();
+    Transaction reordered =
+        queued.toBuilder().removeOperations(1).addOperations(queued.getOperations(1)).build();
+    store.writeEntries(store.readState(), List.of(new OutboxEntry(entry.sequence(), reordered, null)));
+    admin.commit(formatSet("~/west/acme", "stock", 4));
+    try (Device device = Device.open(store, options)) {
+      device.sync(SYNC_TIMEOUT);
+    }
+    admin.commit(formatSet("~/west/acme", "stock", 6));
+    String edit = TransactionIds.format(queued.getId());
+    JsonNode trial = retry(edit);
+
+    JsonNode result = admin.post("/v1/inbox/retry", CONSENT, edit, 2, getBase(trial));
+
+    assertThat(admin.summarize(trial.get("conflicts"), "/operationIndex")).containsExactly("2");
+    assertThat(admin.summarize(result.get("verdicts"), "/status")).containsExactly("committed");
+    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/stock").asInt()).isEqualTo(20);
   }
 
   @Test

@@ -8,7 +8,16 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.core.Chunks;
+import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.server.proto.StoredChunk;
+import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.server.shard.ShardKeys;
+import io.nomadtree.server.simulation.MemoryStore;
+import io.nomadtree.server.storage.WriteBatch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionFinderTest {
   @Test
@@ -27,5 +36,33 @@ class TransactionFinderTest {
     assertThat(
             Resolutions.getOldestAttempt(TransactionFinder.createRecord(pruned).getTransaction()))
         .isEqualTo(firstAttempt);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retryThatAnEarlierReleaseHasPrunedKeepsItsFirstAttempt() {
+    TransactionId firstAttempt = TransactionIds.create(1, 2);
+    TransactionId retry = TransactionIds.create(1, 3);
+    StoredChunk.Builder chunk = StoredChunk.newBuilder();
+    chunk
+        .addTransactionsBuilder()
+        .setTransaction(Transaction.newBuilder().setId(retry).build().toByteString())
+        .getVerdictBuilder()
+        .setTransaction(retry)
+        .setTimestamp(10);
+    WriteBatch batch = new WriteBatch();
+    batch.put(
+        ShardKeys.TransactionIndex.ALL.getKey("", 10), Chunks.compress(chunk.build().toByteArray()));
+    batch.put(
+        ShardKeys.getTransactionKey(retry),
+        TransactionLocation.newBuilder().setChunkTimestamp(10).setIndex(0).build().toByteString());
+    // Only this record links the two attempts.
+    batch.put(
+        ShardKeys.getResolutionKey(firstAttempt),
+        Resolution.newBuilder().setResolvedBy(CommittedOperation.newBuilder().setTransaction(retry)).build().toByteString());
+    MemoryStore store = new MemoryStore();
+    store.write(batch);
+
+    assertThat(new TransactionStore(store).loadOldestAttempt(retry)).isEqualTo(firstAttempt);
   }
 }
