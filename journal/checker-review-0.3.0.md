@@ -125,6 +125,18 @@ That model had written none of these commits. Its forgeries are in `ForgedRetryT
 6904d81e speaks of failed work that was to *insert* the pinned node. So the automatic retry of a pending order commits a pin of a node that its store's failed work was to *ensure*, as real
 processes showed. The contract permits that, and the order is whole. An ensured ID does not name its creator, so the server would have to search the outbox, or hold back each pin of a lost ensured node.
 
+## Missed redirects and followers
+
+A model that had written neither rule forged the verdicts in `ForgedRedirectTest` and `ForgedFollowerTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| a52a4f19 | A commit that had missed a redirect. A failure of work that had seen it, or that lacks the order or the source | All reported |
+| a52a4f19 | A `NODE_REDIRECTED` verdict with a missing or invented redirect, or another target | **All three passed.** They are now reported. The list of a verdict with another failure is still ignored |
+| 2aa7d6ee | A write that is applied, superseded or failed behind each kind of later write, also of another store or chain. A superseded addition past its bound. A receipt that omits the index | All reported |
+
+That model then extended both rules, to [waiting dependents](bug-dependent-retry-overtaken.md) and to [retries of SDK 0.1.0](bug-old-sdk-retry-misses-redirect.md).
+
 ## The changed test of an unreadable table
 
 A model that had not written 76f7fcfe or 1c251fb2 checked "opens with the writes of the log if a table cannot be read". It is as strict for the stored file:

@@ -134,7 +134,7 @@ final class Chain {
   @Nullable ModelNode findRedirectedInsert() {
     if (insertedNodesByRedirectSource == null) {
       insertedNodesByRedirectSource =
-          RedirectRule.mapMissedRedirects(tree, history.getEpochs(), this);
+          RedirectRule.mapMissedRedirects(tree, history, this);
     }
     return insertedNodesByRedirectSource.isEmpty()
         ? null

@@ -112,6 +112,7 @@ final class DisplayChecker {
     if (verdict.getError().getCode() == ErrorCode.GUARD_FALSE_AT_BASE
         && !verdict.hasDependsOn()
         && !(guard.kind() == GuardFailure.UNSEEN_CHANGE && isBehindExpansion)
+        && guard.kind() != GuardFailure.NODE_REDIRECTED // No view shows a redirect.
         && isCheckedOnDevice(chain)) {
       report(
           chain,

@@ -233,7 +233,7 @@ final class ExpectedVerdict {
         createFailedVerdict().setGuardFailure(Objects.requireNonNull(failedGuard).kind());
     if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED) {
       verdict.addAllDependencyRedirects(
-          RedirectRule.listMissedRedirects(tree, history.getEpochs(), chain));
+          RedirectRule.listMissedRedirects(tree, history, chain));
     }
     List<Write> writes = List.of();
     switch (cause) {

@@ -20,10 +20,12 @@ final class RedirectRule {
   private RedirectRule() {}
 
   /** Returns the inserted node through which the transaction misses a redirect, by its source. */
-  static Map<ByteString, ModelNode> mapMissedRedirects(ModelTree tree, Epochs epochs, Chain chain) {
+  static Map<ByteString, ModelNode> mapMissedRedirects(ModelTree tree, HistoryIndex history, Chain chain) {
     Transaction transaction = chain.getTransaction();
     Map<ByteString, ModelNode> nodesBySource = new HashMap<>();
+    TransactionEntry first = getOldestAttempt(history, chain);
     if (!transaction.hasFirstAttempt()
+        && first.equals(chain.getEntry())
         && !chain.isFromOtherEpoch()
         && chain.getFailedPredecessors().isEmpty()) {
       return nodesBySource;
@@ -40,7 +42,7 @@ final class RedirectRule {
                         step -> step.getId().startsWith(node.getId().substring(0, Long.BYTES))))
         .distinct()
         .filter(node -> !node.isEnsured() && node.getParent() != null)
-        .filter(node -> isUnseenRetry(node.getCreation(), epochs, chain))
+        .filter(node -> isUnseenRetry(node.getCreation(), first, history.getEpochs(), chain))
         .sorted(
             Comparator.<ModelNode>comparingLong(node -> node.getCreation().getTimestamp())
                 .thenComparingInt(node -> -node.getCreation().operationIndex()))
@@ -59,8 +61,8 @@ final class RedirectRule {
   }
 
   /** Returns the missed redirects whose sources the transaction names or pins. */
-  static List<Redirect> listMissedRedirects(ModelTree tree, Epochs epochs, Chain chain) {
-    Map<ByteString, ModelNode> nodesBySource = mapMissedRedirects(tree, epochs, chain);
+  static List<Redirect> listMissedRedirects(ModelTree tree, HistoryIndex history, Chain chain) {
+    Map<ByteString, ModelNode> nodesBySource = mapMissedRedirects(tree, history, chain);
     nodesBySource
         .keySet()
         .retainAll(
@@ -91,12 +93,20 @@ final class RedirectRule {
         .toList();
   }
 
-  private static boolean isUnseenRetry(Write insert, Epochs epochs, Chain chain) {
+  /** A retry of SDK 0.1.0 names its first attempt only in the last of its leading resolves. */
+  private static TransactionEntry getOldestAttempt(HistoryIndex history, Chain chain) {
+    return chain.getTransaction().getOperationsList().stream()
+        .takeWhile(operation -> operation.hasResolve() && !operation.getResolve().getDismissed())
+        .map(operation -> history.findTransaction(operation.getResolve().getTransaction()))
+        .filter(Objects::nonNull)
+        .reduce(chain.getEntry().getFirstAttempt(), (_, older) -> older);
+  }
+
+  private static boolean isUnseenRetry(Write insert, TransactionEntry first, Epochs epochs, Chain chain) {
     TransactionEntry retry = insert.transaction();
     if (retry.getFirstAttempt().equals(retry)) {
       return false;
     }
-    TransactionEntry first = chain.getEntry().getFirstAttempt();
     Transaction work = first.decodeContent();
     int epoch = Epochs.normalize(chain.getEntry().getVerdict().getEpoch());
     boolean isFromOtherEpoch = work.getEpoch() != 0 && work.getEpoch() != epoch;
