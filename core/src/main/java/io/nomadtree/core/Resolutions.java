@@ -50,6 +50,18 @@ public final class Resolutions {
     return oldest;
   }
 
+  /** As {@link #getOldestAttempt(Transaction)}, for an {@code envelope} without operations. */
+  public static TransactionId getOldestAttempt(Transaction envelope, List<DecodedOperation> operations) {
+    List<Operation> resolves = new ArrayList<>(0);
+    for (DecodedOperation operation : operations) {
+      if (!(operation instanceof DecodedOperation.Other other) || !other.operation().hasResolve()) {
+        break;
+      }
+      resolves.add(other.operation());
+    }
+    return getOldestAttempt(resolves.isEmpty() ? envelope : envelope.toBuilder().addAllOperations(resolves).build());
+  }
+
   /** Returns the newest attempt of an entry of the server's inbox. */
   public static TransactionRecord getLatestAttempt(TransactionRecord entry) {
     return entry.hasLatestAttempt() ? entry.getLatestAttempt() : entry;

@@ -28,7 +28,7 @@ record Attempts(TreeFacts tree, Chain chain) {
     return findAttempt(Resolutions.getFirstAttempt(envelope));
   }
 
-  private @Nullable Attempt findAttempt(TransactionId id) {
+  @Nullable Attempt findAttempt(TransactionId id) {
     if (id.getHomeKey() == chain.getCurrent().envelope.getId().getHomeKey()) {
       return chain.findAttempt(id.getNonce());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
@@ -53,6 +54,27 @@ class RedirectScriptTest extends ScriptedTestBase {
                     }));
 
     assertRetryCreditsBolt(refund);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfAnEarlierSdkCommitsOnlyOnTheNewAccount(boolean isRedirected) {
+    TransactionId refund = queueRefundBeforeOfficeRedirect(() -> queueRefund(order));
+    sync(rep);
+
+    TransactionId retry =
+        queue(
+            tx -> {
+              tx.append(Resolutions.createResolve(refund, false));
+              tx.set(order, "status", "void");
+              tx.add(isRedirected ? bolt : acme, "refund", 7);
+            });
+
+    if (isRedirected) {
+      assertCommitted(retry);
+    } else {
+      assertThat(getVerdict(retry).getGuardFailure()).isEqualTo(GuardFailure.NODE_REDIRECTED);
+    }
   }
 
   @ParameterizedTest
