@@ -50,7 +50,9 @@ function findEndedNode(
   const required = listRequiredNodes(failed);
   const named = required.find((each) => each === conflict.node);
   const isStale = view.watermark < conflict.commitTimestamp;
-  const [node, other] = named ? [named] : required.filter((each) => isStale || isEnsured(each) || !isLive(each));
+  const [node, other] = named
+    ? [named]
+    : required.filter((each) => isStale || isEnsured(each) || !isLive(each));
   const isOwn = operations.some((each, index) => findCreatedNode(id, index, each) === node);
   return node && !other && !isOwn && !isEnsured(node) && !isLive(node) ? node : undefined;
 }

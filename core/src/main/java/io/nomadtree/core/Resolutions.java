@@ -51,7 +51,8 @@ public final class Resolutions {
   }
 
   /** As {@link #getOldestAttempt(Transaction)}, for an {@code envelope} without operations. */
-  public static TransactionId getOldestAttempt(Transaction envelope, List<DecodedOperation> operations) {
+  public static TransactionId getOldestAttempt(
+      Transaction envelope, List<DecodedOperation> operations) {
     List<Operation> resolves = new ArrayList<>(0);
     for (DecodedOperation operation : operations) {
       if (!(operation instanceof DecodedOperation.Other other) || !other.operation().hasResolve()) {
@@ -59,7 +60,8 @@ public final class Resolutions {
       }
       resolves.add(other.operation());
     }
-    return getOldestAttempt(resolves.isEmpty() ? envelope : envelope.toBuilder().addAllOperations(resolves).build());
+    return getOldestAttempt(
+        resolves.isEmpty() ? envelope : envelope.toBuilder().addAllOperations(resolves).build());
   }
 
   /** Returns the newest attempt of an entry of the server's inbox. */

@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.CommandResult;
 import io.nomadtree.cli.device.ClusterTestBase;
-import io.nomadtree.client.Device;
-import io.nomadtree.client.TransactionBuilder;
-import io.nomadtree.core.NodeId;
-import io.nomadtree.core.TransactionIds;
-import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Verdict;
 import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Device;
 import io.nomadtree.client.Fallback;
+import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -86,7 +86,8 @@ class RetryConsentTest extends OfficeTestBase {
     Transaction queued = entry.transaction();
     Transaction reordered =
         queued.toBuilder().removeOperations(1).addOperations(queued.getOperations(1)).build();
-    store.writeEntries(store.readState(), List.of(new OutboxEntry(entry.sequence(), reordered, null)));
+    store.writeEntries(
+        store.readState(), List.of(new OutboxEntry(entry.sequence(), reordered, null)));
     admin.commit(formatSet("~/west/acme", "stock", 4));
     try (Device device = Device.open(store, options)) {
       device.sync(SYNC_TIMEOUT);
@@ -99,7 +100,8 @@ class RetryConsentTest extends OfficeTestBase {
 
     assertThat(admin.summarize(trial.get("conflicts"), "/operationIndex")).containsExactly("2");
     assertThat(admin.summarize(result.get("verdicts"), "/status")).containsExactly("committed");
-    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/stock").asInt()).isEqualTo(20);
+    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/stock").asInt())
+        .isEqualTo(20);
   }
 
   @Test

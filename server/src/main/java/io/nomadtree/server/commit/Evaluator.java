@@ -141,7 +141,8 @@ final class Evaluator {
   Outcome evaluate(QueuedTransaction queued, long timestamp) {
     Transaction transaction = queued.getEnvelope();
     TransactionId id = transaction.getId();
-    resend.beginTransaction(queued.receipt(), queued.pendingBase(), queued.pendingReceipt() != null);
+    resend.beginTransaction(
+        queued.receipt(), queued.pendingBase(), queued.pendingReceipt() != null);
     Writer writer =
         new Writer(
             id.getHomeKey(),

@@ -89,7 +89,8 @@ public final class Resend {
    * @param claimedBase the {@code pending_base} of {@link Receipt}, or 0
    * @param hasPendingReceipt whether it presents the receipt of an attempt that has never committed
    */
-  public void beginTransaction(@Nullable Receipt verified, long claimedBase, boolean hasPendingReceipt) {
+  public void beginTransaction(
+      @Nullable Receipt verified, long claimedBase, boolean hasPendingReceipt) {
     this.hasPendingReceipt = hasPendingReceipt;
     pendingBase = claimedBase;
     receipt = verified;

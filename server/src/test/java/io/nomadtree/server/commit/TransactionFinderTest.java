@@ -2,18 +2,18 @@ package io.nomadtree.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.shard.TransactionStore;
-import io.nomadtree.core.Chunks;
-import io.nomadtree.protocol.Resolution;
-import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.server.proto.StoredChunk;
+import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.shard.ShardKeys;
+import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.storage.WriteBatch;
 import org.junit.jupiter.api.Test;
@@ -52,14 +52,18 @@ class TransactionFinderTest {
         .setTimestamp(10);
     WriteBatch batch = new WriteBatch();
     batch.put(
-        ShardKeys.TransactionIndex.ALL.getKey("", 10), Chunks.compress(chunk.build().toByteArray()));
+        ShardKeys.TransactionIndex.ALL.getKey("", 10),
+        Chunks.compress(chunk.build().toByteArray()));
     batch.put(
         ShardKeys.getTransactionKey(retry),
         TransactionLocation.newBuilder().setChunkTimestamp(10).setIndex(0).build().toByteString());
     // Only this record links the two attempts.
     batch.put(
         ShardKeys.getResolutionKey(firstAttempt),
-        Resolution.newBuilder().setResolvedBy(CommittedOperation.newBuilder().setTransaction(retry)).build().toByteString());
+        Resolution.newBuilder()
+            .setResolvedBy(CommittedOperation.newBuilder().setTransaction(retry))
+            .build()
+            .toByteString());
     MemoryStore store = new MemoryStore();
     store.write(batch);
 

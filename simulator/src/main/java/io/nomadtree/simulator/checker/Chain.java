@@ -133,8 +133,7 @@ final class Chain {
   /** Returns the node whose retry has redirected a node of the current operation, or null. */
   @Nullable ModelNode findRedirectedInsert() {
     if (insertedNodesByRedirectSource == null) {
-      insertedNodesByRedirectSource =
-          RedirectRule.mapMissedRedirects(tree, history, this);
+      insertedNodesByRedirectSource = RedirectRule.mapMissedRedirects(tree, history, this);
     }
     return insertedNodesByRedirectSource.isEmpty()
         ? null

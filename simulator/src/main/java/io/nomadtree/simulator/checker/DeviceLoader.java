@@ -1,6 +1,5 @@
 package io.nomadtree.simulator.checker;
 
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -95,9 +94,7 @@ final class DeviceLoader {
         entry.addSend(sender, timeNanos);
         boolean isListedAsFailed = upload.getFailedNoncesList().contains(sent.getId().getNonce());
         entry.addUpload(
-            requestEpoch,
-            isListedAsFailed,
-            upload.getReceiptsMap().get(sent.getId().getNonce()));
+            requestEpoch, isListedAsFailed, upload.getReceiptsMap().get(sent.getId().getNonce()));
         checkFailedList(entry, isListedAsFailed);
       }
     }

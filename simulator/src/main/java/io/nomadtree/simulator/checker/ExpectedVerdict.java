@@ -232,8 +232,7 @@ final class ExpectedVerdict {
     Verdict.Builder verdict =
         createFailedVerdict().setGuardFailure(Objects.requireNonNull(failedGuard).kind());
     if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED) {
-      verdict.addAllDependencyRedirects(
-          RedirectRule.listMissedRedirects(tree, history, chain));
+      verdict.addAllDependencyRedirects(RedirectRule.listMissedRedirects(tree, history, chain));
     }
     List<Write> writes = List.of();
     switch (cause) {

@@ -20,7 +20,8 @@ final class RedirectRule {
   private RedirectRule() {}
 
   /** Returns the inserted node through which the transaction misses a redirect, by its source. */
-  static Map<ByteString, ModelNode> mapMissedRedirects(ModelTree tree, HistoryIndex history, Chain chain) {
+  static Map<ByteString, ModelNode> mapMissedRedirects(
+      ModelTree tree, HistoryIndex history, Chain chain) {
     Transaction transaction = chain.getTransaction();
     Map<ByteString, ModelNode> nodesBySource = new HashMap<>();
     TransactionEntry first = getOldestAttempt(history, chain);
@@ -102,7 +103,8 @@ final class RedirectRule {
         .reduce(chain.getEntry().getFirstAttempt(), (_, older) -> older);
   }
 
-  private static boolean isUnseenRetry(Write insert, TransactionEntry first, Epochs epochs, Chain chain) {
+  private static boolean isUnseenRetry(
+      Write insert, TransactionEntry first, Epochs epochs, Chain chain) {
     TransactionEntry retry = insert.transaction();
     if (retry.getFirstAttempt().equals(retry)) {
       return false;

@@ -132,7 +132,9 @@ final class TransactionEntry {
    * Returns the receipt of each request in the epoch of its verdict. It is empty for one without.
    */
   List<Receipt> listPresentedReceipts() {
-    return streamDecidingUploads().map(upload -> upload.receipt == null ? Receipt.getDefaultInstance() : upload.receipt).toList();
+    return streamDecidingUploads()
+        .map(upload -> upload.receipt == null ? Receipt.getDefaultInstance() : upload.receipt)
+        .toList();
   }
 
   /** The receipt of waiting work can be empty. */

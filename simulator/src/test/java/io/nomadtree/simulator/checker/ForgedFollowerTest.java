@@ -64,9 +64,9 @@ class ForgedFollowerTest {
       @Values(booleans = {false, true}) boolean isFollowerMove,
       @Values(booleans = {false, true}) boolean isSuperseded) {
     Operation edit =
-            isMove
-                ? Operations.move(ACME_CONTACT, Scenario.EAST)
-                : Operations.rename(ACME_CONTACT, "first");
+        isMove
+            ? Operations.move(ACME_CONTACT, Scenario.EAST)
+            : Operations.rename(ACME_CONTACT, "first");
     Upload waiting = sendWaitingOrder(edit);
     if (isMove == isFollowerMove) {
       // The follower then finds the position that it has observed.

@@ -30,7 +30,8 @@ class ForgedRedirectTest {
   void commitOrder() {
     Upload counter = scenario.addDevice("lost").commit(insert(TERMS, "counter"));
     rep.advanceBase();
-    order = rep.send(add(counter.getNodeId(0), "n", 1), insert(ACME, "4711")).signReceipt().commit();
+    order =
+        rep.send(add(counter.getNodeId(0), "n", 1), insert(ACME, "4711")).signReceipt().commit();
     office.advanceBase();
   }
 
