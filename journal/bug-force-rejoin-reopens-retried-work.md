@@ -17,10 +17,17 @@ grow with the product of its partitions and its resolutions. Field 12 of `Partit
 The first record was the wrong choice, as a model's reading suspected and the simulator then showed. A shard split after such a commit, and its lower half lost
 the split and the commit. The new shard had only the first resolution, and the stock was 81 again. The record with the highest key now carries them.
 
-**What remains.** A lost dismissal returns to the inbox.
+A second model's testing ran the trigger on real processes (`several_resolutions`): 8 commits resolved 40 failed transactions, and after the override
+all 40 second repairs were refused. It then found that the highest key does not survive two splits (`resolutions_across_two_splits`). A shard split twice after
+a commit with three resolutions, and only the middle shard kept the commit. Two second repairs committed, and left a stock of 95 instead of 97.
+Any record can be the only survivor, so each now carries the first 16 resolutions, or fewer if that would exceed 16,384 copies, but at least one.
+
+**What remains.** A lost dismissal returns to the inbox. After two such splits, the resolutions past that prefix are lost:
+`appliesNoWorkTwiceIfTheOnlyRecordWithAllResolutionsIsLost` is expected to fail. By reading, so are the redirects. The copies are bounded
+because unbounded ones [exhausted the heap](bug-redirected-retry-exhausts-heap.md).
 
 **Cost.** One resolution in each record of a retry. A transaction with several resolutions stores the others once more on each shard whose tree
-it changes, and these copies count towards the 47 MiB of its log entry.
+it changes, and up to 16 in each record. These copies count towards the 47 MiB of its log entry.
 
 **Test.** The three cases of `ForcedRejoinScriptTest.keepsWorkResolvedIfItsRetryHasKeptEffects` failed before the first fix, and
-`appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second. Its case with a split failed before the third.
+`appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second. Its case with a split failed before the third, and that with two splits before the fourth.

@@ -13,3 +13,7 @@ never runs it, and answers `SEQUENCE_EXPIRED`. The script now passes on real pro
 **Cost.** None.
 
 **Test.** `LateCallTest.revokesOnTheReachableShardIfAnotherHasNoLeader`, which failed without the fix.
+
+A second model's testing on real processes paused and killed a shard's only node, and split shards between a sequence and its use. The subject stayed revoked,
+every late copy failed, and no partial sequence reported success. The console's button also revoked during the outage, but only on a page that had loaded
+before it, because the listing needs every shard.

@@ -18,12 +18,18 @@ final class ResolutionCopies {
   /** Of all copies with redirects, unless a single one is larger. */
   private static final int MAX_COMPLETE_BYTES = 4 << 20;
 
+  /** The resolutions that every part carries, because splits can separate it from all others. */
+  private static final int MAX_PREFIX_LENGTH = 16;
+
+  /** Of the resolutions in all prefixes, unless the commit has more parts. */
+  private static final int MAX_PREFIX_COPY_COUNT = 16_384;
+
   private ResolutionCopies() {}
 
   /** Returns the encoded {@code PartitionWrite.resolutions} for each of {@code parts}. */
   static Function<EffectWriter.Part, ByteString> planCopies(
       Collection<Resolution> resolutions, List<EffectWriter.Part> parts, ShardMap shardMap) {
-    if (resolutions.isEmpty()) {
+    if (resolutions.isEmpty() || parts.isEmpty()) {
       return _ -> ByteString.EMPTY;
     }
     List<Resolution> stripped =
@@ -32,7 +38,8 @@ final class ResolutionCopies {
             .toList();
     ByteString complete = encodeResolutions(resolutions);
     ByteString withoutRedirects = encodeResolutions(stripped);
-    ByteString first = encodeResolutions(stripped.subList(0, 1));
+    int prefixLength = Math.clamp(MAX_PREFIX_COPY_COUNT / parts.size(), 1, MAX_PREFIX_LENGTH);
+    ByteString prefix = encodeResolutions(stripped.stream().limit(prefixLength).toList());
 
     // A copy on the home's shard is usually lost with the original, so it has the lowest priority.
     int homeShardId = shardMap.getShardId(stripped.getFirst().getTransaction().getHomeKey());
@@ -47,12 +54,12 @@ final class ResolutionCopies {
     for (EffectWriter.Part carrier : carriers) {
       copies.put(carrier, copies.size() < completeCount ? complete : withoutRedirects);
     }
-    return part -> copies.getOrDefault(part, first);
+    return part -> copies.getOrDefault(part, prefix);
   }
 
   /**
-   * Returns each shard's part with the highest key, of those that change the tree. It survives a
-   * forced rejoin if any of them does, because a split copies the upper keys to the new shard.
+   * Returns each shard's part with the highest key, of those that change the tree. It survives the
+   * loss of one split if any of them does, because a split copies the upper keys to the new shard.
    */
   private static Map<Integer, EffectWriter.Part> findHighestParts(
       List<EffectWriter.Part> parts, ShardMap shardMap) {

@@ -35,6 +35,7 @@ import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.topology.ClusterMaps;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -481,20 +482,46 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
         .toList();
   }
 
-  /** With {@code hasSplit}, the commit survives only on the new shard of a lost split. */
+  /** After splits, the commit survives only on the last new shard, which has the stock. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork(boolean hasSplit) {
+  @ValueSource(ints = {0, 1, 2})
+  void appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork(int splitCount) {
+    repeatLastRepairAfterOverride(splitCount, /* resolutionCount= */ 2);
+
+    assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void appliesNoWorkTwiceIfTheOnlyRecordWithAllResolutionsIsLost() {
+    repeatLastRepairAfterOverride(/* splitCount= */ 2, /* resolutionCount= */ 17);
+
+    assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void appliesNoWorkTwiceIfTheOnlyRecordWithAllResolutionsSurvives(int splitCount) {
+    repeatLastRepairAfterOverride(splitCount, /* resolutionCount= */ 17);
+
+    assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
+  }
+
+  private void repeatLastRepairAfterOverride(int splitCount, int resolutionCount) {
     rep = addSeller();
     SimulatedDevice clerk = addSeller();
     NodeId audit = insertNamed(LOST_SHARD_ID, "audit");
-    NodeId stock = insertNamed(hasSplit ? LOST_SHARD_ID : 1, "stock");
+    NodeId stock = insertNamed(splitCount > 0 ? LOST_SHARD_ID : 1, "stock");
+    NodeId ledger = insertNamed(LOST_SHARD_ID, "ledger");
     share(tx -> tx.set(stock, "available", 100));
     sync(clerk);
-    TransactionId firstId = queueRefused(tx -> tx.add(stock, "available", -5));
-    sync(rep);
-    commit(office, tx -> tx.set(west, "owner", "nobody"));
-    sync(rep);
+    List<TransactionId> earlierIds = new ArrayList<>();
+    for (int index = 1; index < resolutionCount; index++) {
+      earlierIds.add(queueRefused(tx -> tx.add(stock, "available", -5)));
+      sync(rep);
+      commit(office, tx -> tx.set(west, "owner", "nobody"));
+      sync(rep);
+    }
     TransactionId secondId = queueRefused(tx -> tx.add(stock, "available", -7));
     sync(rep);
     stopReplication();
@@ -506,23 +533,36 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     commit(
         clerk,
         tx -> {
-          tx.append(Resolutions.createResolve(firstId, false));
+          earlierIds.forEach(id -> tx.append(Resolutions.createResolve(id, false)));
           tx.set(audit, "isRepaired", true);
           tx.add(stock, "available", -5);
           repairSecond.accept(tx);
+          if (splitCount > 1) {
+            tx.set(ledger, "isRepaired", true);
+          }
         });
-    if (hasSplit) {
+    if (splitCount > 1) {
+      List<Integer> lostShardIds = List.of(LOST_SHARD_ID, cluster.getMap().getShardsCount());
+      cluster.setRaftFilter(
+          (targetNodeId, message) ->
+              targetNodeId != 1 || !lostShardIds.contains(message.getGroupId()));
+      splitShard(LOST_SHARD_ID, ledger.placementKey());
+    }
+    if (splitCount > 0) {
       splitShard(LOST_SHARD_ID, stock.placementKey());
       simulation.runFor(20_000);
     }
 
     loseMajorityAndOverride();
+    if (splitCount > 1) {
+      List.of(1, 2, 3).forEach(cluster::forceRejoin);
+      simulation.runFor(20_000);
+    }
 
     SimulatedDevice otherClerk = addSeller(3);
     otherClerk.getDevice().transact(repairSecond);
     sync(otherClerk);
     sync(rep);
-    assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
   }
 
   @Test
