@@ -23,4 +23,4 @@ The first stayed in the inbox as `RULE_VIOLATED`, and the counter stayed 2 inste
 **Tests.** In `ResentRuleScriptTest`, `setCommitsIfItsTransactionAddsEnough` and `setCommitsIfItsTransactionReplacesIt` failed without the fix. Each open case has an expected failure.
 
 A second model's testing ran 10 more histories on real processes, each with both SDKs (`allow_cases.py`). The bound held in all six whose transaction would have left
-a negative value. Two of the other four returned, and two are the second open case.
+a negative value. Two of the other four returned, and two are the second open case. The one with `max` also fails without rules, because `max` and the later `add` do not commute.
