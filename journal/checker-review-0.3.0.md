@@ -137,6 +137,19 @@ A model that had written neither rule forged the verdicts in `ForgedRedirectTest
 
 That model then extended both rules, to [waiting dependents](bug-dependent-retry-overtaken.md) and to [retries of SDK 0.1.0](bug-old-sdk-retry-misses-redirect.md).
 
+A third model, which had written neither extension, forged their verdicts in `ForgedFollowerTest` and `ForgedLegacyRetryTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| 1239d2fb | A dependent's addition that is wrongly applied, superseded or failed, behind seven kinds of later write | All 14 reported |
+| 1239d2fb | Without a restore, a superseded addition in a retry that presents no receipt | Reported |
+| 1239d2fb | The same, after the server gave the refused first retry an empty receipt | **Passes**, although the addition is lost. `ReceiptProvenanceChecker` permits a receipt for any failed retry, and any presented receipt now enables the rule |
+| ac28f8ef | A commit of a first or second retry that had missed the redirect. A failure of one that had seen it, is of another store, or lacks the order or the source. A failure of new work, also with a dismissal or a trailing `resolve` | All 9 reported |
+| ac28f8ef | A failure with another error code, guard, index or target | All 4 reported |
+| ac28f8ef | A commit on the old account, by a retry that has `first_attempt` and a second leading `resolve`, of newer work | **Passes.** `RedirectRule` takes the newer work for the first attempt. Without that `resolve` it is reported. By reading, the server's `RedirectGuard` chooses the same attempt |
+
+Both holes are open, and no fix was tried. `reportsAnAdditionThatIsSupersededWithoutARestore` and `reportsCommitOfARetryThatAlsoResolvesNewerWork` are expected to fail.
+
 ## The changed test of an unreadable table
 
 A model that had not written 76f7fcfe or 1c251fb2 checked "opens with the writes of the log if a table cannot be read". It is as strict for the stored file:

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import static io.nomadtree.protocol.ErrorCode.BASE_LOST;
+import static io.nomadtree.protocol.GuardFailure.NAME_TAKEN;
 import static io.nomadtree.protocol.GuardFailure.NODE_MISSING;
 import static io.nomadtree.protocol.GuardFailure.VALUE_CHANGED;
 import static io.nomadtree.simulator.checker.Operations.add;
@@ -14,6 +15,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -31,31 +34,9 @@ class ForgedFollowerTest {
           String variant,
       @Values(strings = {"applied", "superseded", "failed"}) String outcome) {
     Upload waiting = sendWaitingOrder(add(ACME, "visits", 1));
-    if (variant.equals("unseen")) {
-      rep.receiveVerdicts();
-    }
-    Operation write =
-        switch (variant) {
-          case "max" -> Operations.max(ACME, "visits", 9);
-          case "add" -> add(ACME, "visits", 9);
-          default -> set(ACME, variant.equals("otherField") ? "other" : "visits", 9);
-        };
-    (variant.equals("otherStore") ? office : rep).commit(insert(ACME, "4712"), write);
-    Upload retry = sendRetry(variant.equals("otherChain") ? office : rep, waiting);
+    commitLaterWrite(variant);
 
-    if (outcome.equals("failed")) {
-      retry.setOperationIndex(WRITE_INDEX).reject(BASE_LOST, VALUE_CHANGED);
-    } else {
-      commitRetry(retry, outcome.equals("superseded"));
-    }
-
-    assertAccepted(
-        outcome.equals(
-            switch (variant) {
-              case "set" -> "superseded";
-              case "max", "otherChain" -> "failed";
-              default -> "applied";
-            }));
+    checkRetryOutcome(waiting, variant, outcome);
   }
 
   @CartesianTest
@@ -114,9 +95,7 @@ class ForgedFollowerTest {
       @Values(booleans = {false, true}) boolean isFollower,
       @Values(booleans = {false, true}) boolean isSuperseded) {
     Upload waiting = sendWaitingOrder(insert(ACME, "visit"));
-    Upload dependent = rep.send(insert(waiting.getNodeId(1), "line"), add(ACME, "visits", 1));
-    dependent.verdict.setError(waiting.verdict.getError()).getReceiptBuilder();
-    dependent.setEffectiveBase(0).failWith(NODE_MISSING, waiting);
+    Upload dependent = sendDependent(waiting);
     if (!isFollower) {
       rep.advanceBase();
     }
@@ -127,6 +106,90 @@ class ForgedFollowerTest {
     commitRetry(presentsReceipt ? sendRetry(rep, dependent) : rep.retry(dependent), isSuperseded);
 
     assertAccepted(isSuperseded == (presentsReceipt && isFollower));
+  }
+
+  @CartesianTest
+  void onlyFollowerDecidesTheAdditionOfADependent(
+      @Values(strings = {"set", "max", "add", "otherField", "unseen", "otherStore", "otherChain"})
+          String variant,
+      @Values(strings = {"applied", "superseded", "failed"}) String outcome) {
+    Upload waiting = sendWaitingOrder(insert(ACME, "visit"));
+    Upload dependent = sendDependent(waiting);
+    commitLaterWrite(variant);
+    commitRetry(sendRetry(rep, waiting), /* isSuperseded= */ false);
+
+    checkRetryOutcome(dependent, variant, outcome);
+  }
+
+  @CartesianTest
+  void followerDoesNotSupersedeAnOrdinaryRefusal(
+      @Values(booleans = {false, true}) boolean isSuperseded) {
+    commitRetry(sendSecondRetryWithoutRestore(/* issuesReceipt= */ false), isSuperseded);
+
+    assertAccepted(!isSuperseded);
+  }
+
+  /** The checker permits a receipt in the verdict of any failed retry. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsAnAdditionThatIsSupersededWithoutARestore() {
+    commitRetry(sendSecondRetryWithoutRestore(/* issuesReceipt= */ true), /* isSuperseded= */ true);
+
+    assertAccepted(false);
+  }
+
+  /** A set follows the refused first retry. The second retry presents an empty receipt. */
+  private Upload sendSecondRetryWithoutRestore(boolean issuesReceipt) {
+    Upload conflict = office.commit(insert(ACME, "4711"));
+    Upload order =
+        rep.send(insert(ACME, "4711"), add(ACME, "visits", 1))
+            .refuse(NAME_TAKEN, conflict.getOperation(0));
+    rep.receiveVerdicts();
+    Upload retry = rep.retry(order).setOperationIndex(1);
+    if (issuesReceipt) {
+      retry.verdict.getReceiptBuilder();
+    }
+    retry.refuse(NAME_TAKEN, conflict.getOperation(0));
+    commitLaterWrite("set");
+    office.commit(Operations.rename(conflict.getNodeId(0), "4710"));
+    return sendRetry(rep, order);
+  }
+
+  private Upload sendDependent(Upload waiting) {
+    Upload dependent = rep.send(insert(waiting.getNodeId(1), "line"), add(ACME, "visits", 1));
+    dependent.verdict.setError(waiting.verdict.getError()).getReceiptBuilder();
+    return dependent.setEffectiveBase(0).failWith(NODE_MISSING, waiting);
+  }
+
+  private void commitLaterWrite(String variant) {
+    if (variant.equals("unseen")) {
+      rep.receiveVerdicts();
+    }
+    Operation write =
+        switch (variant) {
+          case "max" -> Operations.max(ACME, "visits", 9);
+          case "add" -> add(ACME, "visits", 9);
+          default -> set(ACME, variant.equals("otherField") ? "other" : "visits", 9);
+        };
+    (variant.equals("otherStore") ? office : rep).commit(insert(ACME, "4712"), write);
+  }
+
+  private void checkRetryOutcome(Upload waiting, String variant, String outcome) {
+    Upload retry = sendRetry(variant.equals("otherChain") ? office : rep, waiting);
+
+    if (outcome.equals("failed")) {
+      retry.setOperationIndex(WRITE_INDEX).reject(BASE_LOST, VALUE_CHANGED);
+    } else {
+      commitRetry(retry, outcome.equals("superseded"));
+    }
+
+    assertAccepted(
+        outcome.equals(
+            switch (variant) {
+              case "set" -> "superseded";
+              case "max", "otherChain" -> "failed";
+              default -> "applied";
+            }));
   }
 
   /** The order fails on a lost account, which then returns. It stays in the rep's view. */
