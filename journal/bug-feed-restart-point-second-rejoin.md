@@ -21,4 +21,5 @@ timestamp down to one with fixed low bits, which no commit has. Such a `from` th
 **Cost.** A rejoin goes back up to one more millisecond. After a lost rejoin, a consumer that sends the `from` can have to repeat the events since a much earlier one.
 
 **Test.** `FeedCursorTest`, and `PrunedRejoinScriptTest.retainsTheEventsThatAConsumerHasToReread` for the rounding. `marksTheRestartPointOfARejoinToTheHorizon` is expected to fail.
-A second model read the fix and its changed test, and did not run this case on a cluster.
+A second model read the fix and its changed test, and a third ran two forced rejoins on three processes (`feed_lost_rejoin`).
+The first one's `from` and `cursor` both got `CURSOR_INVALID` with a position below the lost order, and a named consumer got `lostAfter`.

@@ -23,3 +23,6 @@ A named consumer also held the history only from its stored position, so pruning
 
 **Test.** Both cases of `PrunedRejoinScriptTest` failed before the fix. The rule for retries has no test.
 The feed has `FeedAfterForceRejoinTest` and `retainsTheEventsThatAConsumerHasToReread`. They replace an expected failure that asked a shard for the pruned events themselves.
+
+A second model's testing ran the feed on six processes (`feed_horizon`). A named consumer and a cursor past the horizon got `prunedThrough` and all 20 later orders.
+An older cursor got `HISTORY_PRUNED`.

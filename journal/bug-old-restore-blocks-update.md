@@ -11,3 +11,5 @@ Script: `old_restore_blocks_update`. Found by a model's testing of [the wait for
 **Cost.** If the upgrade directly follows such a restore, an update does not wait, as in 0.2.0.
 
 **Test.** `ReleasedFormatsTest.updatesAClusterThatTheSecondReleaseHasRestored`, on a data directory that 0.2.0 wrote.
+
+A second model's testing reran the script, whose 6 checks passed. They include the wait after a restore by this release.

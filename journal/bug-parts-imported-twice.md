@@ -20,3 +20,4 @@ forbid it and devices would download it.
 
 A second model's testing recreated the target during a part. The rerun was right, but the inbox's trial of a retry ignored `valid_from`, and had no conflict although the commit failed.
 It now reports `NODE_ENDED`: `ImportKnownIssuesTest.reportsARecreatedTargetInTheTrialOfARetry`.
+A third model repeated that on separate processes. The trial and the retry reported the conflict, and the rerun imported each row once.

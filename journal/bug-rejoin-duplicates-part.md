@@ -18,3 +18,7 @@ exits with 1, until `--into` is deleted once more.
 
 **Test.** `ImportAfterForceRejoinTest.importsPartOnceIfTheCreationOfItsTargetIsLost` and `RepeatedImportTest.commitsOrderAfterALostPartHasCreatedItsTargetAgain`.
 `importsPartOnceIfTheDeleteOfItsFormerTargetIsLost` is expected to fail.
+
+A second model's testing reran the script on six processes, and added named rows and a writer's token (`rejoin_part_variants`). All 16 targets had their 20 rows.
+It found one more case of the cost. If both the creation and a later delete of `--into` are lost, the count repeats, and the rerun exits with 1 on an ID in use,
+until `--into` is deleted again. `importsPartIfTheCreationAndTheDeleteOfItsTargetAreLost` is expected to fail.

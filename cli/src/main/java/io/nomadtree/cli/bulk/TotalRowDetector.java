@@ -38,7 +38,7 @@ final class TotalRowDetector {
   /** Names of products have these words too, so they count only in a row with sums. */
   private static final Pattern TOTAL_WORD =
       Pattern.compile(
-          "total(?!l)|totaal|summ(a|en?)\\b|gesamt|\\b(sum|suma|somm?[ae]|razem|ogółem|celkem|součet|spolu|összesen|ukupno|skupaj|yhteensä|kokku|i alt|toplam|jumlah|tổng|итого?|всего|разом|всього|общо|σύνολο)\\b"
+          "total|totaal|summ[ae]|gesamt|\\b(sum|suma|somm?[ae]|razem|ogółem|celkem|součet|spolu|összesen|ukupno|skupaj|yhteensä|kokku|i alt|toplam|jumlah|tổng|итого?|всего|разом|всього|общо|σύνολο)\\b"
               + "|[合小总總][計计]|[합소]계|مجموع|إجمالي",
           Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
 

@@ -102,6 +102,20 @@ class ImportAfterForceRejoinTest extends ForceRejoinTestBase {
     assertThat(importPart()).hasSize(1 + ROW_COUNT);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void importsPartIfTheCreationAndTheDeleteOfItsTargetAreLost() throws Throwable {
+    JsonDevice office = preparePart();
+    runAndForceRejoin(
+        () -> {
+          importPart();
+          office.sync();
+          office.commit("{'op':'delete','node':'/lost/sales'}");
+        });
+
+    assertThat(importPart()).hasSize(1 + ROW_COUNT);
+  }
+
   /** Makes the rows unnamed, and inserts /lost on the shard that the forced rejoin overrides. */
   private JsonDevice preparePart() throws IOException {
     Files.writeString(
