@@ -7,8 +7,10 @@ import io.nomadtree.server.cluster.ClusterOrigin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order waits after a restore, while a later order of its device commits. */
 class RestoreFollowerTest extends RestoreTestBase {
@@ -41,5 +43,28 @@ class RestoreFollowerTest extends RestoreTestBase {
     assertThat(result.output()).contains("Committed: " + commitCount + ".");
     assertThat(rep.getField("/acme/branch/4711", "total")).isEqualTo("5");
     assertThat(rep.getField("/acme", "visits")).isEqualTo(expectedVisits);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void inboxRetryDoesNotAddToWhatALaterOrderHasSet() throws IOException {
+    startCluster(createLayout(1, 1), new ClusterOrigin(false, null));
+    JsonDevice office = openDevice("office");
+    office.commit("{'op':'insert','parent':'/','name':'acme'}");
+    Path backup = createBackup("backup");
+    office.commit("{'op':'insert','parent':'/acme','name':'branch'}");
+    JsonDevice rep = openDevice("rep");
+    String addition = "{'op':'add','node':'/acme','field':'visits','delta':1}";
+    String order = rep.transact("{'op':'insert','parent':'/acme/branch','name':'4711'}", addition);
+    rep.transact("{'op':'set','node':'/acme','field':'visits','value':100}");
+    restoreCluster(backup, createLayout(1, 1));
+    openDevice("clerk").commit(addition);
+    List.of(rep, office).forEach(JsonDevice::sync);
+
+    // A refusal of the retry would be correct too.
+    var _ = CommandResult.runCommand("transactions", "retry", order, "--cluster", clusterDirectory);
+    List.of(rep, rep).forEach(JsonDevice::sync);
+
+    assertThat(rep.getField("/acme", "visits")).isEqualTo("100");
   }
 }
