@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * waits behind a holder that is in doubt. Confined to the shard's scheduler.
  */
 final class LockTable {
-  /** A holder older than this is presumed to be waiting for a failed coordinator. */
+  /** An undecided holder older than this is presumed to be waiting for a failed coordinator. */
   private static final long IN_DOUBT_MILLIS = 1000;
 
   private static final class Waiter {
@@ -169,12 +169,16 @@ final class LockTable {
       finish(waiter, PrepareResponse.Outcome.PREPARED);
       return true;
     }
-    long inDoubtBeforeMillis = getNowMillis() - IN_DOUBT_MILLIS;
-    if (blockers.stream().anyMatch(blocker -> blocker.grantedMillis < inDoubtBeforeMillis)) {
+    if (blockers.stream().anyMatch(this::isInDoubt)) {
       finish(waiter, PrepareResponse.Outcome.BLOCKED_IN_DOUBT);
       return true;
     }
     return false;
+  }
+
+  /** The next attempt of an upload arrives while the abort of its previous one is being logged. */
+  private boolean isInDoubt(LockHolder holder) {
+    return !holder.isFinishing && holder.grantedMillis < getNowMillis() - IN_DOUBT_MILLIS;
   }
 
   /** Returns those of {@code requests} that must wait, and adds for whom to {@code blockers}. */

@@ -1,0 +1,51 @@
+package io.nomadtree.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.AttemptKey;
+import io.nomadtree.server.proto.Finish;
+import io.nomadtree.server.proto.PrepareResponse.Outcome;
+import io.nomadtree.server.simulation.MemoryStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests for a lock that another attempt has held for two seconds. */
+final class ParticipantTest {
+  private static final AttemptKey SLOW_ATTEMPT = AttemptKey.newBuilder().setSequence(1).build();
+
+  private final LeaderFixture leader = LeaderFixture.startLeader(new MemoryStore(), 1);
+  private final Participant participant = new Participant(leader.leadership(), leader.router());
+
+  @BeforeEach
+  void holdLock() {
+    participant.getLockTable().grant(SLOW_ATTEMPT, createLocks(), () -> 2);
+    leader.simulation().runFor(2000);
+  }
+
+  @Test
+  void refusesToWaitForUndecidedHolder() {
+    assertThat(requestLock()).isCompletedWithValue(Outcome.BLOCKED_IN_DOUBT);
+  }
+
+  @Test
+  void waitsForHolderWhoseAbortIsBeingLogged() {
+    var _ = participant.finish(Finish.newBuilder().setAttempt(SLOW_ATTEMPT).build());
+    assertThat(participant.holdsLocks(SLOW_ATTEMPT)).isTrue();
+
+    assertThat(leader.awaitResult(requestLock())).isEqualTo(Outcome.PREPARED);
+  }
+
+  private CompletableFuture<Outcome> requestLock() {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    AttemptKey attempt = AttemptKey.newBuilder().setSequence(2).build();
+    participant.getLockTable().acquire(attempt, createLocks(), 50, outcome::complete);
+    return outcome;
+  }
+
+  private static List<LockEntry> createLocks() {
+    return List.of(new LockEntry(LockKey.ofPartition(NodeId.ROOT), Lock.EXCLUSIVE));
+  }
+}
