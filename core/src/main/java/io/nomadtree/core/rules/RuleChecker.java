@@ -262,7 +262,11 @@ public final class RuleChecker {
       return position == null ? null : earlierLocator.findChildRules(position.parent(), name);
     }
     RuleLocator parentLocator = tree.wasRelocatedLater(parent) ? earlierLocator : locator;
-    return parentLocator.findChildRules(parent, position == null ? name : position.name());
+    PathRules rules = parentLocator.findChildRules(parent, name);
+    // A superseded rename leaves no name, so the earlier one need not be the one that was moved.
+    return position == null || (rules != null && rules.findDenyingRule(kind, null) == null)
+        ? rules
+        : parentLocator.findChildRules(parent, position.name());
   }
 
   /** Throws a violation of {@code denyingRule} unless {@code earlierRules} permit the operation. */

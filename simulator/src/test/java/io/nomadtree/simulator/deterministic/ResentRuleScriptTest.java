@@ -31,6 +31,7 @@ final class ResentRuleScriptTest extends ScriptedTestBase {
         getVerdict(queue(tx -> tx.set(acme, "phone", "2"))),
         "{'path':'/**','fields':{'stock':{'min':0}}},"
             + "{'path':'/west/*/closed','exceptRoles':'admin','allow':{}},"
+            + "{'path':'/west/frozen/*','exceptRoles':'admin','allow':{}},"
             + "{'path':'/west/*/sealed','exceptRoles':'admin','sealed':true},"
             + "{'path':'/east/**','exceptRoles':'admin','sealed':true}");
     rep = addDevice(new Principal("sales-rep", false, List.of(), List.of("/"), List.of()));
@@ -137,6 +138,28 @@ final class ResentRuleScriptTest extends ScriptedTestBase {
 
     assertCommitted(move);
     assertThat(getNode("/west/lead/" + name).id()).isEqualTo(contact);
+  }
+
+  @Test
+  void moveCommitsIfASupersededRenameHadLiftedItsRestriction() {
+    share(tx -> tx.insert(west, "lead", Map.of()));
+    NodeId lead = findId("/west/lead");
+    commit(office, tx -> tx.rename(contact, "closed"));
+    backup = createBackup();
+    share(tx -> tx.rename(contact, "open"));
+    TransactionId move = commit(rep, tx -> tx.move(contact, lead));
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    commit(
+        clerk,
+        tx -> {
+          tx.rename(contact, "done");
+          tx.rename(lead, "frozen");
+        });
+
+    restoreAndSyncInOrder(backup, clerk, office);
+
+    assertCommitted(move);
+    assertThat(getNode("/west/frozen/done").id()).isEqualTo(contact);
   }
 
   @Test

@@ -145,6 +145,33 @@ class RestoreGapScriptTest extends ScriptedTestBase {
     assertThat(office.getDevice().getRefusals()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendsCommitIfEachNeedsTheNameThatTheOtherFrees() {
+    share(
+        tx -> {
+          tx.insert(acme, "main", Map.of());
+          tx.insert(acme, "former", Map.of());
+          tx.insert(bolt, "deputy", Map.of());
+        });
+    NodeId main = findId("/west/acme/main");
+    NodeId deputy = findId("/east/bolt/deputy");
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.move(main, bolt));
+    sync(office);
+    commit(
+        office,
+        tx -> {
+          tx.move(deputy, east);
+          tx.rename(main, "former");
+        });
+    commit(office, tx -> tx.rename(deputy, "main"));
+
+    restoreAndSync(backup);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
   private void insertDraft(TransactionBuilder tx, NodeId parent, int shardId) {
     Insert.Builder insert =
         Insert.newBuilder()
