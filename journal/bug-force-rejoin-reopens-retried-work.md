@@ -20,14 +20,19 @@ the split and the commit. The new shard had only the first resolution, and the s
 A second model's testing ran the trigger on real processes (`several_resolutions`): 8 commits resolved 40 failed transactions, and after the override
 all 40 second repairs were refused. It then found that the highest key does not survive two splits (`resolutions_across_two_splits`). A shard split twice after
 a commit with three resolutions, and only the middle shard kept the commit. Two second repairs committed, and left a stock of 95 instead of 97.
-Any record can be the only survivor, so each now carries the first 16 resolutions, or fewer if that would exceed 16,384 copies, but at least one.
+Any record can be the only survivor, so each then carried the first 16 resolutions, without redirects. Unbounded copies had
+[exhausted the heap](bug-redirected-retry-exhausts-heap.md). With 17 resolutions, the stock was 81 again.
 
-**What remains.** A lost dismissal returns to the inbox. After two such splits, the resolutions past that prefix are lost:
-`appliesNoWorkTwiceIfTheOnlyRecordWithAllResolutionsIsLost` is expected to fail. By reading, so are the redirects. The copies are bounded
-because unbounded ones [exhausted the heap](bug-redirected-retry-exhausts-heap.md).
+Three corrections showed that a partition's record is the wrong location. Each shard whose tree the commit changes now stores all resolutions once,
+under a key without a placement key (`CommitResolutions`), so both shards of a split keep them. The recovery looks them up from each surviving record.
+A shard that has the copy but no effect of the commit therefore resolves nothing. `Pruner` deletes the copies below the horizon.
 
-**Cost.** One resolution in each record of a retry. A transaction with several resolutions stores the others once more on each shard whose tree
-it changes, and up to 16 in each record. These copies count towards the 47 MiB of its log entry.
+**What remains.** A lost dismissal returns to the inbox.
+
+**Cost.** One key on each shard whose tree such a commit changes, in place of a copy in each record. The copies count towards the 47 MiB of the log entry.
+The unreleased data format 5 gains the key prefix 37, and loses field 12 of `PartitionWrite`.
 
 **Test.** The three cases of `ForcedRejoinScriptTest.keepsWorkResolvedIfItsRetryHasKeptEffects` failed before the first fix, and
 `appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second. Its case with a split failed before the third, and that with two splits before the fourth.
+`appliesNoWorkTwiceThatOneTransactionHadResolvedWithSixteenOthers` with two splits failed before the fifth.
+`keepsTheRedirectsOfARetryThatSurvivesOnlyOnTheMiddleShardOfTwoSplits` and `CommitResolutionsTest` came with it.

@@ -7,7 +7,7 @@ With 1,100 of each, the retry was `LIMIT_EXCEEDED`.
 
 **Cause.** [Each record of a commit](bug-force-rejoin-reopens-retried-work.md) carried its resolution with all redirects, and each ensured node adds a redirect.
 
-**Fix.** `ResolutionCopies` gives the redirects to one record on each shard, up to 4 MiB in all, but to at least one. The recovery prefers a copy that has them.
+**Fix.** `ResolutionCopies` gives the redirects to one copy on each shard, up to 4 MiB in all, but to at least one. The recovery prefers a copy that has them.
 
 **Cost.** Above that size, a `force-rejoin` of the home and of all shards with a complete copy recovers the resolution without its redirects.
 

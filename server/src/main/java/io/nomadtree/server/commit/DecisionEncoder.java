@@ -1,7 +1,6 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -28,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the log entry that makes the verdicts of a chunk final. */
@@ -98,19 +96,14 @@ final class DecisionEncoder {
   }
 
   private void addEffects(Evaluator.Outcome outcome) {
-    Function<EffectWriter.Part, ByteString> suffixes =
-        ResolutionCopies.planCopies(
-            outcome.verdictTimestampsByResolution().keySet(), outcome.effects(), shardMap);
     for (EffectWriter.Part part : outcome.effects()) {
-      // The concatenation of two serialized messages is their merge.
-      ByteString suffix = suffixes.apply(part);
-      getWrites(part.placementKey())
-          .addPartitionWrites(
-              suffix.isEmpty()
-                  ? part.serialized()
-                  : UnsafeByteOperations.unsafeWrap(
-                      part.serialized().concat(suffix).toByteArray()));
+      getWrites(part.placementKey()).addPartitionWrites(part.serialized());
     }
+    ResolutionCopies.addCopies(
+        outcome.verdictTimestampsByResolution().keySet(),
+        outcome.effects(),
+        shardMap,
+        this::getWrites);
     outcome
         .verdictTimestampsByResolution()
         .forEach(

@@ -32,6 +32,7 @@ import java.util.List;
  * 34                            LossRecord
  * 35                            DeferredPositions
  * 36                            Int64Value: the count of overrides when a restore last began
+ * 37 timestamp home nonce      StoredResolutions; see CommitResolutions
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard

@@ -13,11 +13,14 @@ import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Answers a {@link WriterQuery} from the records of the partitions. */
 public final class WriterScanner {
   private static final int MAX_STEP_COUNT = 1024;
+  private static final int RESOLUTION_BYTES_PER_STEP = 4096;
 
   private WriterScanner() {}
 
@@ -25,6 +28,7 @@ public final class WriterScanner {
   public static LossResponse readPage(
       KeyValueStore store, TreeStore tree, WriterQuery query, long lastKey) {
     LossResponse.Builder page = LossResponse.newBuilder();
+    Set<StoredWriter> visitedWriters = new HashSet<>();
     byte[] prefix = TreeKeys.createChangePrefix().build();
     try (RangeCursor cursor = new RangeCursor(store);
         TreeReader reader = tree.openReader()) {
@@ -47,7 +51,15 @@ public final class WriterScanner {
         } else {
           EncodedWrite record =
               new EncodedWrite(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
-          addWriter(record, query, page);
+          if (record.changesTree()) {
+            StoredWriter writer = Messages.parse(StoredWriter.parser(), record.getWriter());
+            if (isInRange(writer.getHomeKey(), query)) {
+              page.addRecordsBuilder().setWriter(writer).setPart(SurvivingParts.createPart(record));
+            }
+            if (visitedWriters.add(writer)) {
+              stepCount += addResolutions(store, writer, query, page) / RESOLUTION_BYTES_PER_STEP;
+            }
+          }
           addPositions(record, reader, query, page);
           cursor.next();
         }
@@ -59,18 +71,17 @@ public final class WriterScanner {
     return page.build();
   }
 
-  private static void addWriter(EncodedWrite record, WriterQuery query, LossResponse.Builder page) {
-    StoredWriter writer = Messages.parse(StoredWriter.parser(), record.getWriter());
-    if (record.changesTree() && isInRange(writer.getHomeKey(), query)) {
-      page.addRecordsBuilder().setWriter(writer).setPart(SurvivingParts.createPart(record));
-    }
-    WireReader item = record.openItems();
-    while (record.changesTree() && item.findField(PartitionWrite.RESOLUTIONS_FIELD_NUMBER)) {
-      Resolution resolution = Messages.parse(Resolution.parser(), item.getBytes());
+  /** Returns the size of the resolutions that it has read. */
+  private static int addResolutions(
+      KeyValueStore store, StoredWriter writer, WriterQuery query, LossResponse.Builder page) {
+    int byteCount = 0;
+    for (Resolution resolution : CommitResolutions.loadResolutions(store, writer)) {
+      byteCount += resolution.getSerializedSize();
       if (isInRange(resolution.getTransaction().getHomeKey(), query)) {
         page.addResolutionsBuilder().setResolution(resolution).setAuthor(writer.getAuthor());
       }
     }
+    return byteCount;
   }
 
   private static void addPositions(

@@ -475,6 +475,40 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     assertThat(listResolutionRedirects(firstId)).hasSizeGreaterThan(childCount).isEqualTo(expected);
   }
 
+  @Test
+  void keepsTheRedirectsOfARetryThatSurvivesOnlyOnTheMiddleShardOfTwoSplits() {
+    NodeId deleted = insertNamed(1, "deleted");
+    NodeId target = insertNamed(LOST_SHARD_ID, "target");
+    NodeId stock = insertNamed(LOST_SHARD_ID, "stock");
+    NodeId ledger = insertNamed(LOST_SHARD_ID, "ledger");
+    rep = addSeller();
+    commit(office, tx -> tx.delete(deleted));
+    TransactionId firstId =
+        queue(tx -> List.of(deleted, stock, ledger).forEach(node -> tx.add(node, "count", 1)));
+    sync(rep);
+    stopReplication();
+    assertCommitted(queueRetry(createRetry(firstId).redirect(deleted, target)));
+    List<Redirect> expected = listResolutionRedirects(firstId);
+    splitWithoutReplication(ledger);
+    splitShard(LOST_SHARD_ID, stock.placementKey());
+    simulation.runFor(20_000);
+
+    loseMajorityAndOverride();
+    List.of(1, 2, 3).forEach(cluster::forceRejoin);
+    simulation.runFor(20_000);
+
+    assertThat(listResolutionRedirects(firstId)).isNotEmpty().isEqualTo(expected);
+  }
+
+  /** Node 1 gets no entries of the new shard, which begins at {@code firstNode}, either. */
+  private void splitWithoutReplication(NodeId firstNode) {
+    List<Integer> lostShardIds = List.of(LOST_SHARD_ID, cluster.getMap().getShardsCount());
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            targetNodeId != 1 || !lostShardIds.contains(message.getGroupId()));
+    splitShard(LOST_SHARD_ID, firstNode.placementKey());
+  }
+
   private List<Redirect> listResolutionRedirects(TransactionId id) {
     return listTransactions(/* isUnresolvedOnly= */ false).stream()
         .filter(record -> record.getTransaction().getId().equals(id))
@@ -491,17 +525,9 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void appliesNoWorkTwiceIfTheOnlyRecordWithAllResolutionsIsLost() {
-    repeatLastRepairAfterOverride(/* splitCount= */ 2, /* resolutionCount= */ 17);
-
-    assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
-  }
-
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void appliesNoWorkTwiceIfTheOnlyRecordWithAllResolutionsSurvives(int splitCount) {
+  @ValueSource(ints = {0, 1, 2})
+  void appliesNoWorkTwiceThatOneTransactionHadResolvedWithSixteenOthers(int splitCount) {
     repeatLastRepairAfterOverride(splitCount, /* resolutionCount= */ 17);
 
     assertThat(getNumber("/stock", "available")).isEqualTo(100 - 5 - 7);
@@ -542,11 +568,7 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
           }
         });
     if (splitCount > 1) {
-      List<Integer> lostShardIds = List.of(LOST_SHARD_ID, cluster.getMap().getShardsCount());
-      cluster.setRaftFilter(
-          (targetNodeId, message) ->
-              targetNodeId != 1 || !lostShardIds.contains(message.getGroupId()));
-      splitShard(LOST_SHARD_ID, ledger.placementKey());
+      splitWithoutReplication(ledger);
     }
     if (splitCount > 0) {
       splitShard(LOST_SHARD_ID, stock.placementKey());
