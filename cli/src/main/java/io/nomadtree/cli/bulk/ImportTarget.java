@@ -21,6 +21,11 @@ interface ImportTarget {
    */
   byte[] selectSeed(int wave, long homeShardKey);
 
+  /** Changes the seed if the planned IDs are unusable. Returns whether a new plan is needed. */
+  default boolean selectOtherIds(PlanStore store, Batcher batcher) {
+    return false;
+  }
+
   /** Returns the node that was at the path {@code names} before this run, or else a bad row. */
   NodeId resolveExistingNode(List<String> names);
 

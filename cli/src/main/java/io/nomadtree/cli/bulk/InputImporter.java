@@ -78,47 +78,61 @@ record InputImporter(
       throws IOException, SQLException, InterruptedException, ExecutionException {
     long fingerprint = computeFingerprint(input);
     ImportTarget target = opener.openTarget(fingerprint);
-    try (PlanStore store = new PlanStore(maxBufferedNodeCount)) {
-      Batcher batcher = new Batcher(target, store, report);
-      Planner planner = new Planner(target, store, batcher, report);
-      readInput(input, planner, report);
-      if (computeFingerprint(input) != fingerprint) {
-        throw new IOException("the input changed while it was read; this run imported nothing");
-      }
-      if (report.getErrorCount() > 0 && !skipsBadRows) {
-        throw new IOException(
-            "this run imported nothing (errors: %d); %s"
-                .formatted(report.getErrorCount(), target.getAdviceAfterBadRows()));
-      }
-      Uploader uploader = new Uploader(uploadSettings, target.getSnapshot().getEpoch(), report);
-      TreeVerifier verifier = new TreeVerifier(server, store);
-      Updater updater = planner.getUpdater();
-      if (updater != null) {
-        updater.expectListedNodes(verifier);
-        checkListedNodes(verifier);
-      }
-      long timestamp;
-      try {
-        timestamp = uploader.uploadPlan(server, store, batcher, target, verifier);
-      } catch (ExecutionException e) {
-        // The verdict of a failed delete does not name the merged node.
-        if (updater != null && e.getCause() instanceof IllegalStateException) {
-          checkListedNodes(verifier);
+    while (true) {
+      try (PlanStore store = new PlanStore(maxBufferedNodeCount)) {
+        Batcher batcher = new Batcher(target, store, report);
+        Planner planner = new Planner(target, store, batcher, report);
+        readInput(input, planner, report);
+        if (computeFingerprint(input) != fingerprint) {
+          throw new IOException("the input changed while it was read; this run imported nothing");
         }
-        throw e;
+        if (report.getErrorCount() > 0 && !skipsBadRows) {
+          throw new IOException(
+              "this run imported nothing (errors: %d); %s"
+                  .formatted(report.getErrorCount(), target.getAdviceAfterBadRows()));
+        }
+        if (!target.selectOtherIds(store, batcher)) {
+          return uploadPlan(target, store, batcher, planner, report);
+        }
       }
-      if (updater != null) {
+      report.reportNote(
+          input.toString(),
+          "reading the input again, because a forced rejoin has changed its node IDs");
+      report.resetCounts();
+    }
+  }
+
+  private Result uploadPlan(
+      ImportTarget target, PlanStore store, Batcher batcher, Planner planner, Report report)
+      throws IOException, InterruptedException, ExecutionException {
+    Uploader uploader = new Uploader(uploadSettings, target.getSnapshot().getEpoch(), report);
+    TreeVerifier verifier = new TreeVerifier(server, store);
+    Updater updater = planner.getUpdater();
+    if (updater != null) {
+      updater.expectListedNodes(verifier);
+      checkListedNodes(verifier);
+    }
+    long timestamp;
+    try {
+      timestamp = uploader.uploadPlan(server, store, batcher, target, verifier);
+    } catch (ExecutionException e) {
+      // The verdict of a failed delete does not name the merged node.
+      if (updater != null && e.getCause() instanceof IllegalStateException) {
         checkListedNodes(verifier);
       }
-      return new Result(
-          timestamp,
-          report.getRowCount(),
-          planner.getNodeCount(),
-          report.getErrorCount(),
-          planner.getUpdateCounts(),
-          uploader.hasWritten(),
-          updater == null ? verifier.findDifferences() : TreeVerifier.Differences.NONE);
+      throw e;
     }
+    if (updater != null) {
+      checkListedNodes(verifier);
+    }
+    return new Result(
+        timestamp,
+        report.getRowCount(),
+        planner.getNodeCount(),
+        report.getErrorCount(),
+        planner.getUpdateCounts(),
+        uploader.hasWritten(),
+        updater == null ? verifier.findDifferences() : TreeVerifier.Differences.NONE);
   }
 
   private static void checkListedNodes(TreeVerifier verifier) throws IOException {

@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class PlanStore implements AutoCloseable {
       CREATE TEMP TABLE deferred_rows (type, key, table_index, rule_index, cells, location, blocked);
       CREATE INDEX rows_by_parent ON deferred_rows (type, key);
       CREATE INDEX rows_by_state ON deferred_rows (blocked);
-      CREATE TEMP TABLE batches (wave, batch, location, content, PRIMARY KEY (wave, batch));
+      CREATE TEMP TABLE batches (wave, batch UNIQUE, location, content, PRIMARY KEY (wave, batch));
       BEGIN
       """;
 
@@ -196,6 +197,12 @@ final class PlanStore implements AutoCloseable {
         batchIndex,
         batch.location(),
         batch.transaction().toByteArray());
+  }
+
+  Transaction loadTransaction(long batchIndex) {
+    String sql = "SELECT content FROM batches WHERE batch = ?";
+    return Objects.requireNonNull(
+        findRow(sql, row -> Transaction.parseFrom(row.getBytes(1)), batchIndex));
   }
 
   /** Removes and returns the first batch of {@code wave}, or returns null if it has no more. */

@@ -17,6 +17,7 @@ import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.shard.Epochs;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -164,8 +165,11 @@ final class SharedTarget {
     private final String name;
     private final long fingerprint;
 
+    /** See {@link GenerationSelector}. */
+    private long generation = snapshot.getCreationCount();
+
     /** It is final before the first batch opens, because only rows resolve paths. */
-    private long planHash;
+    private long inputHash;
 
     private PathResolver paths = getResolver(snapshot.getTimestamp());
     private boolean dependsOnPaths;
@@ -173,8 +177,34 @@ final class SharedTarget {
     Part(String name, long fingerprint) {
       this.name = name;
       this.fingerprint = fingerprint;
-      planHash =
-          new Hasher().addLong(fingerprint).addLong(snapshot.getCreationCount()).computeLong();
+      inputHash = fingerprint;
+    }
+
+    private long computePlanHash(long planGeneration) {
+      return new Hasher().addLong(inputHash).addLong(planGeneration).computeLong();
+    }
+
+    @Override
+    public boolean selectOtherIds(PlanStore store, Batcher batcher) {
+      // Only an ensured node has more than one creation.
+      if (snapshot.getEpoch() == Epochs.INITIAL.getCurrent()
+          || !getId().isEnsured()
+          || !earlierRuns.canFind(createSnapshotRecord().getId())) {
+        return false;
+      }
+      long selected =
+          new GenerationSelector(
+                  earlierRuns,
+                  store,
+                  other -> batcher.deriveTransactionIds(deriveBatchSeed(other)),
+                  getValidFrom())
+              .selectGeneration(generation);
+      if (selected == generation) {
+        return false;
+      }
+      generation = selected;
+      inputHash = fingerprint;
+      return true;
     }
 
     /** Resolves paths in the snapshot that an earlier run has recorded, and returns this part. */
@@ -227,10 +257,14 @@ final class SharedTarget {
      */
     @Override
     public byte[] selectSeed(int wave, long homeShardKey) {
+      return deriveBatchSeed(generation);
+    }
+
+    private byte[] deriveBatchSeed(long planGeneration) {
       return new Hasher()
           .addBytes(getId().toByteArray())
           .addText(name)
-          .addLong(planHash)
+          .addLong(computePlanHash(planGeneration))
           .computeBytes();
     }
 
@@ -268,10 +302,10 @@ final class SharedTarget {
     private void addToPlanHash(
         List<String> start, List<String> names, @Nullable NodeId selectedNode) {
       dependsOnPaths = true;
-      Hasher hasher = new Hasher().addLong(planHash).addLong(start.size());
+      Hasher hasher = new Hasher().addLong(inputHash).addLong(start.size());
       start.forEach(hasher::addText);
       names.forEach(hasher::addText);
-      planHash =
+      inputHash =
           hasher
               .addBytes(selectedNode == null ? new byte[0] : selectedNode.toByteArray())
               .computeLong();
@@ -283,7 +317,7 @@ final class SharedTarget {
         // Any verdict stores the base, and ID_REUSED keeps that of the first run.
         uploader.upload(createSnapshotRecord(), paths.getTimestamp());
       }
-      Verdict verdict = claimName(uploader, planHash);
+      Verdict verdict = claimName(uploader, computePlanHash(generation));
       if (verdict.getError().getCode() == ErrorCode.ID_REUSED) {
         throw new IllegalArgumentException(
             "a part with this name was imported from other files, with another mapping or release,"

@@ -246,7 +246,7 @@ final class Uploader {
   }
 
   /** A retry keeps the IDs of the inserted nodes, so the rest of the plan stays valid. */
-  private static Transaction createRetry(Transaction planned, long retryIndex) {
+  static Transaction createRetry(Transaction planned, long retryIndex) {
     TransactionId id = planned.getId();
     long nonce = new Hasher().addLong(id.getNonce()).addLong(retryIndex).computeLong();
     Transaction.Builder retry =

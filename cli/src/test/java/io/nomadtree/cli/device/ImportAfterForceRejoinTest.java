@@ -9,10 +9,12 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -89,8 +91,46 @@ class ImportAfterForceRejoinTest extends ForceRejoinTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsPartOnceIfTheDeleteOfItsFormerTargetIsLost() throws Throwable {
+    loseDeleteAndPart();
+
+    assertThat(importPart()).hasSize(1 + ROW_COUNT).isEqualTo(importPart());
+
+    // The creation count now reaches the generation whose rows this delete ends.
+    deleteTarget();
+    assertThat(importPart()).hasSize(1 + ROW_COUNT).isEqualTo(importPart());
+  }
+
+  @Test
+  void importsPartIfTheLostDeleteOfItsFormerTargetIsRepeated() throws Throwable {
+    loseDeleteAndPart();
+    deleteTarget();
+
+    assertThat(importPart()).hasSize(1 + ROW_COUNT).isEqualTo(importPart());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void importsPartOnceWithAWritersTokenIfTheDeleteOfItsFormerTargetIsLost() throws Throwable {
+    loseDeleteAndPart();
+    Principal writer = new Principal("erp", false, List.of("/"), List.of("/"), List.of());
+    Path tokenFile =
+        Files.writeString(
+            directory.resolve("token"),
+            cluster.getTokenIssuer().issueToken(writer, Duration.ofHours(1)));
+
+    checkSuccess(runImport("/lost/sales", "--parts", "--token-file=" + tokenFile));
+
+    assertThat(listNodeIds("/lost/sales")).hasSize(1 + ROW_COUNT);
+  }
+
+  private void deleteTarget() throws IOException {
+    JsonDevice clerk = openDevice("clerk");
+    clerk.sync();
+    clerk.commit("{'op':'delete','node':'/lost/sales'}");
+  }
+
+  private void loseDeleteAndPart() throws Throwable {
     JsonDevice office = preparePart();
     office.commit("{'op':'ensure','parent':'/lost','name':'sales'}");
     runAndForceRejoin(
@@ -98,12 +138,9 @@ class ImportAfterForceRejoinTest extends ForceRejoinTestBase {
           office.commit("{'op':'delete','node':'/lost/sales'}");
           importPart();
         });
-
-    assertThat(importPart()).hasSize(1 + ROW_COUNT);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsPartIfTheCreationAndTheDeleteOfItsTargetAreLost() throws Throwable {
     JsonDevice office = preparePart();
     runAndForceRejoin(
@@ -113,7 +150,7 @@ class ImportAfterForceRejoinTest extends ForceRejoinTestBase {
           office.commit("{'op':'delete','node':'/lost/sales'}");
         });
 
-    assertThat(importPart()).hasSize(1 + ROW_COUNT);
+    assertThat(importPart()).hasSize(1 + ROW_COUNT).isEqualTo(importPart());
   }
 
   /** Makes the rows unnamed, and inserts /lost on the shard that the forced rejoin overrides. */
