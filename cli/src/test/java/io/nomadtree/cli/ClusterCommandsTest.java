@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +70,27 @@ class ClusterCommandsTest {
     runOnCluster("stop").assertSuccess();
     assertThat(runOnCluster("status").assertFailure(1, "no node")).contains("Connection refused");
     runOnCluster("stop").assertSuccess();
+  }
+
+  @Test
+  void keepsTheRandomPortsOfStoppedNodesUntilTheirDirectoryIsDeleted(@TempDir Path parent)
+      throws Exception {
+    Path stopped = parent.resolve("stopped");
+    runCommand(
+            "cluster", "start", "--data-dir", stopped, "--nodes=1", "--shards=1", "--base-port=0")
+        .assertSuccess();
+    List<Integer> ports = new ArrayList<>();
+    try (var _ = LocalCluster.open(stopped)) {
+      ClusterDirectory files = ClusterDirectory.open(stopped);
+      ports.add(files.readFirstConfiguration().resolveMember().apiPort());
+      ports.add(files.addNode(Ports.LOOPBACK_HOST, "", 0, null).resolveMember().apiPort());
+    }
+
+    for (int port : ports) {
+      assertThat(startWithOnlyRandomPort(port)).contains("other clusters have reserved the ports");
+    }
+    DurableFiles.deleteRecursively(stopped);
+    assertThat(startWithOnlyRandomPort(ports.getFirst())).contains("All shards serve");
   }
 
   @Test
@@ -198,6 +220,15 @@ class ClusterCommandsTest {
     return runCommand(arguments.toArray());
   }
 
+  /** Returns the output of a start whose range of random base ports has only {@code port}. */
+  private String startWithOnlyRandomPort(int port) throws IOException {
+    Process process =
+        startProcess(
+            List.of("cluster", "start", "--data-dir=" + directory, "--nodes=1", "--base-port=0"),
+            port + "-" + (port + 2 * Ports.MAX_NODES_PER_HOST + 1));
+    return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+
   /** Reads the output to its end, which never comes if a node inherits the pipe. */
   private String startInOwnProcess(String... options) throws Exception {
     List<String> arguments =
@@ -240,9 +271,17 @@ class ClusterCommandsTest {
   }
 
   private static Process startProcess(List<String> arguments) throws IOException {
+    return startProcess(arguments, System.getProperty("nomadtree.randomPorts"));
+  }
+
+  private static Process startProcess(List<String> arguments, @Nullable String portRange)
+      throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=0");
+    if (portRange != null) {
+      command.add("-Dnomadtree.randomPorts=" + portRange);
+    }
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(arguments);
     return new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -212,7 +212,7 @@ public record ClusterDirectory(Path path) {
     while (true) {
       ChangeClusterResponse response =
           client.addNode(
-              Ports.assignNextPorts(map, host, basePort)
+              Ports.assignNextPorts(map, host, basePort, path)
                   .setZone(zone)
                   .setRegistrationId(registrationId)
                   .build());

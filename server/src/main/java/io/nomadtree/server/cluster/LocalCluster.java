@@ -290,7 +290,7 @@ public final class LocalCluster implements AutoCloseable {
             Collections.nCopies(options.nodeCount(), Ports.LOOPBACK_HOST),
             options.basePort() != 0
                 ? options.basePort()
-                : Ports.findFreeBasePort(options.nodeCount()),
+                : Ports.reserveBasePort(options.nodeCount(), path),
             options.shardCount(),
             options.replicaCount());
     // Checked first, so that the caller can retry with other ports in the same directory.

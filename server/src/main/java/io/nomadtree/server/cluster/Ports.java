@@ -9,12 +9,14 @@ import io.nomadtree.server.node.ClusterLayout.Member;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,8 +31,8 @@ public final class Ports {
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
   /**
-   * Any outgoing connection can take an ephemeral port. On some machines they start at 16384. The
-   * port of a killed node looks free, so processes that test side by side get separate ranges.
+   * Any outgoing connection can take an ephemeral port. On some machines they start at 16384. Tests
+   * also take ports that they do not reserve, so those that run side by side get separate ranges.
    */
   private static final List<Integer> RANDOM_PORT_BOUNDS =
       Stream.of(System.getProperty("nomadtree.randomPorts", "2000-16000").split("-", 2))
@@ -51,31 +53,57 @@ public final class Ports {
         .withNewCopysets();
   }
 
-  /** Returns a random base port at which {@code nodeCount} nodes can listen on loopback now. */
+  /**
+   * Returns a random base port at which {@code nodeCount} nodes can listen on loopback now, on
+   * ports that no cluster has reserved.
+   */
   public static int findFreeBasePort(int nodeCount) throws IOException {
+    return findBasePort(nodeCount, ports -> ports.stream().noneMatch(PortReservations::isReserved));
+  }
+
+  /** As {@link #findFreeBasePort}, and reserves the ports while {@code clusterDirectory} exists. */
+  static int reserveBasePort(int nodeCount, Path clusterDirectory) throws IOException {
+    return findBasePort(
+        nodeCount,
+        ports -> {
+          PortReservations.releasePorts(clusterDirectory);
+          return PortReservations.reservePorts(ports, clusterDirectory);
+        });
+  }
+
+  private static int findBasePort(int nodeCount, Predicate<List<Integer>> acceptsPorts)
+      throws IOException {
     List<String> hosts = Collections.nCopies(nodeCount, LOOPBACK_HOST);
-    for (int attempt = 1; ; attempt++) {
+    IOException failure =
+        new IOException("other clusters have reserved the ports in " + RANDOM_PORT_BOUNDS);
+    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
       int basePort =
           ThreadLocalRandom.current()
               .nextInt(
                   RANDOM_PORT_BOUNDS.getFirst(),
                   RANDOM_PORT_BOUNDS.getLast() - 2 * MAX_NODES_PER_HOST);
+      List<Member> members = assignPorts(hosts, basePort);
       try {
-        checkFree(assignPorts(hosts, basePort));
-        return basePort;
-      } catch (ListenException e) {
-        if (attempt == MAX_ATTEMPT_COUNT) {
-          throw e;
+        // The check binds each port, which would fail a node that starts on a reserved one.
+        if (acceptsPorts.test(listPorts(members))) {
+          checkFree(members);
+          return basePort;
         }
+      } catch (ListenException e) {
+        failure = e;
       }
     }
+    throw failure;
   }
 
   /**
    * Returns the first ports from {@code basePort} on that no node of {@code map} has on the host.
-   * On loopback, they must also be free.
+   * On loopback, they must also be free. If {@code clusterDirectory} has reserved {@code basePort},
+   * it reserves them too.
    */
-  static AddNodeRequest.Builder assignNextPorts(ClusterMap map, String host, int basePort) {
+  static AddNodeRequest.Builder assignNextPorts(
+      ClusterMap map, String host, int basePort, Path clusterDirectory) {
+    boolean reservesPorts = PortReservations.isReservedFor(basePort, clusterDirectory);
     Set<Integer> usedPorts =
         map.getNodesList().stream()
             .filter(
@@ -88,6 +116,10 @@ public final class Ports {
         .filter(
             member ->
                 !usedPorts.contains(member.apiPort()) && !usedPorts.contains(member.peerPort()))
+        .filter(
+            member ->
+                !reservesPorts
+                    || PortReservations.reservePorts(listPorts(List.of(member)), clusterDirectory))
         .filter(member -> !host.equals(LOOPBACK_HOST) || isFree(member))
         .map(
             member ->
@@ -100,6 +132,12 @@ public final class Ports {
             () ->
                 new IllegalArgumentException(
                     "host " + host + " has no unused ports from basePort=" + basePort));
+  }
+
+  private static List<Integer> listPorts(List<Member> members) {
+    return members.stream()
+        .flatMap(member -> Stream.of(member.apiPort(), member.peerPort()))
+        .toList();
   }
 
   private static boolean isFree(Member member) {
