@@ -43,7 +43,7 @@ final class ForceRejoinCommand implements Callable<Integer> {
           "force-rejoin can lose acknowledged commits; confirm with --accept-data-loss");
     }
     AdminClient client = new AdminClient(connection.resolve());
-    ClusterStatus status = client.getClusterStatus().checkHasAnswer();
+    ClusterStatus status = client.getStatusAfterLeaderChanges().checkHasAnswer();
     checkShardWithoutLeader(status);
     boolean hasChanged = false;
     for (ClusterStatus.Node node : status.nodes()) {

@@ -40,7 +40,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterStatus status = new AdminClient(connection.resolve()).getClusterStatus();
+    ClusterStatus status = new AdminClient(connection.resolve()).getStatusAfterLeaderChanges();
     PrintWriter output = spec.commandLine().getOut();
     if (printsJson) {
       output.println(JsonFiles.format(status));

@@ -51,6 +51,7 @@ public final class AdminClient {
   private static final int STATUS_TIMEOUT_MILLIS = 3_000;
   private static final int UPDATE_TIMEOUT_MILLIS = 30_000;
   private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration LEADER_CHANGE_TIMEOUT = Duration.ofSeconds(10);
   private static final String MEDIA_TYPE = "application/x-protobuf";
 
   private final ClusterEndpoint endpoint;
@@ -68,6 +69,20 @@ public final class AdminClient {
    */
   public ClusterStatus getClusterStatus() throws IOException {
     return getClusterStatus(_ -> false);
+  }
+
+  /**
+   * As {@link #getClusterStatus()}, but asks again for up to 10 s while a shard has no leader. The
+   * nodes answer at different times, so one round can miss a leadership that is being transferred.
+   */
+  public ClusterStatus getStatusAfterLeaderChanges() throws IOException {
+    ClusterStatus status = getClusterStatus();
+    long deadlineNanos = System.nanoTime() + LEADER_CHANGE_TIMEOUT.toNanos();
+    while (status.hasAnswer() && !status.hasAllLeaders() && System.nanoTime() - deadlineNanos < 0) {
+      Polling.sleep(STATUS_POLL_INTERVAL);
+      status = getClusterStatus();
+    }
+    return status;
   }
 
   /** Returns as soon as the answers so far satisfy {@code isSufficient}, despite a paused node. */

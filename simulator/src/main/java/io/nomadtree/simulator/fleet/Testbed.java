@@ -39,7 +39,7 @@ public record Testbed(LocalCluster cluster, Workload workload) {
   /** Uses the running cluster in {@code directory}, and leaves it running. */
   static Testbed open(Workload workload, Path directory) throws IOException {
     LocalCluster cluster = LocalCluster.open(directory);
-    ClusterStatus status = cluster.getStatus();
+    ClusterStatus status = cluster.getClient().getStatusAfterLeaderChanges();
     if (!status.isServing()) {
       throw new IOException(
           "cluster " + directory + " does not serve: " + String.join("; ", status.listProblems()));
