@@ -3,11 +3,15 @@ import { dequal } from "dequal";
 import { openDB, type DBSchema, type IDBPDatabase, type IDBPObjectStore } from "idb";
 import { NomadtreeError } from "./model/errors.js";
 import { IndexedDbCache } from "./store/indexed-db-cache.js";
-import { RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
+import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
 import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
 import { runWithTabLock } from "./sync/tab-lock.js";
 
 const RECORDS = "records";
+/** A smaller aborted write leaves far less in Chromium's log than one block of the reserve. */
+const MIN_COMPACTED_RECORD_COUNT = 16;
+const COMPACTION_TIMEOUT_MILLIS = 2000;
+const COMPACTION_POLL_MILLIS = 100;
 
 interface Schema extends DBSchema {
   [RECORDS]: { key: string; value: Uint8Array };
@@ -56,7 +60,14 @@ export class IndexedDbStorage implements Storage {
   }
 
   write(batch: Batch, precondition: Precondition, options?: WriteOptions): Promise<void> {
-    return this.#reserve.runWrite(() => this.#writeRecords(batch, precondition), options);
+    const writeRecords = () =>
+      this.#writeRecords(batch, precondition).catch(async (error: unknown) => {
+        if (isOutOfSpace(error) && batch.size >= MIN_COMPACTED_RECORD_COUNT) {
+          await this.#compactFiles().catch(() => undefined);
+        }
+        throw error;
+      });
+    return this.#reserve.runWrite(writeRecords, options);
   }
 
   getCache(name: string): Cache {
@@ -96,6 +107,33 @@ export class IndexedDbStorage implements Storage {
     // Only completion shows success: an exceeded quota can abort after all requests succeeded.
     await Promise.all([applyBatch(), transaction.done]);
     this.#channel.postMessage(null);
+  }
+
+  /**
+   * Chromium logs a transaction before it checks the quota, and counts about 700 bytes for each
+   * aborted record until its next compaction. Repeated writes would thus take more space than the
+   * reserve releases. Deleting any database of the origin starts a background compaction.
+   */
+  async #compactFiles(): Promise<void> {
+    const measureUsage = async () => {
+      // The estimate is cached until a read-write transaction commits.
+      await this.#createCache(RESERVE_NAME).listKeys();
+      return (await navigator.storage.estimate()).usage ?? 0;
+    };
+    const scratchDatabase = this.#createCache("compaction");
+    // The first access creates it.
+    await scratchDatabase.listKeys();
+    const formerUsage = await measureUsage();
+    await scratchDatabase.erase();
+    const deadline = performance.now() + COMPACTION_TIMEOUT_MILLIS;
+    for (let lastUsage = formerUsage; performance.now() < deadline;) {
+      await new Promise((resolve) => setTimeout(resolve, COMPACTION_POLL_MILLIS));
+      const usage = await measureUsage();
+      if (usage < formerUsage && usage === lastUsage) {
+        return;
+      }
+      lastUsage = usage;
+    }
   }
 
   runLocked<T>(name: string, action: () => Promise<T>, signal?: AbortSignal): Promise<T> {

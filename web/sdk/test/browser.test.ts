@@ -14,7 +14,7 @@ import {
   readField,
   syncDevice,
 } from "./fixtures.js";
-import { createSecret, listFilesWithText } from "./store-files.js";
+import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
 import type * as pageModule from "./page-module.js";
 
 declare const sdk: typeof pageModule;
@@ -242,9 +242,9 @@ test("writes with strict durability, and keeps the outbox when the browser resta
 });
 
 /** Uses another origin than the other tests, because Chromium caches the free space of one. */
-async function limitQuota(nodeIndex: 1 | 2, quotaSize: number): Promise<string> {
+async function limitQuota(nodeIndex: 1 | 2, quotaSize: number, target = context): Promise<string> {
   const origin = urls[nodeIndex] ?? "";
-  const devTools = await context.newCDPSession(await context.newPage());
+  const devTools = await target.newCDPSession(await target.newPage());
   await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize });
   return origin;
 }
@@ -298,6 +298,39 @@ test("saves orders after a download or other data has filled the quota, also in 
   await page.evaluate(() => sdk.deleteFiller());
   expect((await sync()).verdicts).toHaveLength(201);
   expect(await tab.evaluate(({ total }) => total)).toBe("201");
+});
+
+test("stores large batches of verdicts at the quota, although aborted writes take space", async () => {
+  // The other tests have used the quotas of this profile's origins.
+  const ownContext = await launchChromium(await createDirectory());
+  onTestFinished(() => ownContext.close());
+  const origin = await limitQuota(1, 8_000_000, ownContext);
+  const module = new URL("page-module.ts", import.meta.url);
+  const page = await openPageWithModule(ownContext, origin, module, "sdk");
+
+  const recordCount = await page.evaluate(async () => {
+    const storage = await sdk.IndexedDbStorage.open("verdicts");
+    const precondition = { key: "state", value: undefined };
+    const writeRecords = (kind: string, length: number, byteCount: number) => {
+      const createRecord = () =>
+        [
+          `${kind}/${crypto.randomUUID()}`,
+          crypto.getRandomValues(new Uint8Array(byteCount)),
+        ] as const;
+      const batch = new Map(Array.from({ length }, createRecord));
+      return storage.write(batch, precondition, { isSave: kind === "entry" });
+    };
+    await sdk.fillQuota();
+    for (let index = 0; index < 72; index++) {
+      await writeRecords("entry", 1, 1 << 16);
+    }
+    for (let index = 0; index < 3; index++) {
+      await writeRecords("verdict", 1600, 8);
+    }
+    return (await storage.readRange("verdict/", "verdict0")).length;
+  });
+
+  expect(recordCount).toBe(4800);
 });
 
 test.for(["resetCache", "a revocation"])(

@@ -3,6 +3,8 @@ import { deleteDB, openDB } from "idb";
 import { IndexedDbStorage } from "../src/browser.js";
 import { Device, type ClientOptions, type NodeId } from "../src/index.js";
 
+export { IndexedDbStorage };
+
 export async function openTab(storeName: string, options: ClientOptions, account: NodeId) {
   const storage = await IndexedDbStorage.open(storeName);
   const device = await Device.open(storage, options);
