@@ -1,10 +1,16 @@
-# A replaced file of format 1 can survive an erasure
+# An erasure kept the chunks of a replaced file, or deleted its orders
 
-Open. Found by a second model's review of [the recovery of pages](bug-unreadable-page-loses-orders.md), which caused it. It was shown only by its test, with mocked read errors.
+Found by a second model's review of [the recovery of pages](bug-unreadable-page-loses-orders.md), which caused it. The loss is fixed. A part of the leak is open.
 
-- **Symptom:** SDK 0.1.0 kept downloaded data in LevelDB. If a bad sector cuts each such chunk of a file, the rest of them stays in `*.unreadable` after `resetCache` or a revocation.
-- **Cause:** the erasure deletes a replaced file only if it finds an intact chunk in it. If it finds one, the orders of that file's bad pages can no longer return.
-- **Why it stays:** deleting every replaced file would destroy the only copy of such orders in each format. An unreadable page can hold both a chunk and an order,
-  and so can the bytes after it, which have no key. Until it is readable, an erasure can only keep both or destroy both. No fix was tried.
-- **Test:** "erases a replaced file whose only chunk of format 1 has the bad sector" in `log-recovery.test.ts`, which is expected to fail.
-  So is "keeps the unreadable entry of a replaced file that has a chunk of format 1". That loss also showed on real processes (`replaced_erasure`), where a placeholder reported it.
+- **Symptom:** SDK 0.1.0 kept downloaded data in LevelDB. If a bad sector cut each such chunk of a file, the rest of them stayed in `*.unreadable` after `resetCache` or a revocation.
+  If the file had an intact chunk, the orders of its bad pages could no longer return. That loss also showed on real processes (`replaced_erasure`).
+- **Cause:** the erasure kept or deleted a whole file.
+- **Fix:** it first copies the file's intact outbox records to a table, `*.extracted`. It deletes the file if no unreadable page can have an outbox record. A batch's first key
+  shows that in a log, and the index in a table, where chunks sort first. Otherwise it overwrites the readable bytes of the identified chunks with zeros, and leaves
+  the file `erasure-pending`. Each open then repeats the erasure, and the first that can read the pages completes it.
+- **What stays:** until then, an unreadable page that can have an order keeps its chunk bytes. That page can only be kept or destroyed whole. A chunk that such a page has cut
+  from its key stays too, because only that key tells it from the end of an order, which can contain the same values. If a table's index is unreadable as well, so do its later compressed blocks.
+- **Cost:** while `erasure-pending` exists, each open reads the replaced files. Two new kinds of file in the unreleased store format 3. No time was measured.
+- **Test:** in `log-recovery.test.ts`, "erases a replaced file whose only chunk of format 1 has bad page" and "keeps the unreadable entry of a replaced file that has a chunk of format 1"
+  were expected to fail. "erases the chunks of format 1 and keeps the entries" fails each page of a log and of a table in turn. "loses only the write in a bad sector" again requires that the erasure deletes
+  the file. "erases a chunk of format 1 while the page with its key is unreadable" is expected to fail.

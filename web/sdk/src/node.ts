@@ -16,7 +16,8 @@ import { repairDatabase } from "./store/level-repair.js";
 import { deleteUnfinishedTables } from "./store/level-tables.js";
 import { LocalLocks } from "./store/local-locks.js";
 import { ProcessLock } from "./store/process-lock.js";
-import { eraseReplacedChunks, readReplacedRecords } from "./store/replaced-files.js";
+import { eraseReplacedChunks, resumeErasure } from "./store/replaced-file-erasure.js";
+import { readReplacedRecords } from "./store/replaced-files.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
 import type {
   Batch,
@@ -82,6 +83,8 @@ export class DirectoryStorage extends LocalLocks implements Storage {
       storage = new DirectoryStorage(path, lock, await repairDatabase(path));
       await storage.#openDatabase();
       lock.deleteStaleFiles();
+      // The next open repeats it after a failure.
+      await resumeErasure(path).catch(() => undefined);
       await storage.#reserve.tryRefill();
       return storage;
     } catch (error) {
@@ -131,7 +134,7 @@ export class DirectoryStorage extends LocalLocks implements Storage {
 
   async eraseDeleted(): Promise<void> {
     await this.#callDatabase(() => this.#database.compactRange("", "~"));
-    await eraseReplacedChunks(this.directory);
+    await this.#reserve.runWrite(() => eraseReplacedChunks(this.directory));
   }
 
   async close(): Promise<void> {

@@ -17,7 +17,7 @@ import { issueToken } from "../../test-support/cluster.js";
 import { DirectoryStorage } from "../src/node.js";
 import { encodeTransactionId } from "../src/wire/value-codec.js";
 import { createTree, listNodes, openDevice, readField, syncDevice } from "./fixtures.js";
-import { createDirectory } from "./store-files.js";
+import { createDirectory, listFilesWithText } from "./store-files.js";
 
 vi.mock("node:fs", { spy: true });
 vi.mock("node:fs/promises", { spy: true });
@@ -270,6 +270,8 @@ test.each([false, true])("loses only the write in a bad sector (last: %s)", asyn
   expect(await readTexts(storage)).toEqual(isLast ? ["new"] : ["new", "later"]);
   expect(storage.hasLostLastWrite).toBe(isLast);
   expect(readFileSync(`${log}.unreadable`).equals(original)).toBe(true);
+  await storage.eraseDeleted();
+  expect(readdirSync(directory).join()).not.toContain("unreadable");
   await storage.close();
 });
 
@@ -288,40 +290,100 @@ test("erases a replaced file that has the downloaded data of format 1", async ()
   await storage.close();
 });
 
-// A record that the bad sector cuts has no intact key.
-test.fails("erases a replaced file whose only chunk of format 1 has the bad sector", async () => {
+// Page 8 has the header of the record's second fragment.
+test.for([1, 8])(
+  "erases a replaced file whose only chunk of format 1 has bad page %i",
+  async (badIndex) => {
+    const directory = await createDirectory();
+    const earlier = await DirectoryStorage.open(directory);
+    await writeValue(earlier, "chunk/0000000000000000", "downloaded".repeat(2000 * badIndex));
+    await earlier.close();
+    await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === badIndex);
+    const storage = await DirectoryStorage.open(directory);
+
+    await storage.eraseDeleted().finally(() => storage.close());
+
+    expect(readdirSync(directory).join()).not.toContain("unreadable");
+    vi.mocked(readFile).mockReset();
+    expect(await listFilesWithText(directory, "downloaded")).toEqual([]);
+  },
+);
+
+test.for(["log", "table"])(
+  "erases the chunks of format 1 and keeps the entries, whichever page of a %s fails",
+  async (location) => {
+    const chunks = new Map([0, 1, 2].map((index) => [`chunk/${index}`, `secret-${index}`]));
+    const entries = new Map(
+      [0, 1, 2].map((index) => [`entry/${index}`, `order${index}`.repeat(700)]),
+    );
+    for (let badIndex = 0, pageCount = 1; badIndex < pageCount; badIndex++) {
+      const directory = await createDirectory();
+      const earlier = await DirectoryStorage.open(directory);
+      for (const [key, secret] of chunks) {
+        const entryKey = key.replace("chunk", "entry");
+        await writeValue(earlier, key, secret.repeat(1100));
+        await writeValue(earlier, entryKey, entries.get(entryKey));
+      }
+      await earlier.close();
+      if (location === "table") {
+        await (await DirectoryStorage.open(directory)).close();
+      }
+      const path = location === "table" ? getTablePath(directory) : (listLogs(directory)[0] ?? "");
+      pageCount = Math.ceil(statSync(path).size / 4096);
+      await failPages(path, (pageIndex) => pageIndex === badIndex);
+      // The second name keeps the failing inode from being reused.
+      await link(path, join(await createDirectory(), "original"));
+      const damaged = await DirectoryStorage.open(directory);
+      await damaged.write(new Map([...chunks.keys()].map((key) => [key, undefined])));
+
+      await damaged.eraseDeleted().finally(() => damaged.close());
+
+      vi.mocked(readFile).mockReset();
+      vi.mocked(open).mockReset();
+      // Only the chunk in the bad page can remain until that page is readable.
+      const searches = [...chunks.values()].map((secret) => listFilesWithText(directory, secret));
+      expect((await Promise.all(searches)).flat().length).toBeLessThanOrEqual(1);
+      const storage = await DirectoryStorage.open(directory);
+      const records = await storage.readReplacedRecords().finally(() => storage.close());
+      const texts = records.map(({ key, value }) => [key, Buffer.from(value).toString()] as const);
+      expect(new Map(texts)).toEqual(entries);
+      expect(await listFilesWithText(directory, "secret-")).toEqual([]);
+      expect(readdirSync(directory).join()).not.toMatch(/unreadable|erasure/);
+    }
+  },
+);
+
+// Without its first page, the record can be an order.
+test.fails("erases a chunk of format 1 while the page with its key is unreadable", async () => {
   const directory = await createDirectory();
   const earlier = await DirectoryStorage.open(directory);
   await writeValue(earlier, "chunk/0000000000000000", "downloaded".repeat(2000));
   await earlier.close();
-  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 0);
   const storage = await DirectoryStorage.open(directory);
 
   await storage.eraseDeleted().finally(() => storage.close());
 
-  expect(readdirSync(directory).join()).not.toContain("unreadable");
+  vi.mocked(readFile).mockReset();
+  expect(await listFilesWithText(directory, "downloaded")).toEqual([]);
 });
 
-// The erasure deletes the whole file.
-test.fails(
-  "keeps the unreadable entry of a replaced file that has a chunk of format 1",
-  async () => {
-    const directory = await createDirectory();
-    const earlier = await DirectoryStorage.open(directory);
-    await writeValue(earlier, "chunk/0000000000000000", "downloaded");
-    await writeValue(earlier, "entry/0000000000000001", "order".repeat(4000));
-    await earlier.close();
-    await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
-    const storage = await DirectoryStorage.open(directory);
+test("keeps the unreadable entry of a replaced file that has a chunk of format 1", async () => {
+  const directory = await createDirectory();
+  const earlier = await DirectoryStorage.open(directory);
+  await writeValue(earlier, "chunk/0000000000000000", "downloaded");
+  await writeValue(earlier, "entry/0000000000000001", "order".repeat(4000));
+  await earlier.close();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+  const storage = await DirectoryStorage.open(directory);
 
-    await storage.eraseDeleted();
+  await storage.eraseDeleted();
 
-    vi.mocked(readFile).mockReset();
-    vi.mocked(open).mockReset();
-    const records = await storage.readReplacedRecords().finally(() => storage.close());
-    expect(records.map(({ key }) => key)).toContain("entry/0000000000000001");
-  },
-);
+  vi.mocked(readFile).mockReset();
+  vi.mocked(open).mockReset();
+  const records = await storage.readReplacedRecords().finally(() => storage.close());
+  expect(records.map(({ key }) => key)).toContain("entry/0000000000000001");
+});
 
 test("keeps the records of a table that follow a bad sector", async () => {
   const directory = await createDirectory();

@@ -9,7 +9,7 @@ import { DirectoryCache } from "./directory-cache.js";
 import { ignoreIoError, readPages, readWholeFile } from "./file-reads.js";
 
 /** LevelDB deletes a file with this name when it opens. */
-const COPY_NAME = "000000.dbtmp";
+export const COPY_NAME = "000000.dbtmp";
 const ORIGINAL_SUFFIX = ".unreadable";
 /** An empty file, created by the first of the consecutive opens whose reads have failed widely. */
 const OUTAGE_MARKER_NAME = "read-outage";
@@ -46,7 +46,8 @@ export async function listReplacedFiles(directory: string): Promise<string[]> {
 async function replaceFile(path: string): Promise<void> {
   const directory = dirname(path);
   const copyPath = join(directory, COPY_NAME);
-  const { content, pageCount, failureCount } = await readPages(path);
+  const { content, pageCount, failedOffsets } = await readPages(path);
+  const failureCount = failedOffsets.size;
   if (failureCount > Math.max(2, pageCount / 4) && !(await hasOutageExpired(directory))) {
     throw new Error(`${failureCount} of the ${pageCount} pages of ${path} are unreadable`);
   }

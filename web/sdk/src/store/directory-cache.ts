@@ -60,7 +60,7 @@ export class DirectoryCache implements ListableCache {
   }
 }
 
-async function syncFile(path: string): Promise<void> {
+export async function syncFile(path: string): Promise<void> {
   // Windows cannot sync a directory, nor a file that is open for reading only.
   if (process.platform !== "win32") {
     const file = await open(path);

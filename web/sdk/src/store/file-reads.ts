@@ -2,13 +2,13 @@
 import { open, readFile, stat } from "node:fs/promises";
 
 /** An operating system fails the read of a whole page. */
-const PAGE_BYTES = 4096;
+export const PAGE_BYTES = 4096;
 
 export interface FilePages {
   /** It has zeros for each unreadable page. */
   readonly content: Buffer;
   readonly pageCount: number;
-  readonly failureCount: number;
+  readonly failedOffsets: ReadonlySet<number>;
 }
 
 /** `readFile` takes the short read before a bad sector for the end of the file. This throws EIO. */
@@ -26,13 +26,15 @@ export async function readPages(path: string): Promise<FilePages> {
   const file = await open(path);
   try {
     const content = Buffer.alloc((await file.stat()).size);
-    let failureCount = 0;
+    const failedOffsets = new Set<number>();
     for (let offset = 0; offset < content.length; offset += PAGE_BYTES) {
       const length = Math.min(PAGE_BYTES, content.length - offset);
       const result = await file.read(content, offset, length, offset).catch(ignoreIoError);
-      failureCount += result?.bytesRead === length ? 0 : 1;
+      if (result?.bytesRead !== length) {
+        failedOffsets.add(offset);
+      }
     }
-    return { content, pageCount: Math.ceil(content.length / PAGE_BYTES), failureCount };
+    return { content, pageCount: Math.ceil(content.length / PAGE_BYTES), failedOffsets };
   } finally {
     await file.close();
   }

@@ -17,6 +17,11 @@ export interface BlockHandle {
   readonly end: number;
 }
 
+interface IndexedBlock extends BlockHandle {
+  /** No key of the block is above it. */
+  readonly maxKey: Buffer;
+}
+
 interface BlockEntry {
   readonly key: Buffer;
   readonly value: Uint8Array;
@@ -27,14 +32,17 @@ export function hasFooter(table: Buffer): boolean {
 }
 
 /** Returns undefined if the footer or the index is damaged. */
-export function readIndex(table: Buffer): BlockHandle[] | undefined {
+export function readIndex(table: Buffer): IndexedBlock[] | undefined {
   try {
     const footer = new BinaryReader(table.subarray(-FOOTER_BYTES));
     const [metaIndex, index] = [readHandle(footer), readHandle(footer)];
     if (!hasFooter(table) || !isBlockIntact(table, metaIndex) || !isBlockIntact(table, index)) {
       return undefined;
     }
-    return readEntries(table, index).map(({ value }) => readHandle(new BinaryReader(value)));
+    return readEntries(table, index).map(({ key, value }) => ({
+      ...readHandle(new BinaryReader(value)),
+      maxKey: key,
+    }));
   } catch {
     return undefined;
   }
@@ -79,6 +87,20 @@ export function encodeIndex(table: Buffer, handles: readonly BlockHandle[]): Buf
   ];
   const paddedHandles = Buffer.concat(footerHandles, FOOTER_BYTES - MAGIC.length);
   return Buffer.concat([metaIndex, index, paddedHandles, MAGIC]);
+}
+
+/** Returns a table that has `entries` in one block. */
+export function encodeTable(entries: readonly BlockEntry[]): Buffer {
+  const block = encodeBlock(entries);
+  const handle = { start: 0, end: block.length - TRAILER_BYTES };
+  return Buffer.concat([block, encodeIndex(block, [handle])]);
+}
+
+/** Overwrites the blocks up to `last` with one damaged span, whose end `scanDataBlocks` finds. */
+export function clearLeadingBlocks(table: Buffer, last: BlockHandle): BlockHandle {
+  const end = last.end + TRAILER_BYTES;
+  table.fill(0, 0, end).writeUInt32LE(1, last.end - 4);
+  return { start: 0, end };
 }
 
 /** Throws unless each entry and each restart point is within the block. */

@@ -78,6 +78,42 @@ export function locateRecords(log: Buffer): { record: Buffer; offset: number }[]
   return records;
 }
 
+/** Returns the first fragment of each record whose header is present, even if it is damaged. */
+export function listFirstFragments(log: Buffer): { fragment: Buffer; offset: number }[] {
+  return [...listSpans(log)].flatMap(({ start, end }) =>
+    [RecordType.FULL, RecordType.FIRST].includes(log.readUInt8(start + TYPE_OFFSET))
+      ? { fragment: log.subarray(start + HEADER_BYTES, end), offset: start }
+      : [],
+  );
+}
+
+/**
+ * Returns the offset up to which `log` certainly belongs to the record at `offset`. Unreadable pages
+ * are zeros. `minLength`, a lower bound of the record's length, bridges a header in such a page.
+ */
+export function findKnownRecordEnd(log: Buffer, offset: number, minLength: number): number {
+  let remainingLength = minLength;
+  let start = offset;
+  while (start + HEADER_BYTES <= log.length) {
+    const blockEnd = Math.min(start - (start % BLOCK_BYTES) + BLOCK_BYTES, log.length);
+    const type = log.readUInt8(start + TYPE_OFFSET);
+    const { FULL, FIRST, MIDDLE, LAST } = RecordType;
+    const [innerType, finalType] = start === offset ? [FIRST, FULL] : [MIDDLE, LAST];
+    if (type === finalType) {
+      return Math.min(getRecordEnd(log, start), blockEnd);
+    }
+    if (type !== innerType && (type !== 0 || remainingLength <= 0)) {
+      break;
+    }
+    remainingLength -= blockEnd - start - HEADER_BYTES;
+    if (type === 0 && remainingLength <= 0) {
+      return blockEnd + remainingLength;
+    }
+    start = blockEnd;
+  }
+  return start;
+}
+
 /** Returns a log with one record. */
 export function encodeLog(record: Uint8Array): Buffer {
   const fragments = [];
@@ -119,7 +155,9 @@ function getRecordEnd(log: Buffer, start: number): number {
 
 function isRecordAt(log: Buffer, start: number, blockEnd: number): boolean {
   const end = start + HEADER_BYTES <= blockEnd ? getRecordEnd(log, start) : Infinity;
-  return end <= blockEnd && hasValidChecksum(log.subarray(start, end));
+  return (
+    end <= blockEnd && log[start + TYPE_OFFSET] !== 0 && hasValidChecksum(log.subarray(start, end))
+  );
 }
 
 function writeHeader(span: Buffer, type: number): Buffer {

@@ -16,8 +16,8 @@ export type Database = ClassicLevel<string, Uint8Array>;
 
 const LINK_SUFFIX = ".recovering";
 /** The format of a batch is that of LevelDB's db/write_batch.cc. */
-const BATCH_HEADER_BYTES = 12;
-const PUT_TYPE = 1;
+export const BATCH_HEADER_BYTES = 12;
+export const PUT_TYPE = 1;
 
 /** If it fails, `database` is closed, and the next call finds the same writes. */
 export async function openDatabase(database: Database): Promise<void> {

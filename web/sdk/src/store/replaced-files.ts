@@ -1,6 +1,6 @@
 /** The records of the LevelDB logs and tables that were replaced because of bad sectors. */
-import { rm } from "node:fs/promises";
-import { basename } from "node:path";
+import { readdir } from "node:fs/promises";
+import { basename, join } from "node:path";
 import { listReplacedFiles } from "./bad-sectors.js";
 import { readPages } from "./file-reads.js";
 import {
@@ -13,26 +13,27 @@ import {
 import { decodeLog } from "./level-recovery.js";
 import type { StoredRecord } from "./storage.js";
 
-/** Format 1 stored downloaded data under these keys. */
-const CHUNK_KEY_PATTERN = /(^|\/)chunk\//;
+/** A table with the outbox records that an erasure has copied from a replaced file. */
+export const EXTRACT_SUFFIX = ".extracted";
 
 /** Returns each version of a record that is readable now. */
 export async function readReplacedRecords(directory: string): Promise<StoredRecord[]> {
-  return (await Promise.all((await listReplacedFiles(directory)).map(readRecords))).flat();
+  const extracts = (await readdir(directory))
+    .filter((name) => name.endsWith(EXTRACT_SUFFIX))
+    .map((name) => join(directory, name));
+  const reads = [...extracts, ...(await listReplacedFiles(directory))].map(async (path) =>
+    decodeRecords(path, (await readPages(path)).content),
+  );
+  return (await Promise.all(reads)).flat();
 }
 
-/** Deletes the files that hold downloaded data. The others can hold the only copy of an order. */
-export async function eraseReplacedChunks(directory: string): Promise<void> {
-  for (const path of await listReplacedFiles(directory)) {
-    if ((await readRecords(path)).some(({ key }) => CHUNK_KEY_PATTERN.test(key))) {
-      await rm(path);
-    }
-  }
+export function isReplacedLog(path: string): boolean {
+  return basename(path).includes(".log.");
 }
 
-async function readRecords(path: string): Promise<StoredRecord[]> {
-  const { content } = await readPages(path);
-  if (basename(path).includes(".log.")) {
+/** Returns the intact records in the `content` of the file at `path`. */
+export function decodeRecords(path: string, content: Buffer): StoredRecord[] {
+  if (isReplacedLog(path)) {
     const writes = decodeLog(content).flatMap((batch) => [...batch]);
     return writes.flatMap(([key, value]) => (value ? { key, value } : []));
   }
