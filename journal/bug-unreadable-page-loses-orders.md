@@ -23,10 +23,8 @@ the file `read-outage` is ten minutes old.
 - Appending when the store opens. The server can know the transaction at its former position, and would skip the pending entries
   between for its successors.
 
-**Limits.** Nothing is read once a person has dismissed all placeholders, and a dismissed placeholder does not get its operations.
+**Limits.** A dismissed placeholder needed [another fix](bug-dismissed-placeholder-loses-order.md).
 Placeholders with drawn IDs stay beside the recovered orders. The office sees the operations of the appended ones only.
-"recovers an order whose placeholder was dismissed" in `log-recovery.test.ts` is expected to fail. The server has resolved that ID, so the order
-would need a new one, and new IDs for its nodes. That was not tried.
 
 **Cost.** One more read of `device.sqlite`, or of each replaced file, for each open with an unresolved placeholder. Replaced files
 keep their space. No format changes. No time was measured.

@@ -560,27 +560,46 @@ test.for(["missing", "empty", "outdated"])(
 );
 
 // The server has resolved the order's ID, and its node IDs derive from that.
-test.fails("recovers an order whose placeholder was dismissed", async () => {
-  const { openRep, acme } = await createTree();
-  const directory = await createDirectory();
-  const reopenRep = async () => openRep({}, await DirectoryStorage.open(directory));
-  let rep = await reopenRep();
-  await rep.transact((tx) => tx.insert(acme, "order", { note: "x".repeat(10_000) }));
-  await rep.transact((tx) => tx.insert(acme, "later"));
-  await rep.close();
-  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
-  rep = await reopenRep();
-  for (const { transaction } of rep.getRefusals()) {
-    await rep.dismiss(transaction.id);
-  }
-  await rep.close();
-  vi.mocked(readFile).mockReset();
-  vi.mocked(open).mockReset();
+test.for(["rep", "office"])(
+  "recovers an order whose placeholder the %s has dismissed",
+  async (resolver) => {
+    const { openRep, acme, office } = await createTree();
+    const directory = await createDirectory();
+    const reopenRep = async () => openRep({}, await DirectoryStorage.open(directory));
+    let rep = await reopenRep();
+    const { id } = await rep.transact((tx) => {
+      const order = tx.insert(acme, "order", { note: "x".repeat(10_000) });
+      tx.insert(tx.ensure(order, "lines"), "line");
+      tx.add(acme, "total", 1);
+    });
+    await rep.transact((tx) => tx.insert(acme, "later"));
+    await rep.close();
+    await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+    rep = await reopenRep();
+    await (resolver === "rep" ? rep : office).dismiss(id, rep.getRefusals());
+    await syncDevice(office);
+    await syncDevice(rep);
+    expect(rep.getRefusals()).toEqual([]);
+    await rep.close();
+    vi.mocked(readFile).mockReset();
+    vi.mocked(open).mockReset();
 
-  const refusals = (await reopenRep()).getRefusals();
+    // The second open must not recover it again.
+    await (await reopenRep()).close();
+    rep = await reopenRep();
 
-  expect(refusals).toMatchObject([{ transaction: { operations: [{ name: "order" }] } }]);
-});
+    expect(rep.getRefusals().map(({ transaction }) => transaction.operations.length)).toEqual([4]);
+    for (const { transaction } of rep.getRefusals()) {
+      await rep.retry(transaction.id);
+    }
+    expect(await syncDevice(rep)).toEqual(["committed"]);
+    await rep.close();
+    rep = await reopenRep();
+    expect(rep.getRefusals()).toEqual([]);
+    expect(readField(rep, acme, "total")).toBe("1");
+    expect(listNodes(rep, acme)).toHaveLength(5);
+  },
+);
 
 test("recovers the last orders of another subject than the one that met the failure", async () => {
   const { openRep, acme, path } = await createTree();

@@ -140,7 +140,7 @@ export class LocalState {
    */
   async queueRecoveredEntries(): Promise<boolean> {
     const isDue = () =>
-      !this.#recoveredStoreNames.has(this.store.name) && canRecoverEntries(this.outbox);
+      !this.#recoveredStoreNames.has(this.store.name) && canRecoverEntries(this.store, this.outbox);
     if (!isDue()) {
       return false;
     }

@@ -16,6 +16,7 @@ import {
 } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
+import { collectLostNonces } from "./lost-entries.js";
 
 const MAX_UPLOAD_COUNT = 2000;
 const MAX_EXPIRY_BATCH_SIZE = 1024;
@@ -141,8 +142,12 @@ export class Outbox {
     return entries;
   }
 
-  async append(entries: readonly OutboxEntry[], homeKey: bigint): Promise<void> {
-    await this.store.write({ state: { homeKey }, entries });
+  async append(
+    entries: readonly OutboxEntry[],
+    homeKey: bigint,
+    lostNonces = this.store.state.lostNonces,
+  ): Promise<void> {
+    await this.store.write({ state: { homeKey, lostNonces }, entries });
     this.#addPending(entries);
     this.last = entries.at(-1) ?? this.last;
   }
@@ -199,8 +204,9 @@ export class Outbox {
       resendSequence = lastSequence < this.#lastDecidedSequence ? lastSequence + 1n : 0n;
     }
     const unresolvedSequences = unresolved.map((entry) => entry.sequence);
+    const lostNonces = { ...collectLostNonces(failed, allResolutions), ...state.lostNonces };
     await this.store.write({
-      state: { resendSequence, unresolvedSequences, resolvedWork },
+      state: { resendSequence, unresolvedSequences, resolvedWork, lostNonces },
       entries: decided,
     });
 

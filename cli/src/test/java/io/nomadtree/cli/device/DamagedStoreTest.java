@@ -184,11 +184,7 @@ class DamagedStoreTest extends TabletTestBase {
       tablet.sync();
     }
     closeTablet();
-    byte[] content = Files.readAllBytes(file);
-    for (int index = 0; index < original.length; index++) {
-      content[index] = damaged[index] == original[index] ? content[index] : original[index];
-    }
-    Files.write(file, content);
+    restoreDamagedBytes(file, original, damaged);
 
     openTablet(store);
     tablet.sync();
@@ -205,6 +201,66 @@ class DamagedStoreTest extends TabletTestBase {
     }
     tablet.sync();
     assertThat(tablet.getChildNames(ORDERS)).hasSize(31);
+  }
+
+  private static void restoreDamagedBytes(Path file, byte[] original, byte[] damaged)
+      throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    for (int index = 0; index < original.length; index++) {
+      content[index] = damaged[index] == original[index] ? content[index] : original[index];
+    }
+    Files.write(file, content);
+  }
+
+  /** One placeholder has its order's ID, from which the node IDs derive. The others are random. */
+  @Test
+  void recoversOrdersWhosePlaceholdersWereDismissed() throws IOException {
+    String path = getOrdersPath();
+    for (int index = 0; index < 30; index++) {
+      String name = formatName(index);
+      tablet
+          .device()
+          .transact(
+              tx -> {
+                NodeId order = tx.insert(tx.resolve(path), name, Map.of("note", "x".repeat(900)));
+                tx.insert(tx.ensure(order, "lines"), "line", Map.of());
+              });
+    }
+    closeTablet();
+    Path file = store.resolve("device.sqlite");
+    byte[] original = Files.readAllBytes(file);
+    zeroPages(file, formatName(15));
+    byte[] damaged = Files.readAllBytes(file);
+    openTablet(store);
+    tablet.sync();
+    int lostCount = 30 - tablet.getChildNames(ORDERS).size();
+    for (TransactionRecord record : tablet.device().getRefusals()) {
+      tablet.device().dismiss(record.getTransaction().getId());
+    }
+    tablet.sync();
+    closeTablet();
+    restoreDamagedBytes(file, original, damaged);
+
+    for (int openCount = 0; openCount < 2; openCount++) {
+      openTablet(store);
+      tablet.sync();
+    }
+
+    List<TransactionRecord> recovered = tablet.device().getRefusals();
+    assertThat(recovered).hasSizeGreaterThan(1).hasSize(lostCount);
+    for (TransactionRecord record : recovered) {
+      tablet.device().retry(Retry.of(record.getTransaction().getId(), recovered));
+    }
+    tablet.sync();
+    openTablet(store);
+    tablet.sync();
+    assertThat(tablet.device().getRefusals()).isEmpty();
+    assertThat(tablet.getChildNames(ORDERS))
+        .hasSize(30)
+        .allSatisfy(
+            name ->
+                assertThat(tablet.getChildNames(ORDERS + "/" + name + "/lines"))
+                    .containsExactly("line"));
   }
 
   @Test

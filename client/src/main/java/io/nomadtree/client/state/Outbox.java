@@ -224,6 +224,7 @@ final class Outbox {
     if (!resolutionsByWork.isEmpty()) {
       resolvedWork.addAll(
           DependencyGraph.summarizeResolvedWork(newUnresolved.values(), resolutionsByWork));
+      OutboxRecovery.recordLostNonces(state, newUnresolved.values(), resolutionsByWork);
     }
     removeResolved(newUnresolved.values(), resolvedIds);
     // The dependencies of an entry are unknown until its verdict.

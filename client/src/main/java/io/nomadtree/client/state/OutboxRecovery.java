@@ -1,13 +1,22 @@
 package io.nomadtree.client.state;
 
+import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.StoreException;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Operations;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -18,6 +27,12 @@ import java.util.Map;
  * it.
  */
 final class OutboxRecovery {
+  /**
+   * The server has resolved the ID of a dismissed placeholder. Multiplying by this odd number gives
+   * its transaction another non-zero nonce, which is the same in each copy of the store.
+   */
+  private static final long NONCE_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private final DeviceStore store;
   private final Outbox outbox;
 
@@ -30,15 +45,35 @@ final class OutboxRecovery {
   }
 
   /**
-   * Returns whether a loss is unresolved, and all entries are covered. The server can know a
-   * recovered transaction at its former position in the chain, and its successors then skip the
-   * entries between.
+   * Adds the empty placeholders in {@code failed} that {@code resolutions} dismiss, and whose work
+   * was unsent.
+   */
+  static void recordLostNonces(
+      DeviceState.Builder state,
+      Collection<OutboxEntry> failed,
+      Map<TransactionId, Resolution> resolutions) {
+    for (OutboxEntry entry : failed) {
+      TransactionId id = entry.transaction().getId();
+      if (isEmptyPlaceholder(entry)
+          && resolutions.getOrDefault(id, Resolution.getDefaultInstance()).getDismissed()
+          && Outbox.getVerdict(entry).getError().getCode() == ErrorCode.MALFORMED
+          && !state.containsLostNonces(entry.sequence())) {
+        state.putLostNonces(entry.sequence(), id.getNonce());
+      }
+    }
+  }
+
+  /**
+   * Returns whether a loss is unresolved or was dismissed, and all entries are covered. The server
+   * can know a recovered transaction at its former position in the chain, and its successors then
+   * skip the entries between.
    */
   boolean isDue() {
     return !hasFinished
         && outbox.getPending().isEmpty()
         && outbox.getUncovered().isEmpty()
-        && outbox.getUnresolved().stream().anyMatch(OutboxRecovery::isEmptyPlaceholder);
+        && (store.readState().getLostNoncesCount() > 0
+            || outbox.getUnresolved().stream().anyMatch(OutboxRecovery::isEmptyPlaceholder));
   }
 
   /** After a failure of the store, it stays due. */
@@ -57,33 +92,44 @@ final class OutboxRecovery {
   private void recoverEntries() {
     Map<Long, Transaction> appended = new LinkedHashMap<>();
     long lastNonce = outbox.getLastNonce();
-    for (OutboxEntry found : store.readReplacedEntries()) {
+    DeviceState state = store.readState();
+    DeviceState.Builder newState = state.toBuilder();
+    Map<NodeId, NodeId> newNodeIds = new HashMap<>();
+    for (OutboxEntry original : store.readReplacedEntries()) {
       // The loss of a retry or dismissal has left its refusal unresolved.
-      if (isEmptyPlaceholder(found) || !Outbox.getResolvedIds(found.transaction()).isEmpty()) {
+      if (isEmptyPlaceholder(original)
+          || !Outbox.getResolvedIds(original.transaction()).isEmpty()) {
         continue;
       }
-      long nonce = found.transaction().getId().getNonce();
+      long formerNonce = original.transaction().getId().getNonce();
+      long lostNonce = state.getLostNoncesOrDefault(original.sequence(), 0);
+      long nonce = formerNonce == lostNonce ? formerNonce * NONCE_MULTIPLIER : formerNonce;
+      // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
+      TransactionId id = TransactionIds.create(state.getHomeKey(), nonce);
       OutboxEntry current = store.findEntry(nonce);
       if (current != null) {
         if (isEmptyPlaceholder(current) && outbox.getUnresolved().contains(current)) {
+          Transaction found = remapNodeIds(original.transaction(), id, newNodeIds);
           Transaction recovered = createRecoveredTransaction(found, current.transaction());
           outbox.replaceRefusal(new OutboxEntry(current.sequence(), recovered, current.verdict()));
         }
-      } else if (!appended.containsKey(nonce) && !hasExpired(found.sequence())) {
-        // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
+      } else if (!appended.containsKey(nonce)
+          && (lostNonce != 0 || !hasExpired(original.sequence()))) {
         Transaction position =
             Transaction.newBuilder()
-                .setId(TransactionIds.create(store.readState().getHomeKey(), nonce))
+                .setId(id)
                 .setPredecessorNonce(lastNonce)
                 .setPendingPredecessorCount(appended.size())
                 .setStoreSecret(outbox.getStoreSecret())
                 .build();
+        Transaction found = remapNodeIds(original.transaction(), id, newNodeIds);
         appended.put(nonce, createRecoveredTransaction(found, position));
         lastNonce = nonce;
+        newState.putLostNonces(original.sequence(), 0);
       }
     }
     if (!appended.isEmpty()) {
-      outbox.append(store.readState(), new ArrayList<>(appended.values()));
+      outbox.append(newState.build(), new ArrayList<>(appended.values()));
     }
   }
 
@@ -97,8 +143,29 @@ final class OutboxRecovery {
     return store.readEntries(sequence, 1).stream().anyMatch(next -> next.sequence() > sequence);
   }
 
-  private static Transaction createRecoveredTransaction(OutboxEntry found, Transaction position) {
-    return found.transaction().toBuilder()
+  /**
+   * Applies {@code newNodeIds} to {@code transaction}, and adds the nodes whose IDs {@code newId}
+   * changes.
+   */
+  private static Transaction remapNodeIds(
+      Transaction transaction, TransactionId newId, Map<NodeId, NodeId> newNodeIds) {
+    Transaction.Builder result = transaction.toBuilder();
+    for (int index = 0; index < transaction.getOperationsCount(); index++) {
+      Operation operation = transaction.getOperations(index);
+      Operation mapped =
+          Operations.mapNodes(operation, node -> newNodeIds.getOrDefault(node, node));
+      NodeId formerNode = Operations.findCreatedNode(transaction.getId(), index, operation);
+      NodeId newNode = Operations.findCreatedNode(newId, index, mapped);
+      if (formerNode != null && newNode != null && !formerNode.equals(newNode)) {
+        newNodeIds.put(formerNode, newNode);
+      }
+      result.setOperations(index, mapped);
+    }
+    return result.build();
+  }
+
+  private static Transaction createRecoveredTransaction(Transaction found, Transaction position) {
+    return found.toBuilder()
         .setId(position.getId())
         .setPredecessorNonce(position.getPredecessorNonce())
         .setPendingPredecessorCount(position.getPendingPredecessorCount())
