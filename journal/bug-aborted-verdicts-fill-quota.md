@@ -9,4 +9,4 @@
   It then waits until the usage has fallen and is constant, for up to 2 s.
 - **Failed attempt:** deleting a database that does not exist starts no compaction.
 - **Cost:** that compaction and wait for each such abort, also in a browser that needs neither. Only Chromium 156 was tested.
-- **Test:** "stores large batches of verdicts at the quota" in `browser.test.ts`, which failed in both runs without the fix.
+- **Test:** "stores large batches of verdicts at the quota" in `browser.test.ts`, which failed in both runs without the fix. With it, the script passed 8 of 8 runs.
