@@ -72,7 +72,9 @@ final class SharedLog {
   SharedLog(Environment environment, StorageEngine engine, SyncMarker marker) {
     this.environment = environment;
     this.marker = marker;
-    latencyMeter = new LogLatencyMeter(engine::getReadLatencyMillis);
+    latencyMeter =
+        new LogLatencyMeter(
+            () -> Math.max(engine.getReadLatencyMillis(), environment.getHungTaskMillis()));
     writer = environment.createScheduler("raft-log");
     boolean hasOtherStores =
         engine.listStores().stream().anyMatch(name -> !name.equals(STORE_NAME));

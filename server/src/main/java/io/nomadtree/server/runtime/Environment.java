@@ -23,6 +23,9 @@ public interface Environment {
   /** Returns how long a thread that is woken has recently waited for a core. */
   long getWakeUpMicros();
 
+  /** Returns how long a task has hung in a system call, or 0 if none has for 20 s. */
+  int getHungTaskMillis();
+
   long nextRandomLong();
 
   /** Returns whether the node's code is still being compiled, which makes it a slow leader. */

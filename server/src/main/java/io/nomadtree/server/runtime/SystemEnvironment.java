@@ -37,6 +37,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
   private final SocketPoller poller = new SocketPoller(this::runTask);
   private final WorkerPool workers = new WorkerPool(poller, System::nanoTime, this::runTask);
+  private final HungTaskDetector hungTasks = new HungTaskDetector();
   private final WorkerPool.TaskQueue schedulerQueue;
   private final Executor commitPool;
   private final Executor bulkPool;
@@ -67,6 +68,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             0,
             WorkerPool.CHECK_PERIOD_NANOS,
             TimeUnit.NANOSECONDS);
+    long sampleNanos = TimeUnit.MILLISECONDS.toNanos(HungTaskDetector.SAMPLE_PERIOD_MILLIS);
+    Runnable sampler = () -> hungTasks.recordSamples(workers.listLongRunningThreads(sampleNanos));
+    var _ =
+        timers.scheduleWithFixedDelay(
+            () -> runTask(sampler), sampleNanos, sampleNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -89,6 +95,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long getWakeUpMicros() {
     return TimeUnit.NANOSECONDS.toMicros(workers.getMeanWakeUpNanos());
+  }
+
+  @Override
+  public int getHungTaskMillis() {
+    return hungTasks.getHungMillis();
   }
 
   @Override

@@ -223,6 +223,18 @@ final class WorkerPool {
     LockSupport.unpark(woken);
   }
 
+  /** Returns the threads whose current task began at least {@code minNanos} ago. */
+  synchronized List<Thread> listLongRunningThreads(long minNanos) {
+    long nowNanos = clock.getAsLong();
+    List<Thread> threads = new ArrayList<>();
+    for (Worker worker : activeWorkers) {
+      if (worker.task != null && nowNanos - worker.stepStartNanos >= minNanos) {
+        threads.add(worker);
+      }
+    }
+    return threads;
+  }
+
   /** Returns how long a woken worker has recently waited for a core. */
   synchronized long getMeanWakeUpNanos() {
     return meanWakeUpNanos;

@@ -41,6 +41,21 @@ class SlowDiskTest {
   }
 
   @Test
+  void movesTheLeadershipOfAnIdleGroupWhileATaskHangs() {
+    simulation.runFor(20_000);
+    simulation.getNode(1).getProcess().setHungTaskMillis(20_000);
+    simulation.runFor(5000);
+    assertThat(cluster.awaitLeader().getNodeId()).isNotEqualTo(1);
+    long term = cluster.awaitLeader().getLeaderTerm();
+    simulation.runFor(120_000);
+    assertThat(cluster.awaitLeader().getLeaderTerm()).isEqualTo(term);
+
+    simulation.getNode(1).getProcess().setHungTaskMillis(0);
+    simulation.runFor(45_000);
+    assertThat(cluster.awaitLeader().getNodeId()).isEqualTo(1);
+  }
+
+  @Test
   void tellsABusyCpuFromASlowDisk() {
     simulation.getNode(1).getProcess().setWakeUpMicros(5000);
     setFsyncMillis(1, 40);

@@ -2,12 +2,15 @@ package io.nomadtree.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -28,6 +31,32 @@ class SystemEnvironmentTest {
 
     assertThat(CompletableFuture.supplyAsync(() -> order, scheduler).get())
         .isEqualTo(IntStream.range(0, 10_000).boxed().toList());
+  }
+
+  @Test
+  @Timeout(300)
+  void reportsATaskOnlyWhileItHangsInASystemCall() throws Exception {
+    Semaphore permit = new Semaphore(0);
+    environment.getCommitPool().execute(permit::acquireUninterruptibly);
+    Pipe pipe = Pipe.open();
+    try (var source = pipe.source();
+        var sink = pipe.sink()) {
+      environment
+          .getBulkPool()
+          .execute(new FutureTask<>(() -> source.read(ByteBuffer.allocate(1))));
+      while (environment.getHungTaskMillis() == 0) {
+        Thread.sleep(100);
+      }
+      assertThat(environment.getHungTaskMillis()).isGreaterThanOrEqualTo(20_000);
+
+      sink.write(ByteBuffer.allocate(1));
+      // The timeout fails the test if the task that waits for the permit counts.
+      while (environment.getHungTaskMillis() > 0) {
+        Thread.sleep(100);
+      }
+    } finally {
+      permit.release();
+    }
   }
 
   @Test

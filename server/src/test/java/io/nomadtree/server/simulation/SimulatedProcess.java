@@ -35,6 +35,7 @@ public final class SimulatedProcess implements Environment, Transport {
   private boolean isWarmingUp;
   private final List<Runnable> heldTasks = new ArrayList<>();
   private boolean isPaused;
+  private int hungTaskMillis;
   private long wakeUpMicros;
 
   SimulatedProcess(Simulation simulation, SimulatedNode node) {
@@ -83,6 +84,16 @@ public final class SimulatedProcess implements Environment, Transport {
   @Override
   public long getMonotonicMillis() {
     return monotonicOriginMillis + simulation.getNowMillis();
+  }
+
+  @Override
+  public int getHungTaskMillis() {
+    return hungTaskMillis;
+  }
+
+  /** Sets what the process measures. It blocks no task. */
+  public void setHungTaskMillis(int value) {
+    hungTaskMillis = value;
   }
 
   @Override
