@@ -30,10 +30,14 @@ test("skips no change if the leader is killed during a download", async () => {
   const link = new FaultyLink();
   const rep = await openRep(link);
   await commitTransaction(office, (tx) => insertRandomNodes(tx, top, 2000));
-  const { replicas } = await office.server.getStatus();
+  // A node knows no leader while the leadership moves to the preferred node.
+  let leaderNodeId: number | undefined;
+  await expect
+    .poll(async () => (leaderNodeId = (await office.server.getStatus()).replicas[0]?.leaderNodeId))
+    .toBeTruthy();
   const description = await readFile(join(cluster.directory, "cluster.json"), "utf8");
   const { nodes } = JSON.parse(description) as { nodes: { id: number; pid: number }[] };
-  const leader = nodes.find(({ id }) => id === replicas[0]?.leaderNodeId);
+  const leader = nodes.find(({ id }) => id === leaderNodeId);
   let isKilled = false;
   link.fault = (send, request) => {
     if (leader && !isKilled && request.resumeToken.length > 0) {
