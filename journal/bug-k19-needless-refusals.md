@@ -23,8 +23,7 @@ In seeds 1 to 4,000 of [the model](../experiments/validation-model):
 | `ending_by_subset`: the discarded facts are among the observed ones | 0 | 62 | 0 |
 
 The first trades refusals for losses: a node that the view showed elsewhere ends. The second is safe, but each delete would have to send
-every fact of its subtree in place of 16 bytes, and 62 of the 86 failures stay. It was not built. The limit of 10,000 observed nodes in
-`/v1/transact` was not worked on.
+every fact of its subtree in place of 16 bytes, and 62 of the 86 failures stay. It was not built.
 
 ## Fix
 
@@ -35,3 +34,22 @@ Speed was not measured.
 ## Test
 
 `NeedlessRefusalScriptTest.deleteCommitsIfItDiscardsOnlyDisplayedData`. Its `deleteCommitsIfAnotherWriteEqualsAnOwnMaximum` is expected to fail.
+
+## The limit on observed nodes in `/v1/transact`
+
+On real processes, a JSON delete of 21,000 nodes was refused because a child had been renamed and renamed back since its `base`. The request
+had hashed only 10,000 nodes, so the history decided, which accepts only reverted fields.
+
+A request now observes whole subtrees until it has read 100,000 nodes, which is the limit of a retry, and then 10,000 of each, as before.
+The budget is for the request: with 100,000 for each subtree, ten deletes would hold a million nodes in the heap. The guard is unchanged,
+so the delete commits only if it discards exactly the facts at its base.
+
+The cost is a read of up to 90,000 more nodes, with their heap. It was not timed; [an earlier measurement](indexed-requests.md#the-json-delete)
+has both limits.
+
+Larger subtrees stay refused. To accept reverted positions in the history would cover every size, but was rejected without code. An own delete
+of an ensured ancestor hides a node from the view. If others move the node's parent out before that delete and back after the next `ensure`, all its facts
+are as at the base, and a second delete would end what the view did not show.
+
+`LargeNodeTest.deleteOfLargeSubtreeCommitsAfterARevertedRename` fails without the change. `deleteOfPartlyObservedSubtreeCommitsAfterARevertedRename`,
+with 111,000 nodes, is expected to fail.

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose fields exceed a page, and subtrees of thousands of levels. */
 class LargeNodeTest extends LargeDataTestBase {
@@ -197,6 +198,51 @@ class LargeNodeTest extends LargeDataTestBase {
         OfficeTestBase.formatMove("~/old/orders", "~"),
         "{'op':'delete','node':'~/old'}",
         "{'op':'expectChildren','node':'~/orders'}");
+  }
+
+  @Test
+  void deleteOfLargeSubtreeCommitsAfterARevertedRename() {
+    assertThat(deleteAfterRenames(21_000, "memo", "note")).isEqualTo("committed");
+  }
+
+  @Test
+  void deleteOfLargeSubtreeIsRefusedAfterARename() {
+    assertThat(deleteAfterRenames(21_000, "memo")).isEqualTo("refused");
+  }
+
+  @Test
+  void deleteOfPartlyObservedSubtreeCommitsIfItIsUnchanged() {
+    assertThat(deleteAfterRenames(111_000)).isEqualTo("committed");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deleteOfPartlyObservedSubtreeCommitsAfterARevertedRename() {
+    assertThat(deleteAfterRenames(111_000, "memo", "note")).isEqualTo("committed");
+  }
+
+  /** Returns the status of a JSON delete whose base precedes the renames of the child "note". */
+  private String deleteAfterRenames(int childCount, String... newNames) {
+    String base =
+        commitTransaction(
+            device,
+            transaction -> {
+              NodeId archive = transaction.insert(top, "archive", Map.of());
+              IntStream.range(0, childCount)
+                  .forEach(_ -> transaction.insert(archive, "", Map.of()));
+              transaction.insert(archive, "note", Map.of());
+            });
+    NodeId note = NodeId.parse(admin.getId("~/archive/note"));
+    for (String name : newNames) {
+      admin.commit("{'op':'rename','node':'%s','name':'%s'}".formatted(note, name));
+    }
+    return admin
+        .post(
+            "/v1/transact",
+            "{'idempotencyKey':'~','base':'%s','operations':[{'op':'delete','node':'~/archive'}]}",
+            base)
+        .get("status")
+        .textValue();
   }
 
   @Test

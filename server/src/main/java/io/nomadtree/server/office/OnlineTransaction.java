@@ -39,10 +39,10 @@ final class OnlineTransaction {
   private static final int REQUEST_HASH_BYTES = 16;
 
   /**
-   * Of a larger subtree, a delete or merge observes only this part, and the history decides. The
-   * whole hash would only spare a retry its consent, and takes a read of every node.
+   * Once the request has reached the snapshot's limit on nodes, each further delete or merge
+   * observes only this part of its subtree, which bounds the heap. The history then decides.
    */
-  private static final int MAX_OBSERVED_NODE_COUNT = 10_000;
+  private static final int MIN_OBSERVED_NODE_COUNT = 10_000;
 
   private static final List<String> CREATING_KINDS = List.of("insert", "ensure");
   private static final List<String> NODE_KEYS = List.of("node", "parent", "target", "into", "ref");
@@ -108,7 +108,7 @@ final class OnlineTransaction {
   private Transaction translateRequest() {
     Metadata metadata = OperationParser.parseMetadata(request);
     SnapshotTree snapshot =
-        new SnapshotTree(cluster, cluster.getTimestamp(request, "base"), MAX_OBSERVED_NODE_COUNT);
+        new SnapshotTree(cluster, cluster.getTimestamp(request, "base"), MIN_OBSERVED_NODE_COUNT);
     prefetchNodes(snapshot);
     ServerDraft draft = new ServerDraft(cluster, id, new DraftTree(snapshot));
     new OperationParser(draft, new HashMap<>()).appendOperations(operations);

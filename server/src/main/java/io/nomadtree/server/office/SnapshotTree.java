@@ -42,7 +42,7 @@ final class SnapshotTree {
 
   private final ClusterAccess cluster;
   private final long timestamp;
-  private final int maxSubtreeNodeCount;
+  private final int minSubtreeNodeCount;
   private final Map<Slot, Optional<NodeId>> holders = new HashMap<>();
   private final Map<Slot, Optional<NodeId>> lastHolders = new HashMap<>();
   private final Map<NodeId, Slot> slots = new HashMap<>();
@@ -72,9 +72,12 @@ final class SnapshotTree {
     this(cluster, timestamp, MAX_SUBTREE_NODE_COUNT);
   }
 
-  /** {@link #prefetchSubtree} stops after the page that reaches {@code maxSubtreeNodeCount}. */
-  SnapshotTree(ClusterAccess cluster, long timestamp, int maxSubtreeNodeCount) {
-    this.maxSubtreeNodeCount = maxSubtreeNodeCount;
+  /**
+   * {@link #prefetchSubtree} stops once it has read {@code minSubtreeNodeCount} nodes, and the
+   * snapshot holds {@link #MAX_SUBTREE_NODE_COUNT} in all.
+   */
+  SnapshotTree(ClusterAccess cluster, long timestamp, int minSubtreeNodeCount) {
+    this.minSubtreeNodeCount = minSubtreeNodeCount;
     this.cluster = cluster;
     this.timestamp = timestamp;
     fields = new FieldCache(cluster, timestamp);
@@ -308,7 +311,9 @@ final class SnapshotTree {
       }
       cluster.reserveReplyMemory(byteCount, 0);
       read.setPageToken(page.getNextPageToken());
-      isCut = isRecursive && (listings.size() >= maxSubtreeNodeCount || byteCount >= maxByteCount);
+      boolean isAtNodeLimit =
+          listings.size() >= minSubtreeNodeCount && nodes.size() >= MAX_SUBTREE_NODE_COUNT;
+      isCut = isRecursive && (isAtNodeLimit || byteCount >= maxByteCount);
     } while (!read.getPageToken().isEmpty() && !isCut);
     if (!read.getPageToken().isEmpty()) {
       // In pre-order, only the last node and its ancestors can lack children.
