@@ -14,6 +14,7 @@ is `LIMIT_EXCEEDED`. That limit is above the size of a log entry, so it refuses 
 
 **Test.** `LargeFactsTest.transactionWhoseEffectsExceedHeapGetsItsVerdict`. A first version also sent twelve transactions with 20 MB of effects each to
 nodes with a tenth of the default heap. The chunk was halved, but a node stopped after the first commit, probably because log entries of 40 MB do not fit in 256 MB.
-No test covers the chunk.
+Two small tests cover the chunk. `EffectWriterTest` fails without the check in `EffectWriter`. `LargeEffectsScriptTest` fails if the coordinator
+does not halve the chunk after that check. It passes without the check itself, because the limit on a log entry then halves the chunk.
 
 A second model's testing reran the script. A chunk of twelve such transactions commits with the default heap. [Those of 250 stores at once](bug-concurrent-effects-exhaust-heap.md) did not.

@@ -29,4 +29,4 @@ issued. The restored cluster therefore treats the genuine and the forged receipt
 
 A second model's testing restored twice on real processes for each of: the same key, a new key, and a rotation before and after the restore (`key_cases.py`). Edits and backorders
 returned as documented. One more case of the table's first row waits in the inbox: a store that is newer than the backup has no record of the tree before a
-later move. It now has an expected failure, and so has a forged receipt that passes a seal. `backupAloneGivesNoGrant` fails if each signature counts as a proof of grants.
+later move. It now has an expected failure, and so has a forged receipt that passes a seal or a `copyOf` rule. `backupAloneGivesNoGrant` fails if each signature counts as a proof of grants.

@@ -19,6 +19,8 @@ A stale backup horizon only lists more former nodes. The rules are read at each 
 
 **Cost.** One log entry per shard and backup. The uploads in progress at the first backup are evaluated twice.
 
-**Test.** `FirstBackupScriptTest`. No script fails without the extra entry: two that delayed the decision's replication passed without it.
+**Test.** `FirstBackupScriptTest`. Its `backupCoversCommitThatIsLoggedBeforeTheSecretIsApplied` fails without the extra entry: the unsigned commit
+is then above the backup. It drops only the appends that hold the decision, so the followers' rejections of heartbeats still confirm the leadership.
+Scripts with slow fsyncs alone passed without the entry: a follower's ack confirms the leadership only when the entries that it covers are durable.
 
 A second model's testing repeated the recorded run once, under load with kills, pauses and splits. All 1,762 commits above the backup had a signed receipt.

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.nomadtree.cli.CommandResult;
+import io.nomadtree.client.Device;
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
+import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
@@ -33,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import javax.crypto.Mac;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,19 +110,67 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
     office.execute(
         "{'command':'transact','operations':[{'op':'set','node':'/','field':'status','value':'closed'}]}");
     office.sync();
+    restoreWithRule("{'path':'/**','sealed':{'field':'status','values':['closed']}}");
+
+    assertRuleIsViolated(sendForgedWrite(REP_OF_WHOLE_TREE));
+  }
+
+  @Test
+  void wrongCopyWithoutAReceiptViolatesTheRule() throws IOException {
+    Transaction line = restoreAndCreateWrongCopy();
+
+    assertRuleIsViolated(
+        sendSync(REP_OF_WHOLE_TREE, SyncRequest.newBuilder().addTransactions(line)).getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void receiptPassesNoCopyOfRule() throws IOException {
+    assertRuleIsViolated(sendWithForgedReceipt(REP_OF_WHOLE_TREE, restoreAndCreateWrongCopy()));
+  }
+
+  /** Returns the insert of a line whose price differs from that of its product. */
+  private Transaction restoreAndCreateWrongCopy() throws IOException {
+    ClientOptions options = ClientOptions.of(cluster.getUrls(), cluster.getAdministratorToken());
+    Transaction line;
+    try (Device office = Device.open(new MemoryStore(), options)) {
+      office.subscribe("/");
+      office.transact(tx -> tx.insert(NodeId.ROOT, "product", Map.of("price", 10)));
+      office.sync(Duration.ofMinutes(1));
+      line =
+          office
+              .transact(
+                  tx ->
+                      tx.insert(
+                          NodeId.ROOT,
+                          "line",
+                          Map.of(
+                              "price", 1, "product", NodeReference.pinned(tx.resolve("/product")))))
+              .transaction();
+    }
+    restoreWithRule(
+        "{'path':'/line','fields':{'price':{'copyOf':{'reference':'product','path':'/product'}}}}");
+    return Transaction.newBuilder()
+        .setId(TransactionIds.create(HOME_KEY, 1))
+        .setBase(line.getBase())
+        .setEpoch(line.getEpoch())
+        .addAllOperations(line.getOperationsList())
+        .build();
+  }
+
+  /** Also sets {@link #receipt} to that of a commit which this restore has lost. */
+  private void restoreWithRule(String rule) throws IOException {
     Path rulesFile =
         Files.writeString(
-            directory.resolve("rules.json"),
-            "{'rules':[{'path':'/**','sealed':{'field':'status','values':['closed']}}]}"
-                .replace('\'', '"'));
+            directory.resolve("rules.json"), ("{'rules':[" + rule + "]}").replace('\'', '"'));
     CommandResult.runCommand("rules", "set", rulesFile, "--cluster", clusterDirectory)
         .assertSuccess();
-    restoreCluster(createBackup("sealed"), LAYOUT);
+    restoreCluster(createBackup("with-rule"), LAYOUT);
     receipt =
         Receipt.newBuilder().setEpoch(Epochs.INITIAL.getCurrent()).setTimestamp(1L << 62).build();
+  }
 
-    Verdict verdict = sendForgedWrite(REP_OF_WHOLE_TREE);
-
+  private static void assertRuleIsViolated(Verdict verdict) {
     assertThat(verdict.getError().getCode()).as("%s", verdict).isEqualTo(ErrorCode.RULE_VIOLATED);
   }
 
@@ -154,6 +206,11 @@ class LeakedReceiptSecretTest extends RestoreTestBase {
             .setId(TransactionIds.create(HOME_KEY, 1))
             .addOperations(Operation.newBuilder().setSet(set))
             .build();
+    return sendWithForgedReceipt(principal, transaction);
+  }
+
+  private Verdict sendWithForgedReceipt(Principal principal, Transaction transaction)
+      throws IOException {
     return sendSync(
             principal,
             SyncRequest.newBuilder()
