@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.deterministic;
 
+import io.nomadtree.client.Bounds;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
@@ -71,6 +72,26 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
     commit(secondStore, tx -> tx.merge(scratch, acme));
 
     assertInvalid(credit, ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void forwardsOrderThroughOwnMergeToAParentThatTheReassignedAccountGained() {
+    share(tx -> tx.insert(tx.insert(west, "duplicate", Map.of()), "orders", Map.of()));
+    share(tx -> tx.insert(bolt, "orders", Map.of()));
+    NodeId duplicate = findId("/west/duplicate");
+    NodeId orders = findId("/west/duplicate/orders");
+    SimulatedDevice secondStore = addDevice(rep.getPrincipal());
+    TransactionId order =
+        queue(
+            tx -> {
+              tx.insert(orders, "4711", Map.of());
+              tx.add(orders, "count", 1, Bounds.atLeast(0));
+            });
+    commit(office, tx -> tx.move(acme, east));
+    commit(office, tx -> tx.mergeWithChildren(bolt, acme));
+    commit(secondStore, tx -> tx.merge(duplicate, acme));
+
+    assertCommitted(order);
   }
 
   @Test
