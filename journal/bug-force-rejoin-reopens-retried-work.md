@@ -34,5 +34,5 @@ The unreleased data format 5 gains the key prefix 37, and loses field 12 of `Par
 
 **Test.** The three cases of `ForcedRejoinScriptTest.keepsWorkResolvedIfItsRetryHasKeptEffects` failed before the first fix, and
 `appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second. Its case with a split failed before the third, and that with two splits before the fourth.
-`appliesNoWorkTwiceThatOneTransactionHadResolvedWithSixteenOthers` with two splits failed before the fifth.
-`keepsTheRedirectsOfARetryThatSurvivesOnlyOnTheMiddleShardOfTwoSplits` and `CommitResolutionsTest` came with it.
+`appliesNoWorkTwiceThatOneTransactionHadResolvedWithSixteenOthers` with two splits failed before the fifth, and so did
+`keepsTheRedirectsOfARetryThatSurvivesOnlyOnTheMiddleShardOfTwoSplits`. `CommitResolutionsTest` covers the pruning.

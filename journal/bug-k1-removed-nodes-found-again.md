@@ -45,7 +45,7 @@ stores the notice, stops its replicas if they serve, and starts none after a res
 Founders that no current node reaches have exactly the input of a first start: the same files, and no message from outside. So
 have the founders of a cluster that has no other nodes, and old disks whose map names none of the current nodes. No rule on the founders
 can refuse that founding and allow the first. A first start has to serve after some finite time, and a partition can outlast it. Only a founding command, given once by the operator, would separate the two. That changes how
-every cluster is installed, and was not built.
+every cluster is installed.
 
 ## Cost
 
@@ -65,4 +65,24 @@ removed founder once a second, without end.
 `removedFoundersStopTheirSecondClusterForGoodAtTheFirstNotice` failed before the notice was stored.
 `removedFoundersThatNoCurrentNodeReachesFoundNoSecondCluster` is expected to fail.
 
-A second model's review found that the argument under "What remains" holds only while a cluster founds itself at its first start. A founding command would be an exact fix, and is untried.
+A second model's review found that the argument under "What remains" holds only while a cluster founds itself at its first start. A founding command would be an exact fix.
+
+## The attempt with a founding step
+
+[The patch](../experiments/explicit-founding/README.md) adds `server --bootstrap`. Without it, a founder with an empty disk waits for a map for ever.
+In the simulator, the expected failure then passed. `removedFoundersStopTheirSecondClusterForGoodAtTheFirstNotice` failed, because it had no second cluster's data to find.
+One real node, from `cluster init`, gave this after 20 s:
+
+| Start | Serves |
+|---|---|
+| The first, with the documented command | No |
+| With `--bootstrap` | Yes |
+| A restart without it | Yes |
+| From an unused copy of its directory, without its marker | No, as intended |
+| The same with `--bootstrap` | Yes, a second cluster |
+
+It was not kept. The deployment in the manual of 0.2.0 never serves, and `known/k1_removed_nodes_found_again` timed out in its setup.
+The systemd unit has the same command. A supervisor uses one command for every start, so adding the option there restores the bug, as the last row shows.
+
+A file from `cluster init` that the first start consumes cannot replace the option, because the unused copy has it too. A separate command against
+the running nodes would avoid the last row, but not the first. By the argument above, any exact fix makes the documented first start wait.

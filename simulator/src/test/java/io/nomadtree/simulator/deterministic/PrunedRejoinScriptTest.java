@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ConsumerUpdate;
+import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredConsumer;
+import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.shard.Epochs;
 import java.time.Duration;
@@ -96,6 +100,56 @@ final class PrunedRejoinScriptTest extends ForcedRejoinTestBase {
     loseMajorityAndOverride();
 
     assertThat(readRestartPoint()).matches(Timestamps::isRejoinPoint);
+  }
+
+  /** The pruned move leaves its former edge, by which the move of {@code target} has no cycle. */
+  @Test
+  void commitsNoCycleThroughAStaleEdgeWhileTheShardOfItsChildIsDown() {
+    NodeId territory = insertNamed(office, 3, insertNamed(LOST_SHARD_ID, "source"), "territory");
+    NodeId account = insertNamed(office, 1, territory, "account");
+    NodeId target = insertNamed(1, "target");
+    stopReplication();
+    share(tx -> tx.move(territory, target));
+    pruneBeyond(cluster.call((node, _) -> node.getReadServices().clock().probeAll()), target);
+    loseMajorityAndOverride();
+    Transaction.Builder move =
+        Transaction.newBuilder()
+            .setId(TransactionIds.create(createKey(1), 1))
+            .setBase(cluster.call((node, _) -> node.getReadServices().clock().probeAll()));
+    move.addOperationsBuilder()
+        .getMoveBuilder()
+        .setNode(target.toBytes())
+        .setParent(account.toBytes())
+        .setObservedParent(NodeId.ROOT.toBytes());
+    GrantSet grants =
+        GrantSet.newBuilder().addWritePaths("/target").addWritePaths("/source/territory").build();
+    UploadRequest upload =
+        UploadRequest.newBuilder()
+            .setHomeKey(move.getId().getHomeKey())
+            .setSubject("seller")
+            .setGrants(grants.toByteString())
+            .setKnownPast(move.getBase())
+            .addTransactions(move.build().toByteString())
+            .build();
+
+    cluster.setRaftFilter((_, message) -> message.getGroupId() != 3);
+    for (int attemptIndex = 0; attemptIndex < 3; attemptIndex++) {
+      simulation.runFor(5000);
+      cluster.call(
+          (node, _) ->
+              node.getReadServices()
+                  .router()
+                  .callOwner(upload.getHomeKey(), ShardRequest.newBuilder().setUpload(upload))
+                  .exceptionally(_ -> ShardResponse.getDefaultInstance()));
+    }
+    cluster.setRaftFilter((_, _) -> true);
+    simulation.runFor(5000);
+
+    isStuck =
+        listTransactions(/* isUnresolvedOnly= */ false).stream()
+            .filter(record -> record.getTransaction().getId().equals(move.getId()))
+            .anyMatch(record -> record.getVerdict().getStatus() == VerdictStatus.COMMITTED);
+    assertThat(isStuck).as("the cycle has committed").isFalse();
   }
 
   private long readRestartPoint() {
