@@ -68,6 +68,9 @@ final class Authorizer implements AccessCheck {
 
   private int structureVersion;
 
+  /** Of the transaction that last began. A rejected one, whose base can be invalid, does not. */
+  private long transactionTimestamp;
+
   private boolean isSignedResend;
   private boolean hasProvenGrants;
   private boolean usedRecordedGrants;
@@ -95,6 +98,7 @@ final class Authorizer implements AccessCheck {
         hasProof
             ? pending.getPendingBase()
             : chain.hasLostView() ? queued.getEnvelope().getBase() : 0;
+    transactionTimestamp = chain.getCurrent().timestamp;
     isSignedResend = hasSignedReceipt;
     hasProvenGrants = ReceiptSigner.provesGrants(queued.receipt());
     usedRecordedGrants = false;
@@ -266,6 +270,27 @@ final class Authorizer implements AccessCheck {
   @Override
   public boolean allowsAtBase(NodeId node, String childName, Grants.Right right) {
     return isGrantedAtBase(node, childName, right) || isAllowedAsOwnPendingNode(node, right);
+  }
+
+  @Override
+  public boolean allowsRead(NodeId node) {
+    if (upload.isRevoked()) {
+      return false;
+    }
+    // A node that has never existed has no path, which any operation on it shows.
+    if (upload.grants().allows(Grants.Right.READ) || tree.getHistory(node).isEmpty()) {
+      return true;
+    }
+    clearStaleMemos();
+    if (transactionTimestamp != chain.getCurrent().timestamp) {
+      return lockedCurrent.allows(node, "", Grants.Right.READ);
+    }
+    boolean hadUsedRecordedGrants = usedRecordedGrants;
+    try {
+      return (isSignedResend && hasProvenGrants) || allows(node, "", Grants.Right.READ);
+    } finally {
+      usedRecordedGrants = hadUsedRecordedGrants;
+    }
   }
 
   @Override

@@ -15,6 +15,12 @@ public interface AccessCheck {
   /** Returns whether the tree at the base grants it. A grant on the current tree does not count. */
   boolean allowsAtBase(NodeId node, String childName, Grants.Right right);
 
+  /**
+   * Returns whether the verdict of the failed current transaction may depend on the state of {@code
+   * node}. No check need have run, and none is recorded.
+   */
+  boolean allowsRead(NodeId node);
+
   /** Returns the base that authorizes the current transaction, or 0 if no pin covers it. */
   long getPinnedBase();
 

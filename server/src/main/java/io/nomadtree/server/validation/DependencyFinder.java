@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Finds the failed predecessors whose effects the current transaction needs. Its verdict describes
  * only the first failure. Use it once the effects of the transaction are undone.
  */
-record DependencyFinder(TreeFacts tree, TreeEffects effects, Chain chain, AuthorHistory author) {
+record DependencyFinder(
+    TreeFacts tree,
+    TreeEffects effects,
+    Chain chain,
+    AuthorHistory author,
+    AccessCheck accessCheck) {
 
   /**
    * Adds those that were to ensure a node which is not live, or to write a field whose guard is
@@ -37,6 +42,7 @@ record DependencyFinder(TreeFacts tree, TreeEffects effects, Chain chain, Author
             Fact existence = Fact.ofExistence(node);
             if (node.isEnsured() && visitedFacts.add(existence)) {
               addDependency(
+                  node,
                   chain.findLastFailed(existence, own -> own.getKind() == OperationKind.ENSURE),
                   () -> !isLive(node, NodeHistory.LATEST) && !isLive(node, chain.getBase()),
                   ids);
@@ -48,6 +54,7 @@ record DependencyFinder(TreeFacts tree, TreeEffects effects, Chain chain, Author
             Fact field = Fact.ofField(access.node(), access.field());
             if (visitedFacts.add(field) && canDependOnValue(access)) {
               addDependency(
+                  access.node(),
                   chain.findLastFailed(field, _ -> true),
                   () -> isGuardFalse(access) && author.isWrittenByChain(field, chain.getBase()),
                   ids);
@@ -79,13 +86,21 @@ record DependencyFinder(TreeFacts tree, TreeEffects effects, Chain chain, Author
   }
 
   private void addDependency(
-      @Nullable OwnOperation failed, BooleanSupplier isNeeded, Set<TransactionId> ids) {
+      NodeId node,
+      @Nullable OwnOperation failed,
+      BooleanSupplier isNeeded,
+      Set<TransactionId> ids) {
     try {
-      if (failed != null && Objects.equals(tree.readOptionalFacts(isNeeded::getAsBoolean), true)) {
+      if (failed != null
+          && Objects.equals(
+              tree.readOptionalFacts(() -> accessCheck.allowsRead(node) && isNeeded.getAsBoolean()),
+              true)) {
         ids.add(failed.link().envelope.getId());
       }
-    } catch (Failure | RuleViolationException _) {
-      // The history is pruned, or a rule forbids the operation. The verdict is already decided.
+    } catch (Failure | RuleViolationException | IllegalStateException _) {
+      // The history is pruned, a rule forbids the operation, or a forced rejoin has lost an
+      // ancestor.
+      // The verdict is already decided.
     }
   }
 }

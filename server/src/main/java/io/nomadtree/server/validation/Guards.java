@@ -61,7 +61,7 @@ public final class Guards {
     children = new ChildrenGuard(tree, chain, author, resolver, order);
     causes = new CauseFinder(tree, history, chain);
     redirects = new RedirectGuard(tree, chain, resend);
-    dependencies = new DependencyFinder(tree, effects, chain, author);
+    dependencies = new DependencyFinder(tree, effects, chain, author, access);
   }
 
   /** Call it after {@link Chain#begin}. */
@@ -105,15 +105,14 @@ public final class Guards {
 
   /** Adds what the retries of the failed transaction need. Call it once its effects are undone. */
   public void addDependencies(Verdict.Builder verdict) {
-    // A dependent's verdict begins as a copy of its predecessor's.
-    Set<TransactionId> ids = new LinkedHashSet<>(verdict.getOtherDependenciesList());
-    ids.addAll(chain.listInsertDependencies());
+    Set<TransactionId> ids = new LinkedHashSet<>(chain.listInsertDependencies());
     try {
       dependencies.collectDependencies(ids);
     } catch (MissingFact _) {
       // It causes another round.
     }
     ids.remove(verdict.getDependsOn());
+    // A dependent's verdict begins as a copy of its predecessor's.
     verdict
         .clearOtherDependencies()
         .addAllOtherDependencies(ids)

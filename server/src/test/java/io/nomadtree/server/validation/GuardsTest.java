@@ -46,6 +46,11 @@ class GuardsTest {
         }
 
         @Override
+        public boolean allowsRead(NodeId node) {
+          return true;
+        }
+
+        @Override
         public long getPinnedBase() {
           return 0;
         }
