@@ -6,6 +6,3 @@ Open. Found by a third model's testing of the fixes for [waiting dependents](bug
 **A retry in the inbox.** After a restore, a waiting order adds 1, and its device's later order sets 100. A person's unchanged retry gives 101, without a
 conflict. A retry on the device and `retry-base-lost` end at 100. The likely cause is that the inbox presents no receipt, so `QueueOrder` is skipped.
 `RestoreFollowerTest.inboxRetryDoesNotAddToWhatALaterOrderHasSet` is expected to fail.
-
-**A second resolve.** If an amendment puts a raw `resolve` of newer failed work behind the retry's own, a refund commits on the old account. Since
-b6e7e645, `RedirectGuard` prefers the last leading resolve to `first_attempt`. It has no test.

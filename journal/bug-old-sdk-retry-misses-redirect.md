@@ -5,5 +5,6 @@
 - **Cause:** such a retry names no first attempt, so the guard took it for new work that had seen the redirect.
 - **Fix:** the guard takes the first attempt from the leading `resolve` operations.
 - **Cost:** that SDK records no redirects, so only the inbox or a current SDK can keep the old account. The same holds for SDK 0.2.0.
-- **Limit:** SDK 0.1.0 records no epoch, so after a restore the guard still misses the redirect of another store's order. Earlier SDKs do not get the corrections to restores.
+- **Wrong guess:** this file and the README said that SDK 0.1.0 records no epoch, and so misses the redirect of another store's order after a restore. It does record one.
+  On real processes, the retries of both SDKs of 0.1.0 fail with `NODE_REDIRECTED`. `RedirectScriptTest.retriesOfAnEarlierSdkMissNoRedirectOfAnotherStoreAfterARestore` passed without any change.
 - **Test:** `RedirectScriptTest.retryOfAnEarlierSdkCommitsOnlyOnTheNewAccount`, which failed without the fix.

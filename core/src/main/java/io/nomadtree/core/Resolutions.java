@@ -4,6 +4,7 @@ import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The rules for retrying and dismissing failed transactions, shared by devices and the server. */
 public final class Resolutions {
@@ -40,28 +42,30 @@ public final class Resolutions {
    * attempt, and begin with a {@code resolve} of each earlier one, newest first.
    */
   public static TransactionId getOldestAttempt(Transaction attempt) {
-    TransactionId oldest = getFirstAttempt(attempt);
-    for (Operation operation : attempt.getOperationsList()) {
-      if (!operation.hasResolve() || operation.getResolve().getDismissed()) {
-        break;
-      }
-      oldest = operation.getResolve().getTransaction();
-    }
-    return oldest;
+    List<TransactionId> ids = listLeadingResolves(attempt.getOperationsList().stream());
+    return ids.isEmpty() ? getFirstAttempt(attempt) : ids.get(ids.size() - 1);
   }
 
-  /** As {@link #getOldestAttempt(Transaction)}, for an {@code envelope} without operations. */
-  public static TransactionId getOldestAttempt(
-      Transaction envelope, List<DecodedOperation> operations) {
-    List<Operation> resolves = new ArrayList<>(0);
-    for (DecodedOperation operation : operations) {
-      if (!(operation instanceof DecodedOperation.Other other) || !other.operation().hasResolve()) {
-        break;
-      }
-      resolves.add(other.operation());
-    }
-    return getOldestAttempt(
-        resolves.isEmpty() ? envelope : envelope.toBuilder().addAllOperations(resolves).build());
+  /** Also recognizes a retry of an SDK before 0.2.0, unless its operations are pruned. */
+  public static boolean isRetry(Transaction attempt) {
+    return !getOldestAttempt(attempt).equals(attempt.getId());
+  }
+
+  /** Returns the targets of the resolves that begin {@code operations}, up to a dismissal. */
+  public static List<TransactionId> listLeadingResolves(List<DecodedOperation> operations) {
+    return operations.isEmpty() || operations.get(0).kind() != OperationKind.RESOLVE
+        ? List.of()
+        : listLeadingResolves(
+            operations.stream()
+                .takeWhile(DecodedOperation.Other.class::isInstance)
+                .map(operation -> ((DecodedOperation.Other) operation).operation()));
+  }
+
+  private static List<TransactionId> listLeadingResolves(Stream<Operation> operations) {
+    return operations
+        .takeWhile(operation -> operation.hasResolve() && !operation.getResolve().getDismissed())
+        .map(operation -> operation.getResolve().getTransaction())
+        .toList();
   }
 
   /** Returns the newest attempt of an entry of the server's inbox. */

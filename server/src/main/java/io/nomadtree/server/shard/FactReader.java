@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.WireWriter;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
@@ -19,7 +20,6 @@ import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.ChangeFilter;
@@ -353,12 +353,12 @@ final class FactReader {
       StoredTransaction stored = transactions.loadTransactions(location).getFirst();
       fact.setLocation(location.toByteString());
       fact.setVerdict(stored.getVerdict()).setAuthor(stored.getAuthor());
-      fact.setEnvelope(TransactionStore.parseEnvelope(stored));
+      Transaction transaction = TransactionStore.parseTransaction(stored);
+      fact.setEnvelope(TransactionStore.copyEnvelope(transaction));
+      fact.setIsRetry(Resolutions.isRetry(transaction));
       fact.setHasMergeWithChildren(
           stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
-              && Messages.parse(Transaction.parser(), stored.getTransaction())
-                  .getOperationsList()
-                  .stream()
+              && transaction.getOperationsList().stream()
                   .anyMatch(operation -> operation.getMerge().getWithChildren()));
     }
     if (resolution != null) {

@@ -103,9 +103,8 @@ public final class TransactionStore {
   }
 
   /** Returns the transaction without its operations and metadata. */
-  public static Transaction parseEnvelope(StoredTransaction stored) {
-    Transaction envelope =
-        parseTransaction(stored).toBuilder().clearOperations().clearMetadata().build();
+  public static Transaction copyEnvelope(Transaction transaction) {
+    Transaction envelope = transaction.toBuilder().clearOperations().clearMetadata().build();
     // The copy shares no bytes with the chunk.
     return Messages.parse(Transaction.parser(), envelope.toByteArray());
   }

@@ -16,8 +16,13 @@ record Attempts(TreeFacts tree, Chain chain) {
    * A transaction without its operations.
    *
    * @param timestamp that of its verdict, like {@code epoch}
+   * @param isRetry as in {@link Resolutions#isRetry}
    */
-  record Attempt(Transaction envelope, long timestamp, int epoch) {}
+  record Attempt(Transaction envelope, long timestamp, int epoch, boolean isRetry) {
+    Attempt(Transaction envelope, Verdict verdict, boolean isRetry) {
+      this(envelope, verdict.getTimestamp(), verdict.getEpoch(), isRetry);
+    }
+  }
 
   @Nullable Attempt findAttempt(Writer writer) {
     return findAttempt(TransactionIds.create(writer.homeKey(), writer.nonce()));
@@ -28,14 +33,30 @@ record Attempts(TreeFacts tree, Chain chain) {
     return findAttempt(Resolutions.getFirstAttempt(envelope));
   }
 
+  /**
+   * As {@link #findFirstAttempt} for the current transaction, also through retries of SDK 0.1.0.
+   * Those resolve each earlier attempt, newest first. An amendment can resolve other work after
+   * them.
+   */
+  @Nullable Attempt findOldestAttempt() {
+    Chain.Link current = chain.getCurrent();
+    Attempt oldest = findAttempt(current.envelope.getId());
+    for (TransactionId id : Resolutions.listLeadingResolves(current.operations)) {
+      oldest = findAttempt(id);
+      if (oldest == null || !oldest.isRetry()) {
+        break;
+      }
+    }
+    return oldest;
+  }
+
   @Nullable Attempt findAttempt(TransactionId id) {
     if (id.getHomeKey() == chain.getCurrent().envelope.getId().getHomeKey()) {
       return chain.findAttempt(id.getNonce());
     }
     TransactionFact fact = tree.getDecidedTransaction(id);
-    Verdict verdict = fact.getVerdict();
     return fact.hasVerdict()
-        ? new Attempt(fact.getEnvelope(), verdict.getTimestamp(), verdict.getEpoch())
+        ? new Attempt(fact.getEnvelope(), fact.getVerdict(), fact.getIsRetry())
         : null;
   }
 }

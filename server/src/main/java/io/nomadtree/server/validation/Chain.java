@@ -106,6 +106,10 @@ public final class Chain {
           || (secret != 0 && secret == other.envelope.getStoreSecret());
     }
 
+    boolean isRetry() {
+      return !Resolutions.listLeadingResolves(operations).isEmpty();
+    }
+
     public boolean isForwarded(int index) {
       return !redirects.isEmpty() && redirects.containsKey(index);
     }
@@ -417,16 +421,19 @@ public final class Chain {
   Attempts.@Nullable Attempt findAttempt(long nonce) {
     Link link = linksByNonce.get(nonce);
     if (link != null && link.position >= 0) {
-      return new Attempts.Attempt(link.envelope, link.timestamp, epochs.getCurrent());
+      return new Attempts.Attempt(
+          link.envelope, link.timestamp, epochs.getCurrent(), link.isRetry());
     }
     StoredTransaction stored =
         storedAttemptsByNonce.containsKey(nonce) ? null : store.loadTransaction(nonce);
     if (stored != null) {
-      Verdict verdict = stored.getVerdict();
+      Transaction transaction = TransactionStore.parseTransaction(stored);
       storedAttemptsByNonce.put(
           nonce,
           new Attempts.Attempt(
-              TransactionStore.parseEnvelope(stored), verdict.getTimestamp(), verdict.getEpoch()));
+              TransactionStore.copyEnvelope(transaction),
+              stored.getVerdict(),
+              Resolutions.isRetry(transaction)));
     }
     return storedAttemptsByNonce.get(nonce);
   }

@@ -4,11 +4,9 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Header;
@@ -123,13 +121,8 @@ final class RedirectGuard {
   }
 
   private boolean isRetriedOrRestored() {
-    Transaction envelope = chain.getCurrent().envelope;
-    return !getOldestAttempt().equals(envelope.getId()) || isFromOtherEpoch(envelope);
-  }
-
-  private TransactionId getOldestAttempt() {
     Chain.Link current = chain.getCurrent();
-    return Resolutions.getOldestAttempt(current.envelope, current.operations);
+    return current.isRetry() || isFromOtherEpoch(current.envelope);
   }
 
   /** Visits {@code start} and its ancestors in the same partition. */
@@ -151,7 +144,7 @@ final class RedirectGuard {
 
   /** Returns no redirects unless the work can know the node from another attempt. */
   private List<Redirect> listUnseenRedirects(Writer insert) {
-    Attempts.Attempt first = attempts.findAttempt(getOldestAttempt());
+    Attempts.Attempt first = attempts.findOldestAttempt();
     if (first == null) {
       return List.of();
     }

@@ -94,13 +94,23 @@ final class RedirectRule {
         .toList();
   }
 
-  /** A retry of SDK 0.1.0 names its first attempt only in the last of its leading resolves. */
+  /** A retry of SDK 0.1.0 names its first attempt only by a resolve, after those of its retries. */
   private static TransactionEntry getOldestAttempt(HistoryIndex history, Chain chain) {
     return chain.getTransaction().getOperationsList().stream()
-        .takeWhile(operation -> operation.hasResolve() && !operation.getResolve().getDismissed())
+        .takeWhile(RedirectRule::isRetryResolve)
         .map(operation -> history.findTransaction(operation.getResolve().getTransaction()))
         .filter(Objects::nonNull)
-        .reduce(chain.getEntry().getFirstAttempt(), (_, older) -> older);
+        .reduce(chain.getEntry(), (newer, older) -> isRetry(newer) ? older : newer);
+  }
+
+  private static boolean isRetry(TransactionEntry attempt) {
+    return attempt.decodeContent().getOperationsList().stream()
+        .limit(1)
+        .anyMatch(RedirectRule::isRetryResolve);
+  }
+
+  private static boolean isRetryResolve(Operation operation) {
+    return operation.hasResolve() && !operation.getResolve().getDismissed();
   }
 
   private static boolean isUnseenRetry(

@@ -20,7 +20,6 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -121,9 +120,7 @@ class ForgedLegacyRetryTest {
     assertAccepted(false);
   }
 
-  /** The checker prefers the target of the last leading resolve to {@code first_attempt}. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsCommitOfARetryThatAlsoResolvesNewerWork() {
     redirectOrder();
     Operation secondResolve = createResolve(sendFailure(rep));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.NodeReference;
+import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.GuardFailure;
@@ -78,6 +79,61 @@ class RedirectScriptTest extends ScriptedTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryThatAlsoResolvesNewerWorkIsRefused(boolean namesFirstAttempt) {
+    TransactionId refund = queueRefundBeforeOfficeRedirect(() -> queueRefund(order));
+    sync(rep);
+    TransactionId newer = queueRefused(_ -> {});
+    sync(rep);
+
+    TransactionId retry = queueRawRefundRetry(namesFirstAttempt, refund, newer);
+
+    assertThat(getVerdict(retry).getGuardFailure()).isEqualTo(GuardFailure.NODE_REDIRECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfWorkThatHasSeenTheRedirectCanAlsoResolveOlderWork(boolean namesFirstAttempt) {
+    TransactionId older = queueRefundBeforeOfficeRedirect(() -> queueRefund(order));
+    sync(rep);
+    TransactionId refund = queueRefused(_ -> {});
+    sync(rep);
+
+    assertCommitted(queueRawRefundRetry(namesFirstAttempt, refund, older));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriesOfAnEarlierSdkMissNoRedirectOfAnotherStoreAfterARestore(boolean isUpgraded) {
+    BackupOperator.Backup backup = createBackup();
+    commit(addDevice(Principal.createAdministrator("lost")), tx -> tx.add(acme, "stock", 5));
+    sync(office);
+    TransactionId id =
+        commit(
+            office,
+            tx -> {
+              order = tx.insert(acme, "order", Map.of());
+              tx.add(acme, "stock", -15, Bounds.atLeast(0));
+            });
+    sync(rep);
+    TransactionId refund = queueRefund(order);
+    rep.removeUnsentObservations();
+    rep.omitReceipts();
+    restoreAndSyncInOrder(backup, office);
+    commit(office, tx -> tx.add(bolt, "stock", 5));
+    office.getDevice().retry(Retry.of(id, office.getDevice().getRefusals()).redirect(acme, bolt));
+    List.of(office, rep).forEach(this::sync);
+
+    TransactionId retry = queueRawRefundRetry(/* namesFirstAttempt= */ false, refund);
+    sync(rep);
+    TransactionId secondRetry = queueRawRefundRetry(isUpgraded, retry, refund);
+
+    assertThat(List.of(retry, secondRetry))
+        .extracting(each -> getVerdict(each).getGuardFailure())
+        .containsOnly(GuardFailure.NODE_REDIRECTED);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void workThatHasSeenTheRedirectCanNameTheOldAccount(int syncCount) {
     BackupOperator.Backup backup = createBackup();
@@ -132,6 +188,26 @@ class RedirectScriptTest extends ScriptedTestBase {
     List.of(office, rep).forEach(this::sync);
 
     assertThat(getNode("/west/acme").getDecimal("refund")).isNull();
+  }
+
+  /** Queues a retry as SDK 0.2.0 does, or without {@code namesFirstAttempt} as SDK 0.1.0 does. */
+  private TransactionId queueRawRefundRetry(
+      boolean namesFirstAttempt, TransactionId... resolvedIds) {
+    TransactionId retry =
+        queue(
+            tx -> {
+              for (TransactionId id : resolvedIds) {
+                tx.append(Resolutions.createResolve(id, false));
+              }
+              tx.set(order, "status", "void");
+              tx.add(acme, "refund", 7);
+            });
+    rep.rewriteUnsentTransactions(
+        queued ->
+            namesFirstAttempt
+                ? queued.toBuilder().setFirstAttempt(resolvedIds[0]).build()
+                : ReleasedTransactions.removeObservations(queued));
+    return retry;
   }
 
   private void assertRetryCreditsBolt(TransactionId refund) {

@@ -63,6 +63,7 @@ final class SimulatedDevice {
   private SimulatedLink link;
   private boolean isUpToDate;
   private String pinnedUrl;
+  private boolean omitsReceipts;
 
   SimulatedDevice(
       Simulation simulation,
@@ -91,6 +92,11 @@ final class SimulatedDevice {
   /** Sends all later requests to one node, and with the SDK's own page size. */
   void pinToNode(int nodeId) {
     pinnedUrl = cluster.getUrls().get(nodeId - 1);
+  }
+
+  /** Sends all later requests without receipts, as SDK 0.2.0 does. */
+  void omitReceipts() {
+    omitsReceipts = true;
   }
 
   private void openDevice() {
@@ -258,7 +264,9 @@ final class SimulatedDevice {
         new SimulatedLink(
             simulation,
             current,
-            request,
+            omitsReceipts && request.message() instanceof SyncRequest sync
+                ? new SyncSession.Request(request.call(), sync.toBuilder().clearReceipts().build())
+                : request,
             monitor,
             dropProbability,
             () -> monitor.onEnd(device, current.getResult().isComplete()),

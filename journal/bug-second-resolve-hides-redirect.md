@@ -1,0 +1,11 @@
+# A retry that also resolved other work credited the old account
+
+- **Found by:** a third model's testing of [the fix for retries of SDK 0.1.0](bug-old-sdk-retry-misses-redirect.md), on real processes (`scenarios.py ts2 legacy-resolve`).
+- **Symptom:** an amendment put a raw `resolve` of newer failed work behind the retry's own. The refund of a redirected order then committed on the old account.
+  With a `resolve` of older work, a retry that had seen the redirect was refused.
+- **Cause:** since b6e7e645, `RedirectGuard` took the target of the last leading `resolve` for the first attempt.
+- **Fix:** it takes the first target that is no retry itself. The checker had the same mistake.
+- **Rejected without code:** preferring `first_attempt`. It names a retry if a current SDK or the inbox repeats a retry of SDK 0.1.0, and that SDK's own amendments lack it.
+- **Cost:** `TransactionFact` has one more field.
+- **Tests:** `RedirectScriptTest.retryThatAlsoResolvesNewerWorkIsRefused`, `retryOfWorkThatHasSeenTheRedirectCanAlsoResolveOlderWork` and
+  `ForgedLegacyRetryTest.reportsCommitOfARetryThatAlsoResolvesNewerWork`. All five cases failed without the fix.
