@@ -6,6 +6,8 @@
 - **Cause:** since b6e7e645, `RedirectGuard` took the target of the last leading `resolve` for the first attempt.
 - **Fix:** it takes the first target that is no retry itself. The checker had the same mistake.
 - **Rejected without code:** preferring `first_attempt`. It names a retry if a current SDK or the inbox repeats a retry of SDK 0.1.0, and that SDK's own amendments lack it.
+- **Elsewhere:** the feed's `firstAttempt` was that of the other work. It now ignores such an amendment (`TransactionFinderTest.onlyAReplayedResolveLeadsPastTheNamedFirstAttempt`, which failed before).
+  The feed reads no other transaction. So for an amendment by SDK 0.1.0, or a retry of an amended retry, it still names the last of the works that the commit resolves.
 - **Cost:** `TransactionFact` has one more field.
 - **Tests:** `RedirectScriptTest.retryThatAlsoResolvesNewerWorkIsRefused`, `retryOfWorkThatHasSeenTheRedirectCanAlsoResolveOlderWork` and
   `ForgedLegacyRetryTest.reportsCommitOfARetryThatAlsoResolvesNewerWork`. All five cases failed without the fix.

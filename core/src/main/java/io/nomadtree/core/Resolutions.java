@@ -43,7 +43,14 @@ public final class Resolutions {
    */
   public static TransactionId getOldestAttempt(Transaction attempt) {
     List<TransactionId> ids = listLeadingResolves(attempt.getOperationsList().stream());
-    return ids.isEmpty() ? getFirstAttempt(attempt) : ids.get(ids.size() - 1);
+    // Behind a named first attempt, a resolve that is not replayed is an amendment.
+    int count = ids.size();
+    while (count > 1
+        && attempt.hasFirstAttempt()
+        && !attempt.getOperations(count - 1).getIsReplayed()) {
+      count--;
+    }
+    return count == 0 ? getFirstAttempt(attempt) : ids.get(count - 1);
   }
 
   /** Also recognizes a retry of an SDK before 0.2.0, unless its operations are pruned. */

@@ -17,6 +17,8 @@ import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.storage.WriteBatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionFinderTest {
@@ -36,6 +38,22 @@ class TransactionFinderTest {
     assertThat(
             Resolutions.getOldestAttempt(TransactionFinder.createRecord(pruned).getTransaction()))
         .isEqualTo(firstAttempt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAReplayedResolveLeadsPastTheNamedFirstAttempt(boolean isReplayed) {
+    TransactionId named = TransactionIds.create(1, 2);
+    TransactionId other = TransactionIds.create(1, 3);
+    Transaction retry =
+        Transaction.newBuilder()
+            .setFirstAttempt(named)
+            .addOperations(Resolutions.createResolve(named, false))
+            .addOperations(
+                Resolutions.createResolve(other, false).toBuilder().setIsReplayed(isReplayed))
+            .build();
+
+    assertThat(Resolutions.getOldestAttempt(retry)).isEqualTo(isReplayed ? other : named);
   }
 
   @Test
