@@ -1,6 +1,10 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Transaction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What later work of the same store means for a write in the retry of waiting work. */
 enum FollowerRule {
@@ -14,12 +18,14 @@ enum FollowerRule {
       return resend.wasSuperseded() ? SUPERSEDES : NONE;
     }
     Operation operation = chain.getOperation();
+    TransactionEntry retry = chain.getEntry();
+    TransactionEntry first = retry.getFirstAttempt();
+    boolean isKnownToWait = chain.getPendingBase() != 0 || retry.hasPresentedReceipt();
     if (!operation.getIsReplayed()
         || operation.getAdd().getPredictsFallback()
-        || (chain.getPendingBase() == 0 && !chain.getEntry().hasPresentedReceipt())) {
+        || !(isKnownToWait || Chain.isWaiting(first) || isFromOtherEpoch(first, retry))) {
       return NONE;
     }
-    TransactionEntry first = chain.getEntry().getFirstAttempt();
     FollowerRule result = NONE;
     for (Version version : tree.getHistory(fact).getVersionsAbove(first.getTimestamp())) {
       Write write = version.write();
@@ -36,21 +42,45 @@ enum FollowerRule {
           || other.getTimestamp() <= first.getTimestamp()) {
         continue;
       }
-      if (!chain.getEntry().isOrFollows(other)) {
+      if (isKnownToWait && !retry.isOrFollows(other)) {
         result = CONFLICTS;
-      } else if (isFollower(other, first)) {
+      } else if (retry.getId().getHomeKey() != first.getId().getHomeKey()) {
+        result = Chain.isWaiting(first) ? CONFLICTS : result;
+      } else if (isFollower(other, first, fact)) {
         if (!write.isRelative()) {
           return SUPERSEDES;
         }
-        result = CONFLICTS;
+        result = retry.isOrFollows(other) ? CONFLICTS : result;
       }
     }
     return result;
   }
 
-  private static boolean isFollower(TransactionEntry other, TransactionEntry first) {
-    long pendingCount = Integer.toUnsignedLong(other.decodeContent().getPendingPredecessorCount());
-    return other.getFailedPredecessors(pendingCount).stream()
-        .anyMatch(failed -> failed.getFirstAttempt().equals(first) && Chain.isWaiting(failed));
+  private static boolean isFromOtherEpoch(TransactionEntry first, TransactionEntry retry) {
+    int epoch = first.decodeContent().getEpoch();
+    return epoch != 0 && epoch != Epochs.normalize(retry.getVerdict().getEpoch());
+  }
+
+  private static boolean isFollower(TransactionEntry other, TransactionEntry first, Fact fact) {
+    Transaction content = other.decodeContent();
+    long pendingCount = Integer.toUnsignedLong(content.getPendingPredecessorCount());
+    return Stream.concat(
+            other.getFailedPredecessors(pendingCount).stream(),
+            other.getFailedPredecessors(Long.MAX_VALUE).stream()
+                .filter(failed -> isInBase(failed.getVerdict().getReceipt(), content)))
+        .filter(failed -> failed.getFirstAttempt().equals(first) && Chain.isWaiting(failed))
+        .anyMatch(waiting -> namesFact(waiting.decodeContent(), fact));
+  }
+
+  private static boolean isInBase(Receipt receipt, Transaction transaction) {
+    return receipt.getTimestamp() != 0
+        && receipt.getEpoch() == transaction.getEpoch()
+        && receipt.getTimestamp() <= transaction.getBase();
+  }
+
+  private static boolean namesFact(Transaction attempt, Fact fact) {
+    return IntStream.range(0, attempt.getOperationsCount())
+        .mapToObj(index -> Outcome.createPlain(attempt, index))
+        .anyMatch(outcome -> ModelOperations.listNamedFacts(outcome).contains(fact));
   }
 }

@@ -90,7 +90,7 @@ class ForgedFollowerTest {
   }
 
   @CartesianTest
-  void followerSupersedesADependentThatPresentsItsReceipt(
+  void followerSupersedesADependentWithOrWithoutItsReceipt(
       @Values(booleans = {false, true}) boolean presentsReceipt,
       @Values(booleans = {false, true}) boolean isFollower,
       @Values(booleans = {false, true}) boolean isSuperseded) {
@@ -105,7 +105,7 @@ class ForgedFollowerTest {
 
     commitRetry(presentsReceipt ? sendRetry(rep, dependent) : rep.retry(dependent), isSuperseded);
 
-    assertAccepted(isSuperseded == (presentsReceipt && isFollower));
+    assertAccepted(isSuperseded == isFollower);
   }
 
   @CartesianTest
