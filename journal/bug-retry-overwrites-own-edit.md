@@ -23,4 +23,4 @@ A retry reads the versions of each fact that it overwrites, and those of a count
 
 **A second model's testing** ran additions, moves and renames with both SDKs and `retry-base-lost` on real processes. It found that the rule [missed dependents](bug-dependent-retry-overtaken.md),
 and added `waitingMoveOrRenameHasNoEffectBehindAFollowerThatUndidIt` and `RestoreFollowerTest`. Behind a follower's `max`, `transactions retry` commits a waiting `add`, and an unchanged retry on the device does not.
-SDK 0.2.0 presents no receipts, so its retries still come last.
+Retries without a receipt were [corrected later](bug-inbox-retry-overtakes-follower.md).

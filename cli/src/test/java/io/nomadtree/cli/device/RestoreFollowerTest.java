@@ -7,10 +7,8 @@ import io.nomadtree.server.cluster.ClusterOrigin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order waits after a restore, while a later order of its device commits. */
 class RestoreFollowerTest extends RestoreTestBase {
@@ -45,9 +43,10 @@ class RestoreFollowerTest extends RestoreTestBase {
     assertThat(rep.getField("/acme", "visits")).isEqualTo(expectedVisits);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void inboxRetryDoesNotAddToWhatALaterOrderHasSet() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"false, true, 100", "true, true, 100", "false, false, 101", "true, false, 101"})
+  void inboxRetryHasNoEffectOnWhatAFollowerHasSet(
+      boolean isAcknowledged, boolean isFollower, String expectedVisits) throws IOException {
     startCluster(createLayout(1, 1), new ClusterOrigin(false, null));
     JsonDevice office = openDevice("office");
     office.commit("{'op':'insert','parent':'/','name':'acme'}");
@@ -56,15 +55,25 @@ class RestoreFollowerTest extends RestoreTestBase {
     JsonDevice rep = openDevice("rep");
     String addition = "{'op':'add','node':'/acme','field':'visits','delta':1}";
     String order = rep.transact("{'op':'insert','parent':'/acme/branch','name':'4711'}", addition);
-    rep.transact("{'op':'set','node':'/acme','field':'visits','value':100}");
+    if (isAcknowledged) {
+      rep.sync();
+    }
+    String edit = "{'op':'set','node':'/acme','field':'visits','value':100}";
+    if (isFollower) {
+      rep.transact(edit);
+    }
     restoreCluster(backup, createLayout(1, 1));
     openDevice("clerk").commit(addition);
+    rep.sync();
+    if (!isFollower) {
+      rep.transact(edit);
+    }
     List.of(rep, office).forEach(JsonDevice::sync);
 
-    // A refusal of the retry would be correct too.
-    var _ = CommandResult.runCommand("transactions", "retry", order, "--cluster", clusterDirectory);
+    CommandResult.runCommand("transactions", "retry", order, "--cluster", clusterDirectory)
+        .assertSuccess();
     List.of(rep, rep).forEach(JsonDevice::sync);
 
-    assertThat(rep.getField("/acme", "visits")).isEqualTo("100");
+    assertThat(rep.getField("/acme", "visits")).isEqualTo(expectedVisits);
   }
 }

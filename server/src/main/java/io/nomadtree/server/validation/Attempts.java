@@ -17,10 +17,17 @@ record Attempts(TreeFacts tree, Chain chain) {
    *
    * @param timestamp that of its verdict, like {@code epoch}
    * @param isRetry as in {@link Resolutions#isRetry}
+   * @param hasWaited whether it has failed because of a restore
    */
-  record Attempt(Transaction envelope, long timestamp, int epoch, boolean isRetry) {
+  record Attempt(
+      Transaction envelope, long timestamp, int epoch, boolean isRetry, boolean hasWaited) {
     Attempt(Transaction envelope, Verdict verdict, boolean isRetry) {
-      this(envelope, verdict.getTimestamp(), verdict.getEpoch(), isRetry);
+      this(
+          envelope,
+          verdict.getTimestamp(),
+          verdict.getEpoch(),
+          isRetry,
+          Resolutions.isBaseLost(verdict));
     }
   }
 

@@ -9,6 +9,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TransactionReader;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -81,6 +82,7 @@ public final class Chain {
     private final String author;
     private @Nullable Boolean hasEnding;
     private @Nullable Boolean hasInsert;
+    private @Nullable Set<Fact> namedFacts;
 
     private Link(
         DecodedTransaction transaction,
@@ -108,6 +110,28 @@ public final class Chain {
 
     boolean isRetry() {
       return !Resolutions.listLeadingResolves(operations).isEmpty();
+    }
+
+    private boolean hasWaited() {
+      return failure != null && Resolutions.isBaseLost(failure);
+    }
+
+    /** Returns whether it is a failed resend whose lost commit is in the base of {@code other}. */
+    private boolean isInLostBaseOf(Link other) {
+      Receipt receipt = failure == null ? Receipt.getDefaultInstance() : failure.getReceipt();
+      return receipt.getTimestamp() != 0
+          && receipt.getEpoch() == other.envelope.getEpoch()
+          && receipt.getTimestamp() <= other.envelope.getBase();
+    }
+
+    private boolean namesFact(Fact fact) {
+      if (namedFacts == null) {
+        namedFacts = new HashSet<>();
+        for (int index = 0; index < operations.size(); index++) {
+          namedFacts.addAll(new OwnOperation(this, index).listNamedFacts());
+        }
+      }
+      return namedFacts.contains(fact);
     }
 
     public boolean isForwarded(int index) {
@@ -181,6 +205,9 @@ public final class Chain {
 
   private long lastPrunedTimestamp;
   private boolean isComplete;
+
+  /** The last result of {@link #loadFork}. */
+  private @Nullable Chain fork;
 
   private int operationIndex;
   private boolean hasLostView;
@@ -351,7 +378,7 @@ public final class Chain {
     return failedLinks.reversed().stream()
         .takeWhile(this::isPending)
         .filter(link -> id.getNonce() == 0 || link.envelope.getId().equals(id))
-        .anyMatch(link -> link.failure != null && Resolutions.isBaseLost(link.failure));
+        .anyMatch(Link::hasWaited);
   }
 
   /** Returns the last write of {@code fact} in the view that an automatic retry can repeat. */
@@ -422,7 +449,7 @@ public final class Chain {
     Link link = linksByNonce.get(nonce);
     if (link != null && link.position >= 0) {
       return new Attempts.Attempt(
-          link.envelope, link.timestamp, epochs.getCurrent(), link.isRetry());
+          link.envelope, link.timestamp, epochs.getCurrent(), link.isRetry(), link.hasWaited());
     }
     StoredTransaction stored =
         storedAttemptsByNonce.containsKey(nonce) ? null : store.loadTransaction(nonce);
@@ -500,8 +527,12 @@ public final class Chain {
     return findLink(TransactionIds.create(writer.homeKey(), writer.nonce()), writer.timestamp());
   }
 
+  @Nullable Link findLink(Attempts.Attempt attempt) {
+    return findLink(attempt.envelope().getId(), attempt.timestamp());
+  }
+
   /** As {@link #findLink(Writer)}, for a transaction whose verdict has {@code timestamp}. */
-  @Nullable Link findLink(TransactionId id, long timestamp) {
+  private @Nullable Link findLink(TransactionId id, long timestamp) {
     if (id.getHomeKey() != getCurrent().envelope.getId().getHomeKey()) {
       return null;
     }
@@ -509,17 +540,48 @@ public final class Chain {
     return linksByNonce.get(id.getNonce());
   }
 
-  /** Returns whether a pending predecessor of {@code link} is a waiting attempt of {@code work}. */
-  boolean wasWaitingInView(TransactionId work, Link link) {
+  /**
+   * Returns whether the view of {@code later}, which has this chain's home key, showed a write of
+   * {@code fact} by a waiting attempt of the work that began with {@code first}.
+   */
+  boolean wasWaitingInView(Attempts.Attempt first, Fact fact, Attempts.Attempt later) {
+    Chain owner = findLink(later) != null ? this : loadFork(later);
+    Link link = owner == null ? null : owner.findLink(later);
+    if (owner == null || link == null) {
+      return false;
+    }
     long oldestPosition =
         link.position - Integer.toUnsignedLong(link.envelope.getPendingPredecessorCount());
-    loadWhile(oldest -> oldest.position > oldestPosition);
-    return waitingPositionsByWork.getOrDefault(work, List.of()).stream()
-        .anyMatch(position -> position >= oldestPosition && position < link.position);
+    owner.loadWhile(oldest -> oldest.position > oldestPosition);
+    if (link.base < link.envelope.getBase()) {
+      long since = Math.max(first.timestamp(), epochs.getRestoredTimestamp());
+      owner.loadWhile(oldest -> oldest.timestamp > since);
+    }
+    return owner.waitingPositionsByWork.getOrDefault(first.envelope().getId(), List.of()).stream()
+        .filter(position -> position < link.position)
+        .map(owner::getLink)
+        .filter(waiting -> waiting.position >= oldestPosition || waiting.isInLostBaseOf(link))
+        .anyMatch(waiting -> waiting.namesFact(fact));
+  }
+
+  /**
+   * Returns another chain of this home key that has {@code attempt}, or null if it is not stored.
+   */
+  private @Nullable Chain loadFork(Attempts.Attempt attempt) {
+    if (fork == null || fork.findLink(attempt) == null) {
+      StoredTransaction stored = store.loadTransaction(attempt.envelope().getId().getNonce());
+      if (stored == null) {
+        return null;
+      }
+      fork = new Chain(store, epochs);
+      fork.begin(
+          readWithoutValues(stored), attempt.timestamp(), stored.getAuthor(), stored.getAuthor());
+    }
+    return fork;
   }
 
   private void indexFailure(Link link) {
-    if (link.failure != null && Resolutions.isBaseLost(link.failure)) {
+    if (link.hasWaited()) {
       waitingPositionsByWork
           .computeIfAbsent(Resolutions.getFirstAttempt(link.envelope), _ -> new ArrayList<>())
           .add(link.position);
@@ -697,9 +759,7 @@ public final class Chain {
       return null;
     }
     Verdict verdict = stored.getVerdict();
-    // The predecessors can be a whole outbox, and no guard reads their values.
-    DecodedTransaction transaction =
-        new TransactionReader().read(stored.getTransaction()).withoutValues();
+    DecodedTransaction transaction = readWithoutValues(stored);
     Link link =
         new Link(
             transaction,
@@ -724,6 +784,11 @@ public final class Chain {
     }
     link.failure = verdict.getStatus() == VerdictStatus.COMMITTED ? null : verdict;
     return link;
+  }
+
+  /** The predecessors can be a whole outbox, and no guard reads their values. */
+  private static DecodedTransaction readWithoutValues(StoredTransaction stored) {
+    return new TransactionReader().read(stored.getTransaction()).withoutValues();
   }
 
   private static boolean isMisleading(OwnOperation own) {

@@ -204,7 +204,9 @@ record PositionGuards(
   }
 
   private ResendOrder.Position locateWrite(Fact fact, Writer writer) {
-    if (!order.resend.hasReceipt() && !order.resend.canHaveWaited()) {
+    if (!order.resend.hasReceipt()
+        && !order.resend.canHaveWaited()
+        && !order.queue.canHaveFollowers()) {
       return ResendOrder.Position.LAST;
     }
     boolean isLive = resolver.findEnd(fact.node(), Grants.Right.WRITE, "") == null;

@@ -4,14 +4,15 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Keeps the automatic retry of waiting work before its followers: the later work of its store whose
- * view had shown it. For other transactions it reads nothing.
+ * Keeps the retry of waiting work before its followers: the later work of its store whose view had
+ * shown it. For other transactions it reads nothing.
  */
 record QueueOrder(TreeFacts tree, FactHistory history, Chain chain, ResendOrder order) {
 
@@ -20,18 +21,32 @@ record QueueOrder(TreeFacts tree, FactHistory history, Chain chain, ResendOrder 
    * Otherwise throws if a write that can be a follower's does not commute with that operation.
    */
   boolean isSuperseded(Fact fact) {
+    return canHaveFollowers()
+        && Objects.equals(tree.readOptionalFacts(() -> checkFollowers(fact)), true);
+  }
+
+  /** Returns whether the current operation replays work that can have waited, and is no resend. */
+  boolean canHaveFollowers() {
     Resend resend = order.resend;
     Transaction retry = chain.getCurrent().envelope;
     if (resend.hasReceipt()
-        || !resend.canHaveWaited()
+        || !retry.hasFirstAttempt()
         || !chain.getCurrentOperation().isReplayed()) {
       return false;
     }
-    return retry.hasFirstAttempt()
-        && Objects.equals(tree.readOptionalFacts(() -> checkFollowers(fact, retry)), true);
+    if (resend.canHaveWaited()) {
+      return true;
+    }
+    // The inbox, SDK 0.2.0 and a changed retry present no receipt.
+    Attempts.Attempt first =
+        resend.epochs.isRestored() ? new Attempts(tree, chain).findFirstAttempt(retry) : null;
+    return first != null
+        && (first.hasWaited()
+            || resend.epochs.getSharedThrough(first.envelope().getEpoch()) != Epochs.UNLIMITED);
   }
 
-  private boolean checkFollowers(Fact fact, Transaction retry) {
+  private boolean checkFollowers(Fact fact) {
+    Transaction retry = chain.getCurrent().envelope;
     OperationKind kind = chain.getCurrentOperation().kind();
     long since = Math.max(order.resend.epochs.getRestoredTimestamp(), tree.getHorizon());
     if (FieldRules.isRelative(kind)
@@ -57,11 +72,22 @@ record QueueOrder(TreeFacts tree, FactHistory history, Chain chain, ResendOrder 
               || other.timestamp() <= first.timestamp()) {
             return;
           }
-          // A retry by the server has no chain, so it cannot tell what that work had seen.
-          Chain.Link link = chain.findLink(other.envelope().getId(), other.timestamp());
-          if (link == null || chain.wasWaitingInView(retry.getFirstAttempt(), link)) {
-            (link == null || FieldRules.isRelative(writer.kind()) ? conflicts : overwrites)
-                .add(writer);
+          boolean isInChain = chain.findLink(other) != null;
+          if (!isInChain && order.resend.canHaveWaited()) {
+            // An automatic retry leaves the work to the store that has made it.
+            conflicts.add(writer);
+          } else if (retry.getId().getHomeKey() != homeKey) {
+            // Only the home shard of that work can tell what it had seen.
+            if (first.hasWaited()) {
+              conflicts.add(writer);
+            }
+          } else if (chain.wasWaitingInView(first, fact, other)) {
+            if (!FieldRules.isRelative(writer.kind())) {
+              overwrites.add(writer);
+            } else if (isInChain) {
+              // The original order cannot be restored, so a person decides in the inbox.
+              conflicts.add(writer);
+            }
           }
         });
     if (overwrites.isEmpty() && !conflicts.isEmpty()) {
