@@ -4,7 +4,6 @@ import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The rules for retrying and dismissing failed transactions, shared by devices and the server. */
 public final class Resolutions {
@@ -42,7 +40,7 @@ public final class Resolutions {
    * attempt, and begin with a {@code resolve} of each earlier one, newest first.
    */
   public static TransactionId getOldestAttempt(Transaction attempt) {
-    List<TransactionId> ids = listLeadingResolves(attempt.getOperationsList().stream());
+    List<TransactionId> ids = listResolveTargets(attempt.getOperationsList());
     // Behind a named first attempt, a resolve that is not replayed is an amendment.
     int count = ids.size();
     while (count > 1
@@ -60,19 +58,25 @@ public final class Resolutions {
 
   /** Returns the targets of the resolves that begin {@code operations}, up to a dismissal. */
   public static List<TransactionId> listLeadingResolves(List<DecodedOperation> operations) {
-    return operations.isEmpty() || operations.get(0).kind() != OperationKind.RESOLVE
-        ? List.of()
-        : listLeadingResolves(
-            operations.stream()
-                .takeWhile(DecodedOperation.Other.class::isInstance)
-                .map(operation -> ((DecodedOperation.Other) operation).operation()));
+    List<Operation> resolves = new ArrayList<>(0);
+    for (DecodedOperation operation : operations) {
+      if (!(operation instanceof DecodedOperation.Other other) || !other.operation().hasResolve()) {
+        break;
+      }
+      resolves.add(other.operation());
+    }
+    return listResolveTargets(resolves);
   }
 
-  private static List<TransactionId> listLeadingResolves(Stream<Operation> operations) {
-    return operations
-        .takeWhile(operation -> operation.hasResolve() && !operation.getResolve().getDismissed())
-        .map(operation -> operation.getResolve().getTransaction())
-        .toList();
+  private static List<TransactionId> listResolveTargets(List<Operation> operations) {
+    List<TransactionId> ids = new ArrayList<>(0);
+    for (Operation operation : operations) {
+      if (!operation.hasResolve() || operation.getResolve().getDismissed()) {
+        break;
+      }
+      ids.add(operation.getResolve().getTransaction());
+    }
+    return ids;
   }
 
   /** Returns the newest attempt of an entry of the server's inbox. */
