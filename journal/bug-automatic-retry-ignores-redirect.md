@@ -41,3 +41,10 @@ That was not built. `RestoreRedirectTest.workThatHadSeenARedirectWhichTheOfficeR
 
 **A second model's testing** ran missed and seen redirects on real processes, with the Java and TypeScript SDKs of all three releases. No ordinary order was refused. Both SDKs of 0.2.0 and the TypeScript SDK of 0.1.0
 got the new verdict, and kept syncing. Their retries do not inherit the redirect, but the inbox's do.
+
+## Open: a refund that names no inserted node
+
+No rule can fix this. Take two histories in which the rep's order ensures `/acme/order` and debits `acme`, and the office then sets a field of `/acme/order` and credits `acme`.
+In the first, that is the order's refund. In the second, a device that never returns has ensured the node too, and the office's work is a goodwill credit that has nothing to do with the order.
+The backup, the resent transactions and their receipts are the same, because an ensured node's ID depends only on its parent and name. The credit must not commit on `acme` in the first history, and must in the second.
+With only a field, the two differ in nothing but the author's intent. Holding both for a person would hold every order that another device has put into a shared `/acme/orders`, and its retry would move it to `bolt`.
