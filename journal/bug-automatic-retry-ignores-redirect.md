@@ -48,3 +48,13 @@ No rule can fix this. Take two histories in which the rep's order ensures `/acme
 In the first, that is the order's refund. In the second, a device that never returns has ensured the node too, and the office's work is a goodwill credit that has nothing to do with the order.
 The backup, the resent transactions and their receipts are the same, because an ensured node's ID depends only on its parent and name. The credit must not commit on `acme` in the first history, and must in the second.
 With only a field, the two differ in nothing but the author's intent. Holding both for a person would hold every order that another device has put into a shared `/acme/orders`, and its retry would move it to `bolt`.
+
+## Open: a redirect that the office repeats
+
+No device retains the office's lost retry, and the order has the same ID with and without a redirect. So the restored cluster gets the same requests whether the credit was meant for `acme`
+after a redirect, or was the refund of an order that had committed under `acme`. No choice of an account is right for both.
+
+**Failed attempt.** The guard made no choice. If the work had a lost base, and the order's first attempt had not waited, the verdict was `NODE_REDIRECTED` without redirects to inherit.
+In the test's history, the plain retry then failed, and `--redirect=/acme=/acme` gave the right credits. But a real refund of such an order no longer inherited the redirect either,
+which the contract promises, and `refundOfAnOrderThatHadCommittedAsARetryWaits` failed. It was reverted.
+A narrower rule could still inherit if the work's own chain has the order's lost retry without that redirect. That was not built, and it would break the promise for the refunds of other devices.
