@@ -72,6 +72,7 @@ final class CsvFile {
     if (header.names().getFirst().isEmpty()) {
       report.reportNote(file.toString(), "skipped the columns without a name");
     }
+    int maxCellCount = findMaxCellCount(header);
     long lastLineNumber = 0;
     InputReader input = new InputReader(file, encoding);
     try (CSVParser parser = header.format().parse(input)) {
@@ -83,7 +84,8 @@ final class CsvFile {
           continue;
         }
         if (row.getRecordNumber() > header.rowNumber()) {
-          report.processRow(location, () -> handler.accept(getCells(header.names(), row)));
+          report.processRow(
+              location, () -> handler.accept(getCells(header.names(), maxCellCount, row)));
         } else if (isDataRow(header.names(), row)) {
           report.rejectRow(
               location,
@@ -113,7 +115,29 @@ final class CsvFile {
             >= Math.min(2, indexes.size());
   }
 
-  private Map<String, String> getCells(List<String> names, CSVRecord row) {
+  /** Returns the header's cell count, or more if all rows below it end with further delimiters. */
+  private int findMaxCellCount(Header header) throws IOException {
+    int minCellCount = Integer.MAX_VALUE;
+    InputReader input = new InputReader(file, encoding);
+    try (CSVParser parser = header.format().parse(input)) {
+      for (CSVRecord row : parser) {
+        input.beginRow();
+        if (row.getRecordNumber() > header.rowNumber()
+            && row.size() >= header.names().size()
+            && !row.stream().allMatch(Cells::isBlank)) {
+          minCellCount = Math.min(minCellCount, row.size());
+        }
+        if (minCellCount == header.names().size()) {
+          break;
+        }
+      }
+    } catch (UncheckedIOException _) {
+      // The read of the rows reports it, with its line.
+    }
+    return minCellCount;
+  }
+
+  private Map<String, String> getCells(List<String> names, int maxCellCount, CSVRecord row) {
     Map<String, String> cells = new HashMap<>();
     boolean repeatsHeader = true;
     for (int i = 0; i < row.size(); i++) {
@@ -141,6 +165,11 @@ final class CsvFile {
     }
     if (repeatsHeader) {
       throw new BadRowException("the row repeats the header");
+    }
+    if (row.size() > maxCellCount) {
+      throw new BadRowException(
+          "the row has %d cells, and another has %d; quote each cell that contains the delimiter"
+              .formatted(row.size(), maxCellCount));
     }
     return cells;
   }

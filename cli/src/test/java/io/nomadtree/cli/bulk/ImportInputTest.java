@@ -182,6 +182,22 @@ class ImportInputTest extends BulkTestBase {
   }
 
   @Test
+  void rejectsUnquotedDelimiterBeforeAnEmptyLastCell() throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING.replace("date", "text"));
+    writeFile("items.csv", "id,price,since\na,1,219.25,\nb,7,\n");
+
+    assertThat(assertExitCode(runImport(), 1)).contains("items.csv:2: the row has 4 cells");
+  }
+
+  @Test
+  void acceptsTrailingDelimiterInEveryRow() throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING);
+    writeFile("items.csv", "Prices\nid,price,since\na,1,,\n\nb,7,,\n");
+
+    assertExitCode(runImport(), 0);
+  }
+
+  @Test
   void rejectsTotalsLabelInTheIndexColumn() throws IOException {
     writeFile("mapping.json", ITEM_MAPPING);
     writeFile("items.csv", ",id,price,since\n0,a,1,\n1,b,4,\nSubtotal,ab,5,\n2,c,7,\n");

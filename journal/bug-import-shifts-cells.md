@@ -1,0 +1,14 @@
+# An unquoted delimiter shifted the cells of a row
+
+Found by a model's testing of the operator's tools (`import_shifts_cells.py`).
+
+**How it showed.** Under `sku,price,note`, the row `B,1,250.00,` stored the price 1, with exit code 0.
+
+**Cause.** Blank cells past the header were ignored in any row, and the shift had moved the empty last cell there.
+
+**Fix.** They are ignored only as far as every complete row has them. No attempt failed.
+If every row has such a delimiter, the file has the same bytes as a valid one whose rows end with a delimiter, so nothing can tell the two apart.
+
+**Cost.** A file in which only some rows end with a stray delimiter is now rejected, with the line. One whose rows all do is read once more.
+
+**Tests.** `ImportInputTest.rejectsUnquotedDelimiterBeforeAnEmptyLastCell` failed without the fix. `acceptsTrailingDelimiterInEveryRow` holds the other direction.
