@@ -19,6 +19,8 @@ verdicts still do not fit, a TypeScript sync sends all pending entries before it
 
 Of K43 there remains that a program which keeps taking all free space exhausts the TypeScript reserve
 early, and that a store of format 1, which has no reserve, needs a few free pages for its upgrade.
+That store is one database, and SQLite must write its log before it can free a page. Without the log, a crash could destroy
+the outbox. Reading and uploading without the upgrade might work, and was not tried.
 
 ## What failed
 
