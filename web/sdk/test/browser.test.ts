@@ -321,7 +321,8 @@ test("stores large batches of verdicts at the quota, although aborted writes tak
       return storage.write(batch, precondition, { isSave: kind === "entry" });
     };
     await sdk.fillQuota();
-    for (let index = 0; index < 72; index++) {
+    // 3.5 MiB, which exceeds the documented 2,500 orders of 1 kB.
+    for (let index = 0; index < 56; index++) {
       await writeRecords("entry", 1, 1 << 16);
     }
     for (let index = 0; index < 3; index++) {
