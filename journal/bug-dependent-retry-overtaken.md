@@ -7,3 +7,5 @@
 - **Fix:** the rule also applies to a retry that presents the receipt of a waiting attempt.
 - **Cost:** such a retry reads the same versions as that of other waiting work. Speed was not measured.
 - **Test:** `SuccessorScriptTest.dependentOfAWaitingOrderHasNoEffectOnWhatALaterOrderOverwrote`, which failed without the fix.
+
+In a second model's testing on real processes, the fix held for devices and `retry-base-lost`, but [not for a retry in the inbox](bug-inbox-retry-overtakes-follower.md).

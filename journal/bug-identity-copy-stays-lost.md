@@ -7,3 +7,5 @@
 - **Fix:** opening a subject's store rewrites its copy if that differs, as in Java. The script's four failing cases now pass.
 - **Cost:** one or two small reads for each open and each change of the subject. No time was measured.
 - **Test:** "an open rewrites a copy of the identity" in `log-recovery.test.ts`, whose three cases failed before the fix.
+
+A second model's testing on real processes found no fault.

@@ -12,3 +12,5 @@ no permission. After a restore the office returned first, and the rep's whole tr
 **Cost.** A forged receipt passes the same checks; see [the receipt secret](bug-receipt-secret-outlasts-key.md). Nothing changes without a signed receipt, since a seal then stops the source.
 
 **Tests.** In `ResentRuleScriptTest`, `renameCommitsAfterItsNodeWasArchived` and both cases of `moveCommitsAfterALaterRenameToARestrictedName` failed without the fix.
+
+In a second model's testing on real processes, 6 of 120 random histories left work in the inbox, and 18 without the fix. It found [one regression](bug-superseded-rename-denies-move.md).

@@ -7,3 +7,5 @@
 - **Fix:** it takes the node that the conflict names, if the operation needs that. Otherwise a node in the view is ruled out only if it is not ensured, and the view includes the conflict.
 - **Cost:** the commit decides the other cases.
 - **Tests:** `RetryPreviewScriptTest.acceptsAnUncarriedReferenceTarget…`, and "an uncarried reference target" in `retry.test.ts`. All four failed without the fix.
+
+A second model's testing on real processes found no fault.

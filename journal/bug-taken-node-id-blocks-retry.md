@@ -21,4 +21,5 @@ The second turns a visible refusal into an order that looks complete and is not,
 Only a reservation would keep the ID. Each refusal would write to the shards of its nodes, and wait for them, and the records would need their own handling
 in backups, splits and pruning. It was not built. Deriving the nonce from the home key would reject the queued work of released SDKs.
 
-**Test.** `TakenNodeIdScriptTest.retryCommitsAfterInsertWithTheNonceOfTheRefusedOrder` is expected to fail. Its control passes.
+**Test.** `TakenNodeIdScriptTest.retryCommitsAfterInsertWithTheNonceOfTheRefusedOrder` is expected to fail, and its control passes.
+`lineOfTheRefusedOrderDoesNotCommitBelowTheOtherNode` is expected to fail too.

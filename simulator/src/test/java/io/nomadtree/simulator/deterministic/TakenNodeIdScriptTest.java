@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Retry;
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.SyncRequest;
@@ -38,6 +39,25 @@ class TakenNodeIdScriptTest {
     assertRetryCommits(/* nonceOffset= */ 0);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void lineOfTheRefusedOrderDoesNotCommitBelowTheOtherNode() {
+    SimulatedDevice office = addDevice("office");
+    SimulatedDevice rep = addDevice("rep");
+    var order = rep.getDevice().transact(tx -> tx.insert(NodeId.ROOT, "order", Map.of()));
+    office.getDevice().transact(tx -> tx.insert(NodeId.ROOT, "order", Map.of()));
+    fleet.drain(List.of(office));
+    rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    NodeId node = order.insertedNodes().getFirst();
+    TransactionId line = rep.getDevice().transact(tx -> tx.insert(node, "line", Map.of())).id();
+    fleet.awaitSyncs(List.of(rep));
+
+    insertAsOtherSubject(order.transaction(), /* nonceOffset= */ 0);
+    fleet.drain(List.of(rep));
+
+    assertThat(rep.getDevice().findVerdict(line).getStatus()).isEqualTo(VerdictStatus.REFUSED);
+  }
+
   private void assertRetryCommits(long nonceOffset) {
     SimulatedDevice office = addDevice("office");
     SimulatedDevice rep = addDevice("rep");
@@ -49,10 +69,7 @@ class TakenNodeIdScriptTest {
     office.getDevice().transact(tx -> tx.delete(tx.resolve("/order")));
     fleet.drain(List.of(office));
 
-    Transaction.Builder other = order.toBuilder();
-    other.getIdBuilder().setHomeKey(5).setNonce(order.getId().getNonce() + nonceOffset);
-    other.getOperationsBuilder(0).getInsertBuilder().setName("note");
-    uploadAsOtherSubject(other.build());
+    insertAsOtherSubject(order, nonceOffset);
     fleet.drain(List.of(rep));
     Retry retry = Retry.of(order.getId(), rep.getDevice().getRefusals());
     TransactionId id = rep.getDevice().retry(retry).getFirst().id();
@@ -62,7 +79,10 @@ class TakenNodeIdScriptTest {
     assertThat(verdict.getStatus()).as("%s", verdict).isEqualTo(VerdictStatus.COMMITTED);
   }
 
-  private void uploadAsOtherSubject(Transaction transaction) {
+  private void insertAsOtherSubject(Transaction order, long nonceOffset) {
+    Transaction.Builder transaction = order.toBuilder();
+    transaction.getIdBuilder().setHomeKey(5).setNonce(order.getId().getNonce() + nonceOffset);
+    transaction.getOperationsBuilder(0).getInsertBuilder().setName("note");
     SyncRequest request =
         SyncRequest.newBuilder()
             .setProtocolVersion(Limits.PROTOCOL_VERSION)
