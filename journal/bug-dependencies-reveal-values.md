@@ -12,3 +12,6 @@ exactly if the bound was false, so 101 requests gave a salary and an IBAN. A rev
 **Cost.** Failed work on a node outside the grants lists no dependency through that node's fields or its `ensure`, so a retry inherits no redirect that way. Those through inserted nodes need no read, and remain.
 
 **Tests.** The three `reveals…` cases of `DependencyScriptTest` failed without the fix. `listsDependencyOnAccountThatWasReassignedSinceTheBase` holds the other direction.
+
+A second model's testing reran the script, and uploaded 20,400 random transactions into pairs of trees that differed only outside the grants. Their verdicts differed only where a foreign reference
+refused a delete or merge, with a hidden conflict. A separate case found that [a missed redirect reveals its target](bug-missed-redirect-reveals-target.md).

@@ -9,3 +9,5 @@ Found by a model's testing of the core, on real processes (`chained_dependents_e
 **Fix.** A verdict lists only its own dependencies. A retry reaches the others through `depends_on`. No attempt failed, and no cost is known.
 
 **Test.** `DependencyScriptTest.listsNoDependencyOfItsPredecessor` failed without the fix.
+
+A second model's testing reran the script: all 6,000 got verdicts in 25 s. In 72 cases on real processes, with retries by the Java SDK and the inbox, a dependent still got the redirects of its predecessor's dependencies.

@@ -36,3 +36,6 @@ The unreleased data format 5 gains the key prefix 37, and loses field 12 of `Par
 `appliesNoWorkTwiceThatOneTransactionHadResolvedWithOtherWork` before the second. Its case with a split failed before the third, and that with two splits before the fourth.
 `appliesNoWorkTwiceThatOneTransactionHadResolvedWithSixteenOthers` with two splits failed before the fifth, and so did
 `keepsTheRedirectsOfARetryThatSurvivesOnlyOnTheMiddleShardOfTwoSplits`. `CommitResolutionsTest` covers the pruning.
+
+A second model's testing ran the fifth fix on real processes. With 17 resolutions and two splits, all 17 second repairs were refused.
+478 retries during two splits, pruning and a backup applied once, also when they were repeated after a restore.

@@ -9,3 +9,5 @@
 - **Cost:** one pass over the busy workers each second. A flush that takes over 20 s also moves the leadership.
 - **Tests:** `SlowDiskTest.movesTheLeadershipOfAnIdleGroupWhileATaskHangs` fails without the fix. `SystemEnvironmentTest.reportsATaskOnlyWhileItHangsInASystemCall` covers the detector.
 - **Not changed:** in the run without the fix, the node had not exited 60 s after SIGTERM. `cluster stop` kills a node after 20 s.
+
+A second model's testing reran the script, and ran three nodes for 95 s on two overloaded cores, with retries, splits, a backup and a pause of 25 s. In 179 samples, the reported latency never exceeded 5 ms.

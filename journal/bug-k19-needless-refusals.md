@@ -53,3 +53,7 @@ are as at the base, and a second delete would end what the view did not show.
 
 `LargeNodeTest.deleteOfLargeSubtreeCommitsAfterARevertedRename` fails without the change. `deleteOfPartlyObservedSubtreeCommitsAfterARevertedRename`,
 with 111,000 nodes, is expected to fail.
+
+A second model's testing deleted four subtrees of 30,000 to 80,000 nodes on real processes. Each was refused after a change, and committed once that was undone.
+It also measured the cost, once, on a busy machine with a heap of 768 MB. One delete of 99,900 nodes took 1 to 2 s. 32 concurrent requests for eight such deletes took 44 s and got `OVERLOADED` 425 times;
+0.2.0 took 2.2 s and rejected none. With 256 MB, 26 of them still got `OVERLOADED` after 60 s. No node exited.

@@ -9,3 +9,5 @@
 - **Rejected on paper:** starting again on other ports does not protect a stopped node. A range for each test process does not protect it from the next cluster of the same test.
 - **Cost:** two links for each node. Other users and other programs can still take a port.
 - **Test:** `ClusterCommandsTest.keepsTheRandomPortsOfStoppedNodesUntilTheirDirectoryIsDeleted`. Without the fix, the second cluster starts on the first one's port.
+
+A second model's testing started three clusters at once in a range of three base ports. A fourth was refused while they were stopped, and started once one's directory was deleted.

@@ -13,3 +13,5 @@ So the upload failed, and the next sync began with the whole chunk again. The ou
 **Cost.** A request can wait for such a holder until its lock timeout, which is 50 ms, or 1 s after a clash.
 
 **Tests.** `ParticipantTest.waitsForHolderWhoseAbortIsBeingLogged` failed without the fix. Four traced runs of the unchanged `LargeFactsTest` case had 11 blocked attempts before, and none after.
+
+A second model's testing uploaded such a merge and an order three times on real processes. Each sync took about 2 s, and returned both verdicts.

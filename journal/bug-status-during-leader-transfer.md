@@ -9,3 +9,5 @@
 - **Cost:** if a shard really has no leader, they take 10 s longer.
 - **Test:** `LeaderChangeTest`, whose two cases fail without the fix.
 - **Not changed:** `/ready` describes one moment, so a transfer can begin just after it has answered 200.
+
+A second model's testing killed one of three nodes: `force-rejoin` refused, and `cluster status` passed. Without a majority, `cluster status` failed after 11.5 s.

@@ -13,3 +13,5 @@ as [behind a superseded move](bug-later-move-denies-resend.md).
 **Cost.** A forged receipt passes with either name too.
 
 **Test.** `ResentRuleScriptTest.moveCommitsIfASupersededRenameHadLiftedItsRestriction` failed without the fix.
+
+A second model's testing reran the script, and 120 seeded histories of moves and renames on real processes. 114 gave the original tree, and six had work in the inbox, as before this fix. 14 forbidden operations were still denied.
