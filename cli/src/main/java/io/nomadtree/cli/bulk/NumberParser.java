@@ -53,7 +53,16 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
       return Values.ofDecimal(number);
     }
     BigDecimal stripped = number.stripTrailingZeros();
-    return stripped.scale() > 0 ? null : Values.ofDecimal(stripped);
+    // With a negative scale, the exponent stands for digits that the cell omits.
+    return stripped.scale() > 0 || number.scale() < 0 ? null : Values.ofDecimal(stripped);
+  }
+
+  private boolean omitsDigits(String cell) {
+    String text =
+        cell.length() > Limits.MAX_DECIMAL_LENGTH
+            ? null
+            : removeFormatting(convertSeparators(cell));
+    return text != null && new BigDecimal(text).scale() < 0;
   }
 
   /** Returns {@code text} with a leading minus and no groups, or null if it is not a number. */
@@ -80,6 +89,10 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
 
   /** Returns the settings under which {@code cell} is valid, as the end of an error message. */
   String describeAlternatives(String cell) {
+    if (isInteger && omitsDigits(cell)) {
+      return "; its exponent replaces digits that a spreadsheet may have rounded, so save the column with all digits, or use the type \"decimal%s\""
+          .formatted(hasDecimalComma ? ":," : "");
+    }
     StringBuilder alternatives = new StringBuilder();
     for (String separator : new String[] {"", ":,"}) {
       boolean hasComma = !separator.isEmpty();

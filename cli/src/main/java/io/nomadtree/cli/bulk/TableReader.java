@@ -1,6 +1,7 @@
 package io.nomadtree.cli.bulk;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.TreePaths;
@@ -9,12 +10,14 @@ import io.nomadtree.protocol.Value;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the rows of one table of a mapping to the plan. */
@@ -201,8 +204,7 @@ final class TableReader {
     List<String> path = new ArrayList<>();
     rule.path().forEach(template -> path.add(template.expand(row)));
     if (rule.pathColumn() != null) {
-      String cell = Template.formatCell(row, rule.pathColumn());
-      path.addAll(TreePaths.parse(cell.startsWith("/") ? cell : "/" + cell));
+      path.addAll(parsePathCell(Template.formatCell(row, rule.pathColumn())));
     }
     path.replaceAll(NodeNames::normalize);
     String name = rule.name() == null ? "" : NodeNames.normalize(rule.name().expand(row));
@@ -217,6 +219,16 @@ final class TableReader {
         path,
         name,
         new NodeContent(fields, references, nullFields));
+  }
+
+  /** Returns the names in {@code cell}, each without surrounding whitespace. */
+  private static List<String> parsePathCell(String cell) {
+    // A valid path has at most this many segments, with a leading and a trailing slash.
+    String path =
+        Arrays.stream(cell.split("/", Limits.MAX_DEPTH + 2))
+            .map(Cells::stripWhitespace)
+            .collect(Collectors.joining("/"));
+    return TreePaths.parse(path.startsWith("/") ? path : "/" + path);
   }
 
   private PlannedNode getExistingNode(Mapping.ForeignKey foreignKey, Map<String, Value> row) {

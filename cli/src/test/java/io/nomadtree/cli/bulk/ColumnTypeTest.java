@@ -75,6 +75,8 @@ class ColumnTypeTest {
           decimal:,                | 1.234
           integer                  | 1.5
           integer                  | 1.000
+          integer                  | 1E+12
+          integer:,                | 1,23457E+12
           date:yyyyMMdd            | 2025111
           date:yyyy[-]MM[-]dd      | 2024112
           date:[yyyy][MM][dd]      | 2024112
