@@ -41,8 +41,11 @@ public final class NodeMetrics {
 
   /** Adds the metrics of the node's replicas, clock, disk and JVM. */
   public void addProcess(
-      Supplier<List<ReplicaStatus>> replicas, ClusterTime time, Path dataDirectory) {
-    registry.register(new ReplicaMetrics(replicas, time));
+      Supplier<List<ReplicaStatus>> replicas,
+      IntSupplier groupCount,
+      ClusterTime time,
+      Path dataDirectory) {
+    registry.register(new ReplicaMetrics(replicas, groupCount, time));
     addClock(time);
     File directory = dataDirectory.toFile();
     addGauge(

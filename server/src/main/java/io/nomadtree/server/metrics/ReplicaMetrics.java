@@ -10,17 +10,23 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * One gauge series for each replica of a node, computed at each scrape.
  *
  * @param replicas is thread-safe and does not block
+ * @param groupCount the shards in the cluster map, with the metadata group
  */
-record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas, ClusterTime time)
+record ReplicaMetrics(
+    Supplier<List<ReplicaStatus>> replicas, IntSupplier groupCount, ClusterTime time)
     implements MultiCollector {
   /** A {@code value} of NaN omits the series. */
   private record Definition(
@@ -41,12 +47,14 @@ record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas, ClusterTime time)
     }
   }
 
+  private static final Definition LEADER =
+      new Definition(
+          "leader",
+          "1 if this node leads and serves the shard.",
+          status -> status.getServing() ? 1 : 0);
+
   private static final List<Definition> DEFINITIONS =
       List.of(
-          new Definition(
-              "leader",
-              "1 if this replica leads and serves.",
-              status -> status.getServing() ? 1 : 0),
           new Definition(
               "waiting",
               "1 if this replica neither votes nor serves, apart from moves and splits.",
@@ -85,7 +93,22 @@ record ReplicaMetrics(Supplier<List<ReplicaStatus>> replicas, ClusterTime time)
   public MetricSnapshots collect() {
     List<ReplicaStatus> statuses = replicas.get();
     return new MetricSnapshots(
-        DEFINITIONS.stream().map(definition -> createGauge(definition, statuses)).toList());
+        Stream.concat(
+                Stream.of(createGauge(LEADER, addRemoteShards(statuses))),
+                DEFINITIONS.stream().map(definition -> createGauge(definition, statuses)))
+            .toList());
+  }
+
+  /**
+   * Adds an empty status for each other shard, so that one without a running replica has a series.
+   */
+  private List<ReplicaStatus> addRemoteShards(List<ReplicaStatus> statuses) {
+    Map<Integer, ReplicaStatus> statusesByShard = new TreeMap<>();
+    for (int shardId = 0; shardId < groupCount.getAsInt(); shardId++) {
+      statusesByShard.put(shardId, ReplicaStatus.newBuilder().setShardId(shardId).build());
+    }
+    statuses.forEach(status -> statusesByShard.put(status.getShardId(), status));
+    return List.copyOf(statusesByShard.values());
   }
 
   private MetricSnapshot createGauge(Definition definition, List<ReplicaStatus> statuses) {

@@ -181,6 +181,7 @@ final class Node implements AutoCloseable {
     api.getMetrics()
         .addProcess(
             service.getTopology()::describeReplicas,
+            () -> service.getTopology().getMap().getShardsCount(),
             service.getTime(),
             configuration.dataDirectory());
     api.getMetrics().addDegradation(replication::getLogLatencyMillis, transport::countRelayedPeers);
