@@ -60,7 +60,9 @@ final class StatusCommand implements Callable<Integer> {
   private static void printNodes(PrintWriter output, ClusterStatus status) {
     output.printf(NODE_ROW, "NODE", "URL", "ZONE", "STATE");
     for (ClusterStatus.Node node : status.nodes()) {
-      String activity = node.isWarmingUp() ? "warming up" : "up";
+      String activity =
+          (node.isWarmingUp() ? "warming up" : "up")
+              + (node.hasHungTask() ? ", hung task: check its disk" : "");
       String state = node.error() == null ? activity : "no status: " + node.error();
       Optional<ClusterNode> member = status.findMember(node);
       ClusterNode.State role = member.map(ClusterNode::getState).orElse(ClusterNode.State.ACTIVE);

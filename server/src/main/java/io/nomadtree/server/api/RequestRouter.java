@@ -92,10 +92,11 @@ final class RequestRouter {
 
   /**
    * Returns whether each replica of this node votes, knows a leader and awaits no restore. A node
-   * that warms up is ready only if it leads, so that a restarted cluster always has a ready node.
+   * that warms up or has a hung task is ready only if it leads, so that a serving cluster always
+   * has a ready node.
    */
   private static boolean isReady(StatusResponse status) {
-    if (status.getIsWarmingUp()
+    if ((status.getIsWarmingUp() || status.getHasHungTask())
         && status.getReplicasList().stream().noneMatch(ReplicaStatus::getServing)) {
       return false;
     }

@@ -236,7 +236,11 @@ public final class AdminClient {
             case SUCCESS -> {
               responses.add(reply.resultNow());
               yield new ClusterStatus.Node(
-                  url, reply.resultNow().getNodeId(), null, reply.resultNow().getIsWarmingUp());
+                  url,
+                  reply.resultNow().getNodeId(),
+                  null,
+                  reply.resultNow().getIsWarmingUp(),
+                  reply.resultNow().getHasHungTask());
             }
             case FAILED -> new ClusterStatus.Node(url, Failures.describe(reply.exceptionNow()));
             case RUNNING, CANCELLED -> new ClusterStatus.Node(url, "no answer yet");

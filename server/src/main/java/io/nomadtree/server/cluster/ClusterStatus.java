@@ -49,9 +49,10 @@ public record ClusterStatus(
       String url,
       @Nullable Integer id,
       @Nullable String error,
-      @JsonProperty("warmingUp") boolean isWarmingUp) {
+      @JsonProperty("warmingUp") boolean isWarmingUp,
+      @JsonProperty("hungTask") boolean hasHungTask) {
     Node(String url, String error) {
-      this(url, null, error, false);
+      this(url, null, error, false, false);
     }
   }
 
@@ -175,6 +176,12 @@ public record ClusterStatus(
         .toList();
   }
 
+  Map<Integer, String> mapActiveNodeUrls() {
+    return streamMembers()
+        .filter(member -> member.getState() == ClusterNode.State.ACTIVE)
+        .collect(Collectors.toMap(ClusterNode::getId, this::formatUrl));
+  }
+
   private Stream<ClusterNode> streamMembers() {
     return clusterMap == null ? Stream.empty() : clusterMap.getNodesList().stream();
   }
@@ -241,6 +248,9 @@ public record ClusterStatus(
     for (Node node : nodes) {
       if (node.error != null) {
         problems.add(node.url + ": " + node.error);
+      }
+      if (node.hasHungTask) {
+        problems.add("node " + node.id + " has a hung task; check its disk");
       }
     }
     for (Shard shard : listGroups()) {

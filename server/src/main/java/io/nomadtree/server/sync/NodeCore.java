@@ -269,7 +269,10 @@ public final class NodeCore implements NodeService {
 
   public StatusResponse describeNode() {
     StatusResponse.Builder status =
-        StatusResponse.newBuilder().setNodeId(nodeId).setIsWarmingUp(environment.isWarmingUp());
+        StatusResponse.newBuilder()
+            .setNodeId(nodeId)
+            .setIsWarmingUp(environment.isWarmingUp())
+            .setHasHungTask(environment.getHungTaskMillis() > 0);
     for (ReplicaStatus replica : topology.describeReplicas()) {
       if (replica.getShardId() == ClusterMaps.METADATA_GROUP_ID) {
         status.setMetadataReplica(replica);

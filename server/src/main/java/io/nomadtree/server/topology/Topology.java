@@ -40,6 +40,8 @@ public final class Topology {
 
   static final long TICKS_PER_SECOND = 1000 / TICK_MILLIS;
 
+  private static final long MAP_SAVE_TIMEOUT_MILLIS = 5000;
+
   private final NodeResources node;
   private final Scheduler scheduler;
   private final MapStore store;
@@ -124,7 +126,10 @@ public final class Topology {
         || !shard.getTargetNodeIdsList().contains(node.getId());
   }
 
-  /** Completes when the metadata group has committed {@code change}, and this node has the map. */
+  /**
+   * Completes when the metadata group has committed {@code change}, and this node has the map or
+   * has timed out saving it.
+   */
   public CompletableFuture<ChangeClusterResponse> changeCluster(ClusterChange change) {
     SplitShardRequest split = change.getSplitShard();
     if (change.hasSplitShard() && !split.hasSplitKey()) {
@@ -144,12 +149,22 @@ public final class Topology {
         .call(
             ClusterMaps.METADATA_GROUP_ID,
             ClientSequences.createRequest(sequence).setChangeCluster(change))
-        .thenApplyAsync(
-            response -> {
-              accept(response.getChangeCluster().getMap());
-              return response.getChangeCluster();
+        .thenCompose(response -> awaitLocalMap(response.getChangeCluster()));
+  }
+
+  /**
+   * The change has committed, so a blocked disk of this node must not withhold {@code response}.
+   */
+  private CompletableFuture<ChangeClusterResponse> awaitLocalMap(ChangeClusterResponse response) {
+    CompletableFuture<ChangeClusterResponse> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              accept(response.getMap());
+              return response;
             },
             this::execute);
+    router.getScheduler().schedule(() -> result.complete(response), MAP_SAVE_TIMEOUT_MILLIS);
+    return result;
   }
 
   CompletableFuture<PlanSplitResponse> planSplit(int shardId, boolean isByLoad) {

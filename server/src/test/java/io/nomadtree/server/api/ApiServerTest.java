@@ -158,6 +158,17 @@ class ApiServerTest {
   }
 
   @Test
+  void isReadyWithAHungTaskOnlyIfItLeads() throws Exception {
+    ReplicaStatus.Builder replica = ReplicaStatus.newBuilder().setLeaderNodeId(2);
+    StatusResponse.Builder status = StatusResponse.newBuilder().setHasHungTask(true);
+    api.service.status = status.addReplicas(replica).build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(503);
+
+    api.service.status = status.addReplicas(replica.setServing(true)).build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(200);
+  }
+
+  @Test
   void isNotReadyWithoutAMapOrWhileItsMetadataReplicaWaits() throws Exception {
     assertThat(getProbeStatus("/ready")).isEqualTo(503);
 

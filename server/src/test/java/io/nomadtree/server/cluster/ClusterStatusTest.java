@@ -36,6 +36,17 @@ class ClusterStatusTest {
         .containsExactly("http://b: Connection refused", "shard 2 has no leader");
   }
 
+  @Test
+  void isUnhealthyWhileANodeHasAHungTask() {
+    ClusterStatus status =
+        ClusterStatus.merge(
+            List.of(new ClusterStatus.Node("http://b", 2, null, false, /* hasHungTask= */ true)),
+            List.of(createResponse(1, 1, createReplica(3, 40).setServing(true))));
+
+    assertThat(status.isHealthy()).isFalse();
+    assertThat(status.listProblems()).containsExactly("node 2 has a hung task; check its disk");
+  }
+
   private static ReplicaStatus.Builder createReplica(long term, long index) {
     return ReplicaStatus.newBuilder()
         .setShardId(1)
