@@ -14,6 +14,8 @@ import io.nomadtree.server.cluster.Ports;
 import io.nomadtree.server.node.NodeConfiguration;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -92,6 +94,59 @@ class MembershipCommandsTest {
     drainWithoutWaiting(3);
     runOnCluster("start").assertSuccess();
     assertThat(LocalCluster.open(directory).getNodeIds()).containsExactly(1);
+  }
+
+  @Test
+  void reachesJoinedNodesAfterTheLastListedNodeIsDrained() throws Exception {
+    startCluster(1);
+    Path file = directory.resolve("joined/node.json");
+    NodeConfiguration joined =
+        ClusterDirectory.open(directory).addNode(Ports.LOOPBACK_HOST, "", 0, file);
+    Process server =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Xmx512m",
+                "-Dnomadtree.warmUpSeconds=0",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "server",
+                "--config=" + file)
+            .redirectErrorStream(true)
+            .redirectOutput(file.resolveSibling("node.out").toFile())
+            .start();
+    try {
+      awaitState(2, ClusterNode.State.ACTIVE);
+      runOnCluster("drain", "--node=1").assertSuccess();
+      Files.delete(getConfigurationFile(1).toPath());
+
+      assertThat(runOnCluster("status").assertSuccess())
+          .contains(joined.formatUrl())
+          .doesNotContain("no status");
+      runOnCluster("add-node").assertSuccess();
+      runOnCluster("start").assertSuccess();
+      runOnCluster("drain", "--node=2").assertSuccess();
+      assertThat(LocalCluster.open(directory).getNodeIds()).containsExactly(3);
+      assertThat(LocalCluster.open(directory).getUrls()).doesNotContain(joined.formatUrl());
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void exportsTheLeaderGaugeOfAShardWithoutARunningReplica() throws IOException {
+    runOnCluster("start", "--nodes=2", "--replicas=1", "--shards=2", "--base-port=0")
+        .assertSuccess();
+    LocalCluster cluster = LocalCluster.open(directory);
+    int survivorId = cluster.findLeader(1);
+    cluster.killNode(cluster.findLeader(2));
+
+    String url = cluster.getUrl(survivorId) + "/metrics";
+    try (InputStream input = cluster.getClient().openConnection(url, 30_000).getInputStream()) {
+      assertThat(new String(input.readAllBytes(), StandardCharsets.UTF_8))
+          .contains(
+              "nomadtree_shard_leader{shard=\"1\"} 1.0", "nomadtree_shard_leader{shard=\"2\"} 0.0");
+    }
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterDirectory(Path path) {
   private static final String MANIFEST_FILE = "cluster.json";
+  private static final String TEMPLATE_FILE = "node-template.json";
   private static final String KEY_FILE = "cluster.key";
   private static final String TOKEN_FILE = "admin.token";
   private static final String CA_FILE = "ca.pem";
@@ -126,9 +128,30 @@ public record ClusterDirectory(Path path) {
     return NodeConfiguration.read(getConfigurationFile(nodeId));
   }
 
-  /** Returns the configuration of the first node that has not been removed. */
+  /**
+   * Returns the configuration of the first node that has not been removed, or the copy of the last
+   * one's if only joined nodes remain.
+   */
   public NodeConfiguration readFirstConfiguration() throws IOException {
-    return readConfiguration(readManifest().nodes().getFirst().id());
+    List<Integer> nodeIds = readManifest().listNodeIds();
+    return nodeIds.isEmpty()
+        ? NodeConfiguration.read(path.resolve(TEMPLATE_FILE))
+        : readConfiguration(nodeIds.getFirst());
+  }
+
+  /** Takes a removed node out of cluster.json, so that its subdirectory can be deleted. */
+  void removeNode(int nodeId, Map<Integer, String> activeUrlsByNodeId) throws IOException {
+    DirectoryLock.runLocked(
+        path,
+        () -> {
+          ClusterManifest manifest = readManifest();
+          if (manifest.listNodeIds().equals(List.of(nodeId))) {
+            DurableFiles.writePublicFile(
+                path.resolve(TEMPLATE_FILE), Files.readString(getConfigurationFile(nodeId)));
+          }
+          writeManifest(manifest.removeEntry(nodeId, activeUrlsByNodeId));
+          return this;
+        });
   }
 
   /**
@@ -260,7 +283,7 @@ public record ClusterDirectory(Path path) {
             keyDirectory.resolve(CA_FILE), keyDirectory.resolve(CA_KEY_FILE));
   }
 
-  void editManifest(UnaryOperator<ClusterManifest> edit) throws IOException {
+  private void editManifest(UnaryOperator<ClusterManifest> edit) throws IOException {
     DirectoryLock.runLocked(
         path,
         () -> {

@@ -3,6 +3,7 @@ package io.nomadtree.server.cluster;
 import io.nomadtree.server.node.NodeConfiguration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +16,7 @@ record ClusterManifest(List<NodeEntry> nodes) {
    * One node.
    *
    * @param pid the last process started for it from this directory, or 0
+   * @param dataDirectory empty for a node of {@code server --join}, which has no subdirectory
    */
   record NodeEntry(int id, long pid, String url, String dataDirectory) {
     static NodeEntry create(NodeConfiguration configuration, long pid) {
@@ -23,6 +25,10 @@ record ClusterManifest(List<NodeEntry> nodes) {
           pid,
           configuration.formatUrl(),
           configuration.dataDirectory().toString());
+    }
+
+    static NodeEntry createJoined(int nodeId, String url) {
+      return new NodeEntry(nodeId, 0, url, "");
     }
   }
 
@@ -42,11 +48,27 @@ record ClusterManifest(List<NodeEntry> nodes) {
             .toList());
   }
 
-  ClusterManifest removeEntry(int nodeId) {
-    return new ClusterManifest(nodes.stream().filter(entry -> entry.id != nodeId).toList());
+  /**
+   * Removes the entry unless it is the last. If no active node is listed, it first adds them all,
+   * so that commands still reach the cluster.
+   */
+  ClusterManifest removeEntry(int nodeId, Map<Integer, String> activeUrlsByNodeId) {
+    ClusterManifest extended = this;
+    if (nodes.stream().noneMatch(entry -> activeUrlsByNodeId.containsKey(entry.id))) {
+      for (Map.Entry<Integer, String> active : activeUrlsByNodeId.entrySet()) {
+        extended = extended.putEntry(NodeEntry.createJoined(active.getKey(), active.getValue()));
+      }
+    }
+    List<NodeEntry> remaining =
+        extended.nodes.stream().filter(entry -> entry.id != nodeId).toList();
+    return remaining.isEmpty() ? this : new ClusterManifest(remaining);
   }
 
+  /** Returns the nodes that have a subdirectory. */
   List<Integer> listNodeIds() {
-    return nodes.stream().map(NodeEntry::id).toList();
+    return nodes.stream()
+        .filter(entry -> !"".equals(entry.dataDirectory))
+        .map(NodeEntry::id)
+        .toList();
   }
 }

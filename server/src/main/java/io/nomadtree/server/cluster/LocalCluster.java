@@ -203,11 +203,12 @@ public final class LocalCluster implements AutoCloseable {
         processes.startProcesses(nodeIds));
   }
 
-  /**
-   * Stops a drained node if it runs here, and takes it out of cluster.json unless it is the last.
-   * Its files stay.
-   */
+  /** Stops a drained node if it runs here, and takes it out of cluster.json. Its files stay. */
   public void forgetNode(int nodeId) throws IOException {
+    // The drained node can be the only listed one that answers.
+    ClusterStatus status =
+        members.client.getClusterStatus(
+            known -> known.hasNodeIn(nodeId, ClusterNode.State.REMOVED));
     stopNode(nodeId);
     // A deployed node has run from a copy of this directory, which can be deployed again.
     if (Files.exists(directory.getConfigurationFile(nodeId))) {
@@ -215,8 +216,7 @@ public final class LocalCluster implements AutoCloseable {
           directory.getConfigurationFile(nodeId), directory.readConfiguration(nodeId));
     }
     SharedMemoryMarker.delete(layout.formatMarkerName(nodeId));
-    directory.editManifest(
-        manifest -> manifest.nodes().size() > 1 ? manifest.removeEntry(nodeId) : manifest);
+    directory.removeNode(nodeId, status.mapActiveNodeUrls());
     members = Members.read(directory);
   }
 

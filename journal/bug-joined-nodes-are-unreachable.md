@@ -1,0 +1,8 @@
+# `--cluster` failed once joined nodes had replaced all listed ones
+
+- **Found by:** a model's testing of the operator's tools, with `joined_nodes_are_unreachable`.
+- **How it showed:** after three `server --join` and the drain of all founders, `cluster status` and `export` reached no node, and `add-node` missed `node-3/node.json`.
+- **Cause:** `LocalCluster.forgetNode` kept the last entry of `cluster.json`, and added no joined node.
+- **Fix:** if no listed node is active, it lists the map's active nodes, with an empty `dataDirectory`. The last node's configuration stays as `node-template.json`.
+- **Cost:** one status request for each drain. A drain with `--no-wait` or `--url` does not edit `cluster.json`, as before.
+- **Tests:** `MembershipCommandsTest.reachesJoinedNodesAfterTheLastListedNodeIsDrained`.
