@@ -12,3 +12,7 @@ If every row has such a delimiter, the file has the same bytes as a valid one wh
 **Cost.** A file in which only some rows end with a stray delimiter is now rejected, with the line. One whose rows all do is read once more.
 
 **Tests.** `ImportInputTest.rejectsUnquotedDelimiterBeforeAnEmptyLastCell` failed without the fix. `acceptsTrailingDelimiterInEveryRow` holds the other direction.
+
+A second model's testing imported 11 files with stray delimiters, and 61 variants of a clean file, into a real cluster. The values still shift if every row has the unquoted delimiter,
+as in a file of one row, or if only the header ends with a delimiter. `ImportKnownIssuesTest` has an expected failure for each.
+No fix was tried for the second, whose bytes are also those of a valid file in which one row lacks its last delimiter.

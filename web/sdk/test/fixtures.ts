@@ -1,5 +1,6 @@
 import { randomBytes, randomUUID } from "node:crypto";
 import { expect, inject, onTestFinished } from "vitest";
+import { deleteCluster, startCluster } from "../../test-support/cluster.js";
 import {
   Decimal,
   Device,
@@ -13,6 +14,12 @@ import {
   type TreeReader,
   type TransactionBuilder,
 } from "../src/index.js";
+
+export async function startOwnCluster(...options: string[]) {
+  const cluster = await startCluster("--shards", "1", ...options);
+  onTestFinished(() => deleteCluster(cluster));
+  return cluster;
+}
 
 /** Opens a device of the administrator on the shared cluster, until the test ends. */
 export async function openDevice(

@@ -13,10 +13,18 @@ import { link, open, readFile, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { afterEach, expect, inject, test, vi } from "vitest";
-import { issueToken } from "../../test-support/cluster.js";
+import { issueToken, runCommand } from "../../test-support/cluster.js";
+import type { ClientOptions } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
 import { encodeTransactionId } from "../src/wire/value-codec.js";
-import { createTree, listNodes, openDevice, readField, syncDevice } from "./fixtures.js";
+import {
+  createTree,
+  listNodes,
+  openDevice,
+  readField,
+  startOwnCluster,
+  syncDevice,
+} from "./fixtures.js";
 import { createDirectory, listFilesWithText } from "./store-files.js";
 
 vi.mock("node:fs", { spy: true });
@@ -600,6 +608,66 @@ test.for(["rep", "office"])(
     expect(listNodes(rep, acme)).toHaveLength(5);
   },
 );
+
+/** Uploads the empty placeholder of an order that adds 1. Its page is readable at the next open. */
+async function uploadPlaceholder(options?: Partial<ClientOptions>) {
+  const { openRep, acme, office } = await createTree(options);
+  const directory = await createDirectory();
+  const reopenRep = async () => openRep({}, await DirectoryStorage.open(directory));
+  let rep = await reopenRep();
+  const { id } = await rep.transact((tx) => {
+    tx.insert(acme, "", { note: "x".repeat(10_000) });
+    tx.add(acme, "total", 1);
+  });
+  await rep.transact((tx) => tx.insert(acme, "later"));
+  await rep.close();
+  await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
+  rep = await reopenRep();
+  const placeholders = rep.getRefusals();
+  await rep.close();
+  vi.mocked(readFile).mockReset();
+  vi.mocked(open).mockReset();
+  return { acme, office, id, placeholders, reopenRep };
+}
+
+test("recovers an order once if a restore loses the dismissal of its placeholder", async () => {
+  let cluster = await startOwnCluster("--nodes", "1");
+  const { directory, token } = cluster;
+  const { acme, id, reopenRep } = await uploadPlaceholder({ urls: () => cluster.urls, token });
+  const retryOrdersAndReadTotal = async () => {
+    const rep = await reopenRep();
+    await syncDevice(rep);
+    for (const { transaction } of rep.getRefusals()) {
+      if (transaction.operations.length > 0) {
+        await rep.retry(transaction.id);
+      }
+    }
+    await syncDevice(rep);
+    const total = readField(rep, acme, "total");
+    await rep.close();
+    return total;
+  };
+  const backup = await createDirectory();
+  await runCommand("backup", backup, "--cluster", directory);
+  await runCommand("transactions", "dismiss", id, "--cluster", directory);
+  expect(await retryOrdersAndReadTotal()).toBe("1");
+
+  cluster = await startOwnCluster("--nodes", "1", "--for-restore", "--keys-from", directory);
+  await runCommand("restore", backup, "--cluster", cluster.directory);
+
+  expect(await retryOrdersAndReadTotal()).toBe("1");
+});
+
+test.fails("keeps a recovered order if the office dismisses its empty placeholder", async () => {
+  const { office, id, placeholders, reopenRep } = await uploadPlaceholder();
+  await (await reopenRep()).close();
+  await office.dismiss(id, placeholders);
+  await syncDevice(office);
+
+  const refusals = (await reopenRep()).getRefusals();
+
+  expect(refusals.map(({ transaction }) => transaction.operations.length)).toEqual([2]);
+});
 
 test("recovers the last orders of another subject than the one that met the failure", async () => {
   const { openRep, acme, path } = await createTree();

@@ -2,12 +2,7 @@
 import { readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
-import {
-  createTemporaryDirectory,
-  deleteCluster,
-  runCommand,
-  startCluster,
-} from "../../test-support/cluster.js";
+import { createTemporaryDirectory, runCommand } from "../../test-support/cluster.js";
 import { cutReply, FaultyLink } from "./faulty-link.js";
 import {
   commitTransaction,
@@ -15,14 +10,9 @@ import {
   insertRandomNodes,
   listNodes,
   readField,
+  startOwnCluster,
   syncDevice,
 } from "./fixtures.js";
-
-async function startOwnCluster(...options: string[]) {
-  const cluster = await startCluster("--shards", "1", ...options);
-  onTestFinished(() => deleteCluster(cluster));
-  return cluster;
-}
 
 test("skips no change if the leader is killed during a download", async () => {
   const cluster = await startOwnCluster();

@@ -56,10 +56,15 @@ export async function recoverEntries(store: DeviceStore, outbox: Outbox): Promis
     }
     const { nonce } = encodeTransactionId(original.transaction.id);
     const lostNonce = lostNonces[original.sequence.toString()] ?? 0n;
+    const derivedNonce = BigInt.asUintN(64, nonce * NONCE_MULTIPLIER);
+    // It has returned, but a restore can reopen the placeholder that has its former ID.
+    if (lostNonce === derivedNonce) {
+      continue;
+    }
     // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
     const id = create(TransactionIdSchema, {
       homeKey,
-      nonce: nonce === lostNonce ? BigInt.asUintN(64, nonce * NONCE_MULTIPLIER) : nonce,
+      nonce: nonce === lostNonce ? derivedNonce : nonce,
     });
     const textId = decodeTransactionId(id);
     const placeholder = outbox.unresolved.find(({ transaction }) => transaction.id === textId);
@@ -81,7 +86,7 @@ export async function recoverEntries(store: DeviceStore, outbox: Outbox): Promis
         storeSecret: last.storeSecret,
       });
       appended.set(id.nonce, last);
-      newLostNonces[found.sequence.toString()] = 0n;
+      newLostNonces[found.sequence.toString()] = id.nonce === derivedNonce ? derivedNonce : 0n;
     }
   }
   if (appended.size > 0) {

@@ -33,6 +33,24 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsUnquotedDelimiterInEveryRow() throws IOException {
+    writeInput("'name': '{id}'", "");
+    writeFile("rows.csv", "id,price,note\na,1,250.00,\n");
+
+    assertExitCode(runImport(), 1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsUnquotedDelimiterIfTheHeaderEndsWithOne() throws IOException {
+    writeInput("'name': '{id}'", "");
+    writeFile("rows.csv", "id,price,note,\na,1,250.00,\nb,7,\n");
+
+    assertExitCode(runImport(), 1);
+  }
+
+  @Test
   void resumesPartWhosePathSelectsAnotherNode() throws IOException {
     commitEdit(tx -> tx.insert(tx.ensure(NodeId.ROOT, target.substring(1)), "a", Map.of()));
     writeInput("'parent': {'path': ['" + target.substring(1) + "', '{id}']}", "a,1\n");

@@ -203,8 +203,7 @@ class DamagedStoreTest extends TabletTestBase {
     assertThat(tablet.getChildNames(ORDERS)).hasSize(31);
   }
 
-  private static void restoreDamagedBytes(Path file, byte[] original, byte[] damaged)
-      throws IOException {
+  static void restoreDamagedBytes(Path file, byte[] original, byte[] damaged) throws IOException {
     byte[] content = Files.readAllBytes(file);
     for (int index = 0; index < original.length; index++) {
       content[index] = damaged[index] == original[index] ? content[index] : original[index];

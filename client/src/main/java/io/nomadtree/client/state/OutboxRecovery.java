@@ -103,7 +103,12 @@ final class OutboxRecovery {
       }
       long formerNonce = original.transaction().getId().getNonce();
       long lostNonce = state.getLostNoncesOrDefault(original.sequence(), 0);
-      long nonce = formerNonce == lostNonce ? formerNonce * NONCE_MULTIPLIER : formerNonce;
+      long derivedNonce = formerNonce * NONCE_MULTIPLIER;
+      // It has returned, but a restore can reopen the placeholder that has its former ID.
+      if (lostNonce == derivedNonce) {
+        continue;
+      }
+      long nonce = formerNonce == lostNonce ? derivedNonce : formerNonce;
       // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
       TransactionId id = TransactionIds.create(state.getHomeKey(), nonce);
       OutboxEntry current = store.findEntry(nonce);
@@ -125,7 +130,7 @@ final class OutboxRecovery {
         Transaction found = remapNodeIds(original.transaction(), id, newNodeIds);
         appended.put(nonce, createRecoveredTransaction(found, position));
         lastNonce = nonce;
-        newState.putLostNonces(original.sequence(), 0);
+        newState.putLostNonces(original.sequence(), nonce == derivedNonce ? nonce : 0);
       }
     }
     if (!appended.isEmpty()) {
