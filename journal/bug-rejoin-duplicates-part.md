@@ -41,3 +41,6 @@ Neither was measured.
 administrator, but costs three plans and three reads for each row of every new part. It was not built.
 
 **Test.** Both former expected failures pass, and now also repeat the import. `importsPartIfTheLostDeleteOfItsFormerTargetIsRepeated` is new.
+
+A second model's testing reran `rejoin_repeated_delete`, and the deleted targets of `rejoin_part_variants`. Each of the 11 targets had its 20 rows.
+After a restore, new and repeated imports of up to 60,000 rows had each row once, also into targets that had been deleted.

@@ -14,3 +14,6 @@ Found by a second model's review of [the recovery of pages](bug-unreadable-page-
 - **Test:** in `log-recovery.test.ts`, "erases a replaced file whose only chunk of format 1 has bad page" and "keeps the unreadable entry of a replaced file that has a chunk of format 1"
   were expected to fail. "erases the chunks of format 1 and keeps the entries" fails each page of a log and of a table in turn. "loses only the write in a bad sector" again requires that the erasure deletes
   the file. "erases a chunk of format 1 while the page with its key is unreadable" is expected to fail.
+
+A second model's testing reran `replaced_erasure`, and failed each page of a log and of a table during `resetCache`, in stores of SDK 0.1.0, 0.2.0 and 0.3.0 (`erasure_sweep`).
+In all 37 cases, each order committed once after the page had recovered, and no log, table or replaced file kept the downloaded text.
