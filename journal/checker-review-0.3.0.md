@@ -171,7 +171,7 @@ A model that had written none of these changes read and ran them.
 | Commit | Change | Result |
 |---|---|---|
 | 55a9716c | "keeps a write whose page is unreadable during one open only" is replaced | As strict. It was expected to fail. The new test requires each order on the server once, after a person's retry |
-| 55a9716c | The erasure of `*.unreadable` is required only for a file with a chunk | Weaker: [a cut chunk survives](bug-replaced-file-survives-erasure.md). That has an expected failure now |
+| 55a9716c | The erasure of `*.unreadable` is required only for a file with a chunk | Weaker: [a cut chunk survives](bug-replaced-file-survives-erasure.md). af334493 restored the assertion |
 | 55a9716c | "keeps a replica whose read fails during one open" | Stricter: the same assertion, and the failing open must save |
 | d5623b31 | The order with two deleted stock nodes is sent again twice | Its assertions are the same. It no longer requires that one retry suffices, which is that fix's cost |
 
@@ -186,6 +186,26 @@ A model that had written none of these changes read them.
 | 6649a4c7 | `HistoryChecker.forgetLeader` | As strict. Two new tests call it, each for the one term that a second override reuses. The checks of entries are unchanged |
 
 `ApiServerTest.isNotReadyIfItRunsNoneOfItsReplicas` fails without the fix of 6339c7c9.
+
+## Further changed lines of tests and of the checker
+
+A model that had written none of these commits read their changes, and compared those of the checker with the contract. It forged no histories.
+
+| Commit | Result |
+|---|---|
+| 7f0cc1c3, 414eb1cf, f9815884 | Stricter checker: redirects are compared, and `NOT_FOUND` for a concurrent `resolve` is reported |
+| 4f0399d0, 7bac9a30, 8f269071 | Stricter tests: a bound is asserted, a skipped checker runs, and an allowed error is gone |
+| 8af046cc, af334493, 400e947d, a6f495bf | Stricter: expected failures must now pass, with the same or more assertions |
+| d8f9f228, 952e111d, 39dcdc51, 6055042b | As strict: formatting, a lookup of the same fact, and extracted setup |
+| 2a02c58e, 2915df88 | As strict: the setup waits for a leader, and the checks are the same |
+| e0f3abb1, fe61d7ed, c311ea39 | They expect other verdicts, as the contract of the preceding commit does |
+| 501ce40e | It accepts a superseded write without a receipt, as its change of the contract does. The changed test still accepts exactly one verdict |
+| c070d62a | It closes a hole, and follows its change of the contract. It also changes the server, so it is not a commit of its own |
+| 3944c900, 91440227 | Only a recorded view omits the addition, as the contract says. `UndisplayedAdditionTest` requires reports for an overwritten or deleted sum |
+| 4bcdf0e4 | `RestoreScenario` is stricter. The devices' tests assert the new retention, and `BackupHorizonScriptTest` has the 30 days |
+| 122ada75 | **Weaker:** three passing cases became expected failures, because [their fix was undone](bug-import-short-totals.md). They are a known issue |
+| 76c70686 | **Weaker:** no test of `RestoreScriptTest` had an edit between a failed resend and its automatic retry, and `RestoreTest` ignored the verdicts of one sync. Both are restored, the first as `automaticRetryOverwritesNoEditThatWasMadeWhileItWaited` |
+| 4f2081e0 | More assertions, but **one case less:** the dismissal is now always uploaded before the page recovers. The case without that upload passed in one run |
 
 ## A fourth model's review
 

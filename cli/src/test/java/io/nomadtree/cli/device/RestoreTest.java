@@ -84,7 +84,7 @@ class RestoreTest extends RestoreTestBase {
 
     // The retry overwrote the office's edit, so that has no effect when it is back.
     office.syncCommit();
-    rep.sync();
+    assertThat(rep.sync()).extracting(RestoreTest::getStatus).doesNotContain("committed");
     assertThat(rep.getField("/acme", "phone")).isEqualTo("\"refused\"");
     assertThat(rep.getField("/acme", "total")).isEqualTo("100");
     assertThat(rep.device().getRefusals())

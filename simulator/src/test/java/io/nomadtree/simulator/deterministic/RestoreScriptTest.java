@@ -113,6 +113,22 @@ class RestoreScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void automaticRetryOverwritesNoEditThatWasMadeWhileItWaited() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> account = tx.insert(west, "dora", Map.of("phone", "2")));
+    TransactionId edit = commit(rep, tx -> tx.set(account, "phone", "3"));
+    restoreBackup(backup);
+
+    assertInvalid(edit, ErrorCode.BASE_LOST);
+    sync(office);
+    share(tx -> tx.set(account, "phone", "4"));
+    sync(rep);
+
+    assertThat(getNode("/west/dora").getText("phone")).isEqualTo("4");
+    assertThat(rep.getDevice().getRefusals()).hasSize(1);
+  }
+
+  @Test
   void lastOfThreeEditsWinsAlthoughItsValueRecurs() {
     SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
     BackupOperator.Backup backup = createBackup();
