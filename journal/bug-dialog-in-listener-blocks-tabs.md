@@ -26,3 +26,5 @@ None is expected. It was not measured.
 ## Test
 
 "a listener that opens a dialog blocks no other tab" in `browser.test.ts`.
+
+For K40, "a tab that is suspended while it holds the state lock blocks no other" is expected to fail.

@@ -43,3 +43,5 @@ A person has to dismiss an entry before entering it again. The store and the pee
 
 `ForcedRejoinScriptTest.appliesATransactionOnAllShardsOrOnNone` was expected to fail, and `CompletionScriptTest` has the rules. `appliesNoResendThatAnotherShardHasKept` checks the same stock
 as before, and now expects `committed`. On real processes, all 600 orders were whole and debited once, and all 525 with signed receipts. Both runs killed the leader during the resends.
+
+`ForcedRejoinScriptTest.appliesATransactionOfASurvivingHomeOnAllShardsOrOnNone` is expected to fail.

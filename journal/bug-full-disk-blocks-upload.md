@@ -38,3 +38,5 @@ which was not measured.
 
 "opens and uploads all orders after saves have exhausted the reserve" in `store-recovery.test.ts`, and
 the same in `StoreRecoveryTest`.
+
+"saves orders while another program keeps taking all free space" in `store-recovery.test.ts` is expected to fail.

@@ -26,3 +26,5 @@ The office sees the entry without its operations, and cannot retry it.
 ## Test
 
 `LinkFaultTest` and `link.test.ts`. Both had asserted that the transaction stays pending.
+
+"uploads an order behind a transaction that no connection carries" in `weak-link.test.ts` is expected to fail.

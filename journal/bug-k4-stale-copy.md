@@ -52,3 +52,5 @@ Two stamps in each Raft message, and one more fsync on each peer when a node sta
 `RejoinTest.rejoinsIfAPeerProvesBothTheDiskAndTheMarkerStale`, and `rejoinsIfOnlyTheOtherFollowerHasSeenALaterStateOfTheSameRun`, which failed without the notices.
 
 A second model's review found that the argument under "What remains" holds. Evidence from devices or from nodes outside the shard would narrow the gap, but they can be absent in both runs.
+
+Expected to fail, in `RejoinTest`: `keepsTheEntriesThatAStaleCopyLacksIfNoRunningPeerHasSeenALaterState` and `waitsWithTwoOldDisksAlthoughNoPeerHasSeenALaterState`.

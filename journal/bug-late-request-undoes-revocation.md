@@ -30,3 +30,5 @@ and the unreleased peer protocol two new fields. Nothing is stored.
 `LateCallTest.rejectsAClientSequenceAfterALaterRequestAndInTheNextTerm`; and the console's test of revoking and reinstating.
 
 A second model's testing on real processes found that [one shard's outage stopped a revocation](bug-sequence-blocks-revocation.md) on all shards.
+
+`DelayedRequestTest.lateCopyOfDeleteLeavesARecreatedConsumer` shows the late delete without a sequence, and is expected to fail.

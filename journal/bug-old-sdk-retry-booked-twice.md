@@ -26,3 +26,5 @@ A history reads the chunk of each transaction on its page, unless that is a retr
 `InboxRetryTest.feedReportsFirstAttemptOfARetryThatOnlyResolvesIt`, `historyReportsFirstAttemptOfARetryThatOnlyResolvesIt`, and `TransactionFinderTest`.
 
 A second model's testing retried an order with the TypeScript SDKs 0.1.0 and 0.2.0 on real processes. Both histories had the first attempt.
+
+`TransactionFinderTest.retryThatAnEarlierReleaseHasPrunedKeepsItsFirstAttempt` is expected to fail.

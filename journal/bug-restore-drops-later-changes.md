@@ -6,7 +6,7 @@ Listed by a model's reading of the docs. Imports, JSON transactions, revocations
 
 A restore has two inputs: the backup, and the stores of the devices. Take two histories that differ only in one such change after the backup, with no
 download between that change and the loss of the cluster. Both inputs are equal in the two, so every restore gives the same result, and it is wrong for one.
-`RestoreGapScriptTest.revocationAfterTheBackupSurvives` is that case.
+`RestoreGapScriptTest.revocationAfterTheBackupSurvives` is that case. It and `ruleAfterTheBackupSurvives` are expected to fail.
 
 | Option | Why it is no fix |
 |---|---|

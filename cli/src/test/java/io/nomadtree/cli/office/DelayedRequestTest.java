@@ -85,6 +85,24 @@ class DelayedRequestTest extends OfficeTestBase {
     assertFails(() -> west.getId("~/west"), "DEVICE_REVOKED");
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void lateCopyOfDeleteLeavesARecreatedConsumer() throws IOException {
+    String create = "{'name':'%s','from':'%s'}".formatted(testName, start);
+    String delete = admin.expand("{'name':'%s'}".formatted(testName));
+    admin.post("/v1/consumers/create", create);
+    delayRequest(
+        "/v1/consumers/delete",
+        delete,
+        () -> {
+          admin.post("/v1/consumers/delete", delete);
+          admin.post("/v1/consumers/create", create);
+        });
+
+    assertThat(admin.get("/v1/consumers").findValuesAsText("name")).contains(testName);
+    admin.post("/v1/consumers/delete", delete);
+  }
+
   @ParameterizedTest
   @CsvSource({"reinstate, revoke, true", "revoke, reinstate, false"})
   void lateRequestOfDevicesCommandUndoesNoLaterOne(

@@ -346,6 +346,22 @@ class RejoinTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void waitsWithTwoOldDisksAlthoughNoPeerHasSeenALaterState() {
+    startCluster(3, TINY_OPTIONS);
+    simulation.getNode(3).kill();
+    List<SimulatedNode> nodes = List.of(simulation.getNode(1), simulation.getNode(2));
+    List<MemoryStorageEngine> copies = nodes.stream().map(SimulatedNode::copyDisk).toList();
+    cluster.commitEntries(5);
+
+    nodes.forEach(node -> node.replaceDisk(copies.get(node.getNodeId() - 1)));
+    nodes.forEach(SimulatedNode::cutPower);
+    simulation.getNodes().forEach(SimulatedNode::start);
+
+    assertNoLeader(1, "the data of nodes [1, 2]");
+  }
+
+  @Test
   void waitsIfAPeerProvesTwoDisksOldAfterAReboot() {
     startCluster(3, TINY_OPTIONS);
     List<SimulatedNode> nodes = List.of(simulation.getNode(1), simulation.getNode(2));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
@@ -50,6 +51,24 @@ class RestoreGapScriptTest extends ScriptedTestBase {
                 cluster.call(
                     (node, _) -> node.read(reader, ReadRequest.newBuilder().setPath("/").build())))
         .hasMessageContaining("revoked");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void ruleAfterTheBackupSurvives() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId rulesId = commit(office, tx -> tx.set(NodeId.ROOT, "rulesVersion", 1));
+    RuleOperator.installRules(
+        simulation,
+        cluster,
+        1,
+        office.getDevice().findVerdict(rulesId),
+        "{'path':'/west/acme','fields':{'stock':{'min':0}}}");
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+
+    restoreAndSync(backup);
+
+    assertInvalid(queue(tx -> tx.add(acme, "stock", -11)), ErrorCode.RULE_VIOLATED);
   }
 
   @Test
