@@ -1,5 +1,6 @@
 package io.nomadtree.server.auth;
 
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -18,6 +19,11 @@ public final class Hmac {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Returns 32 bytes that are independent of those of any other {@code purpose}. */
+  public byte[] deriveKey(String purpose) {
+    return createMac().doFinal(purpose.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns an initialized instance for one message. */

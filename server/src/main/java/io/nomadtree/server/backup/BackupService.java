@@ -25,7 +25,6 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,26 +41,26 @@ public final class BackupService {
   private final Restorer restorer;
   private CompletableFuture<Void> lastRecord = CompletableFuture.completedFuture(null);
 
-  /** {@code isRestoreTarget} is whether the cluster was created for a restore. */
-  public BackupService(Leadership leadership, ReadGate gate, boolean isRestoreTarget) {
+  /**
+   * {@code isRestoreTarget} is whether the cluster was created for a restore. {@code onRestored}
+   * runs if this leader finishes one.
+   */
+  public BackupService(
+      Leadership leadership, ReadGate gate, boolean isRestoreTarget, Runnable onRestored) {
     this.leadership = leadership;
     this.gate = gate;
     state = leadership.getState();
-    restorer = new Restorer(leadership, isRestoreTarget);
+    restorer = new Restorer(leadership, isRestoreTarget, onRestored);
   }
 
   /** Returns the same secret in all clusters that have {@code serviceKey}. */
   public static ByteString deriveReceiptSecret(byte[] serviceKey) {
-    return ByteString.copyFrom(deriveSecret(serviceKey, "receipts"));
+    return ByteString.copyFrom(new Hmac(serviceKey).deriveKey("receipts"));
   }
 
   /** Returns the key with which a receipt proves its grants. Nothing stores it. */
   public static Hmac deriveGrantKey(byte[] serviceKey) {
-    return new Hmac(deriveSecret(serviceKey, "receipt grants"));
-  }
-
-  private static byte[] deriveSecret(byte[] serviceKey, String purpose) {
-    return new Hmac(serviceKey).createMac().doFinal(purpose.getBytes(StandardCharsets.UTF_8));
+    return new Hmac(new Hmac(serviceKey).deriveKey("receipt grants"));
   }
 
   /**

@@ -123,6 +123,13 @@ public final class LossRecovery {
     }
   }
 
+  /** Continues the repairs that a backup had pending. Call it when its restore has finished. */
+  public void resumeRestoredRepairs() {
+    if (positions.loadRestoredPositions() && !isPending()) {
+      positions.scheduleRepairs();
+    }
+  }
+
   public boolean isPending() {
     return !record.getIsRecovered();
   }

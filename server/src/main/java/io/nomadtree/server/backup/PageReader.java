@@ -15,6 +15,8 @@ import io.nomadtree.server.proto.BackupPage;
 import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.BackupSection;
+import io.nomadtree.server.proto.DeferredPositions;
+import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.ReadBackupPage;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -25,6 +27,7 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.TreeBackup;
 import java.nio.ByteBuffer;
@@ -82,7 +85,11 @@ final class PageReader {
 
   private List<Span> listSpans(BackupSection section) {
     return switch (section) {
-      case DEVICES -> List.of(Span.ofPrefix(ShardKeys.getDevicePrefix(), this::copyDevice));
+      case DEVICES ->
+          List.of(
+              Span.ofPrefix(ShardKeys.getDevicePrefix(), this::copyDevice),
+              Span.ofPrefix(
+                  ShardKeys.getDeferredPositionsKey(), (_, value) -> copyPositions(value)));
       case TREE ->
           TreeBackup.getPrefixes().stream()
               .map(
@@ -157,6 +164,23 @@ final class PageReader {
     long homeKey = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
     if (range.contains(homeKey)) {
       page.addRecords(createRecord(key, value).setPlacementKey(homeKey));
+    }
+  }
+
+  /**
+   * Each position gets a record, because the restored cluster can have other shards. They are read
+   * before the backup's timestamp is chosen, so the backup has each position or its move.
+   */
+  private void copyPositions(byte[] value) {
+    for (HeaderWrite position :
+        Messages.parse(DeferredPositions.parser(), value).getHeadersList()) {
+      long placementKey = NodeId.of(position.getHeader().getParent()).placementKey();
+      if (range.contains(placementKey)) {
+        byte[] copy = DeferredPositions.newBuilder().addHeaders(position).build().toByteArray();
+        page.addRecords(
+            createRecord(ShardKeys.getRestoredPositionKey(position.getNode()), copy)
+                .setPlacementKey(placementKey));
+      }
     }
   }
 

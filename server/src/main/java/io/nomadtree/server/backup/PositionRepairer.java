@@ -19,8 +19,10 @@ import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.LostEdges;
 import io.nomadtree.server.tree.TreeReader;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,19 +50,35 @@ final class PositionRepairer {
   private final ShardRouter router;
   private final Map<ByteString, HeaderWrite> positionsByNode = new LinkedHashMap<>();
 
+  /** The keys of a backup's records, which the next save replaces. */
+  private final List<byte[]> restoredKeys = new ArrayList<>();
+
   PositionRepairer(Leadership leadership, ShardRouter router) {
     this.leadership = leadership;
     this.router = router;
-    DeferredPositions stored =
-        Messages.load(
-            DeferredPositions.parser(),
-            leadership.getState().getStore(),
-            ShardKeys.getDeferredPositionsKey());
-    if (stored != null) {
-      stored
-          .getHeadersList()
-          .forEach(position -> positionsByNode.put(position.getNode(), position));
+    loadPositions();
+  }
+
+  private void loadPositions() {
+    byte[] prefix = ShardKeys.getDeferredPositionsKey();
+    restoredKeys.clear();
+    try (RangeCursor cursor = new RangeCursor(leadership.getState().getStore())) {
+      for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+        Messages.parse(DeferredPositions.parser(), cursor.getValue())
+            .getHeadersList()
+            .forEach(position -> positionsByNode.putIfAbsent(position.getNode(), position));
+        if (cursor.getKey().length > prefix.length) {
+          restoredKeys.add(cursor.getKey());
+        }
+      }
     }
+  }
+
+  /** Loads the positions of a backup. Returns whether it had none, and so no repairs scheduled. */
+  boolean loadRestoredPositions() {
+    boolean wasEmpty = positionsByNode.isEmpty();
+    loadPositions();
+    return wasEmpty;
   }
 
   /** {@code position} has the node's latest header. */
@@ -83,6 +101,8 @@ final class PositionRepairer {
   }
 
   void savePositions(ShardEntry.Builder entry) {
+    restoredKeys.forEach(key -> ShardState.addDelete(entry.getWritesBuilder(), key));
+    restoredKeys.clear();
     ShardState.addPut(
         entry.getWritesBuilder(),
         ShardKeys.getDeferredPositionsKey(),

@@ -54,13 +54,15 @@ final class Restorer {
   private final Leadership leadership;
   private final ShardState state;
   private final boolean isRestoreTarget;
+  private final Runnable onRestored;
 
   /** The last change of the epoch state that this leader appended. The next action follows it. */
   private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
 
-  Restorer(Leadership leadership, boolean isRestoreTarget) {
+  Restorer(Leadership leadership, boolean isRestoreTarget, Runnable onRestored) {
     this.leadership = leadership;
     this.isRestoreTarget = isRestoreTarget;
+    this.onRestored = onRestored;
     state = leadership.getState();
     EpochState epochState = state.getEpochs().getState();
     if (awaitsRestore() && !epochState.getIsRestoring()) {
@@ -148,7 +150,8 @@ final class Restorer {
     EpochState.Builder finished = state.getEpochs().getState().toBuilder().setIsRestoring(false);
     finished.getOriginsBuilder(finished.getOriginsCount() - 1).setFirstTimestamp(timestamp);
     return appendChange(
-        finished, ShardCounters.newBuilder().setHorizon(horizon).setClock(timestamp));
+            finished, ShardCounters.newBuilder().setHorizon(horizon).setClock(timestamp))
+        .thenRun(onRestored);
   }
 
   /** Under the backup's timeline, the current time is above all timestamps of the lost history. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.PreparedRound;
@@ -31,6 +32,7 @@ import java.util.List;
  * 33                            the last SplitRecord whose foreign records are deleted
  * 34                            LossRecord
  * 35                            DeferredPositions
+ * 35 node                       DeferredPositions with one header, from a backup
  * 36                            Int64Value: the count of overrides when a restore last began
  * 37 timestamp home nonce      StoredResolutions; see CommitResolutions
  * 40 name                       StoredConsumer, on the root's shard
@@ -207,6 +209,11 @@ public final class ShardKeys {
 
   public static byte[] getDeferredPositionsKey() {
     return new byte[] {35};
+  }
+
+  /** {@link #getDeferredPositionsKey} is its prefix. */
+  public static byte[] getRestoredPositionKey(ByteString node) {
+    return new KeyBuilder(getDeferredPositionsKey()).addBytes(node.toByteArray()).build();
   }
 
   public static byte[] getRestoreBeginKey() {

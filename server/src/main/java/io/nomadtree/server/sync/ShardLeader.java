@@ -97,7 +97,9 @@ final class ShardLeader {
     pruner = new Pruner(leadership);
     logMaintainer = new LogMaintainer(leadership, gate);
     lossRecovery = new LossRecovery(leadership, router, coordinator, participant);
-    backups = new BackupService(leadership, gate, shared.isRestoreTarget);
+    backups =
+        new BackupService(
+            leadership, gate, shared.isRestoreTarget, lossRecovery::resumeRestoredRepairs);
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);

@@ -235,6 +235,28 @@ final class ForcedRejoinScriptTest extends ForcedRejoinTestBase {
     assertThat(listNames(region)).contains("territory", "account");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsSubtreesWhoseLostParentIsResentAfterARestore(int restoreCount) {
+    SimulatedDevice author = addSeller();
+    NodeId region = insertNamed(LOST_SHARD_ID, "region");
+    sync(author);
+    stopReplication();
+    NodeId territory = insertNamed(author, LOST_SHARD_ID, region, "territory");
+    insertNamed(addSeller(3), 1, territory, "first");
+    insertNamed(addSeller(3), 1, territory, "second");
+    loseMajorityAndOverride();
+    sync(rep);
+    for (int index = 0; index < restoreCount; index++) {
+      restoreBackup(createBackup());
+    }
+
+    sync(author);
+    simulation.runFor(2000);
+
+    assertThat(listNames(region)).containsExactly("first", "region", "second", "territory");
+  }
+
   /** The leader that finds the orphans has been replaced by the time that their parents return. */
   @Test
   void reattachesSubtreesAfterARestartUnlessTheirNameIsTaken() {

@@ -427,6 +427,22 @@ class RuleScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void copyRuleConfirmsNoGuessOfAPriceOutsideTheGrants() {
+    NodeId product = shareProduct("prices");
+    share(tx -> tx.set(product, "price", 7));
+    setRules(COPY_RULE);
+    rep = addDevice(new Principal("writer", false, List.of(), List.of("/west"), List.of()));
+    TransactionId wrongGuess = queuePricedLine(product, 6);
+    sync(rep);
+    TransactionId correctGuess = queuePricedLine(product, 7);
+    sync(rep);
+
+    assertThat(rep.getDevice().findVerdict(correctGuess).getStatus())
+        .isEqualTo(rep.getDevice().findVerdict(wrongGuess).getStatus());
+  }
+
+  @Test
   void copyCommitsAfterItsPriceListWasRenamed() {
     NodeId product = shareProduct("prices");
     NodeId prices = findId("/prices");
