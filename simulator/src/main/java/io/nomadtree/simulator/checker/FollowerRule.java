@@ -46,7 +46,7 @@ enum FollowerRule {
         result = CONFLICTS;
       } else if (retry.getId().getHomeKey() != first.getId().getHomeKey()) {
         result = Chain.isWaiting(first) ? CONFLICTS : result;
-      } else if (isFollower(other, first, fact)) {
+      } else if (isFollower(other, first, fact, chain.getTransaction())) {
         if (!write.isRelative()) {
           return SUPERSEDES;
         }
@@ -61,7 +61,8 @@ enum FollowerRule {
     return epoch != 0 && epoch != Epochs.normalize(retry.getVerdict().getEpoch());
   }
 
-  private static boolean isFollower(TransactionEntry other, TransactionEntry first, Fact fact) {
+  private static boolean isFollower(
+      TransactionEntry other, TransactionEntry first, Fact fact, Transaction retry) {
     Transaction content = other.decodeContent();
     long pendingCount = Integer.toUnsignedLong(content.getPendingPredecessorCount());
     return Stream.concat(
@@ -69,7 +70,15 @@ enum FollowerRule {
             other.getFailedPredecessors(Long.MAX_VALUE).stream()
                 .filter(failed -> isInBase(failed.getVerdict().getReceipt(), content)))
         .filter(failed -> failed.getFirstAttempt().equals(first) && Chain.isWaiting(failed))
-        .anyMatch(waiting -> namesFact(waiting.decodeContent(), fact));
+        .map(TransactionEntry::decodeContent)
+        .anyMatch(waiting -> namesFact(waiting, fact) && !isRedirectedTo(waiting, fact, retry));
+  }
+
+  private static boolean isRedirectedTo(Transaction waiting, Fact fact, Transaction retry) {
+    return retry.getRedirectsList().stream()
+        .filter(redirect -> redirect.getTo().equals(fact.nodeId()))
+        .map(redirect -> new Fact(redirect.getFrom(), fact.aspect(), fact.field()))
+        .anyMatch(source -> !source.equals(fact) && namesFact(waiting, source));
   }
 
   private static boolean isInBase(Receipt receipt, Transaction transaction) {
