@@ -561,7 +561,18 @@ public final class Chain {
         .filter(position -> position < link.position)
         .map(owner::getLink)
         .filter(waiting -> waiting.position >= oldestPosition || waiting.isInLostBaseOf(link))
-        .anyMatch(waiting -> waiting.namesFact(fact));
+        .anyMatch(waiting -> waiting.namesFact(fact) && !isRedirectedTo(waiting, fact));
+  }
+
+  /**
+   * Returns whether the current retry redirects an operation of {@code waiting} to {@code fact}.
+   */
+  private boolean isRedirectedTo(Link waiting, Fact fact) {
+    return getCurrent().envelope.getRedirectsList().stream()
+        .filter(each -> each.getTo().equals(fact.node().toBytes()))
+        .filter(each -> each.getFrom().size() == NodeId.BYTE_COUNT)
+        .map(each -> new Fact(fact.kind(), NodeId.of(each.getFrom()), fact.field(), fact.child()))
+        .anyMatch(source -> !source.equals(fact) && waiting.namesFact(source));
   }
 
   /**

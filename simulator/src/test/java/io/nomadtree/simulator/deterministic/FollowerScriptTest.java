@@ -66,8 +66,38 @@ class FollowerScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void followerSupersedesAnAdditionToTheTargetOfAnUnrelatedRedirect() {
+    TransactionId order = uploadOrderAndFollower(tx -> tx.set(acme, "visits", 100));
+
+    assertCommitted(queueRetry(createRetry(order).redirect(account, acme).redirect(acme, acme)));
+
+    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
+  }
+
+  @Test
   void followerDoesNotSupersedeAnAdditionThatIsRedirectedToItsField() {
     TransactionId order = uploadOrderAndFollower(tx -> tx.set(bolt, "visits", 100));
+
+    assertCommitted(queueRetry(createRetry(order).redirect(account, east).redirect(acme, bolt)));
+
+    assertThat(getNumber("/east/bolt", "visits")).isEqualTo(101);
+  }
+
+  @Test
+  void followerDoesNotSupersedeAnAdditionThatIsRedirectedToASkippedOne() {
+    TransactionId order = uploadOrderForBothAccounts();
+
+    assertCommitted(
+        queueRetry(
+            createRetry(order).redirect(account, east).redirect(acme, bolt).skipOperation(2)));
+
+    assertThat(getNumber("/east/bolt", "visits")).isEqualTo(101);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void followerSupersedesOnlyTheAdditionThatWasNotRedirected() {
+    TransactionId order = uploadOrderForBothAccounts();
 
     assertCommitted(queueRetry(createRetry(order).redirect(account, east).redirect(acme, bolt)));
 
@@ -86,13 +116,28 @@ class FollowerScriptTest extends ScriptedTestBase {
         .isEqualTo(ErrorCode.BASE_LOST);
   }
 
-  /** Returns the waiting order. Its account has returned, but the rep has not downloaded it. */
+  /** The order adds 1 to acme and 2 to bolt. Its follower sets bolt to 100. */
+  private TransactionId uploadOrderForBothAccounts() {
+    return uploadOrderAndFollower(
+        tx -> {
+          addOrder(tx);
+          tx.add(bolt, "visits", 2);
+        },
+        tx -> tx.set(bolt, "visits", 100));
+  }
+
   private TransactionId uploadOrderAndFollower(Consumer<TransactionBuilder> edit) {
+    return uploadOrderAndFollower(this::addOrder, edit);
+  }
+
+  /** Returns the waiting order. Its account has returned, but the rep has not downloaded it. */
+  private TransactionId uploadOrderAndFollower(
+      Consumer<TransactionBuilder> orderBody, Consumer<TransactionBuilder> edit) {
     BackupOperator.Backup backup = createBackup();
     share(tx -> account = tx.insert(acme, "branch", Map.of()));
     restoreBackup(backup);
     upload(rep);
-    TransactionId order = queueDuringSync(this::addOrder);
+    TransactionId order = queueDuringSync(orderBody);
     assertCommitted(queue(edit.andThen(tx -> tx.insert(acme, "4712", Map.of()))));
     sync(office);
     return order;

@@ -1,0 +1,14 @@
+# A follower superseded an addition that it had never seen
+
+- **Found by:** a second model's testing of [the fix for retries without a receipt](bug-inbox-retry-overtakes-follower.md), which caused it, on real processes (`scenarios.py ts twice`).
+- **Symptom:** after a restore, a waiting order adds 1 to `acme` and 2 to `bolt`, and its device's later work sets `bolt` to 100. A person redirects `acme` to `bolt`.
+  The retry committed and left 100 instead of 101, also if it skipped the addition of 2.
+- **Cause:** `Chain.wasWaitingInView` asked whether any operation of the waiting attempt had named the fact, not whether this one had.
+- **Fix:** no follower decides a fact to which the retry redirects an operation of the waiting attempt. The contract and the checker changed with it.
+- **Cost:** a write that has a follower scans the retry's redirects. SDK 0.2.0 records no redirects, so the fix does not cover its own redirected retries.
+- **Test:** `FollowerScriptTest.followerDoesNotSupersedeAnAdditionThatIsRedirectedToASkippedOne`, which failed without the fix.
+
+## Open: the retry keeps both additions
+
+Both are now applied, which gives 103. A retry does not record which operation each of its own replays, and amendments shift the indexes. Matching them was not tried.
+`FollowerScriptTest.followerSupersedesOnlyTheAdditionThatWasNotRedirected` is expected to fail.
