@@ -242,6 +242,19 @@ The last server then fails 3 of the first 50 seeds, and the unchanged one none o
 That model had not written the commit. By reading, it only adds reports, and so accepts nothing new. The forged histories and 300 new `conflict` seeds, from 910000, pass.
 Each of the seven test cases of d0fbfa76 and a11c10e9 failed once the bound or check that it covers was disabled.
 
+## A model's review of the rules for retries
+
+That model had written neither commit. Its forgeries are in `ForgedFollowerTest` and `ForgedLegacyRetryTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| 501ce40e | An applied, superseded or failed addition without a receipt: from its own chain, the inbox or another store, behind six kinds of later write; behind a base below the lost commit, at it, or in another epoch; redirected to the follower's field | Only the contract's outcome passes. **The contract itself [dropped a redirected addition](bug-follower-drops-redirected-addition.md)** |
+| 501ce40e | The changed expectation for a dependent | As strict: one outcome passes in each of its four histories |
+| c070d62a | 16 commits and refusals of a first or second retry that also resolves older or newer work, with and without `first_attempt`; a retry without its `resolve` | All nine wrong ones are reported |
+| Earlier | A receipt in the verdict of a failed retry that presented none, or without any restore | **Both passed.** Now reported, so `reportsAnAdditionThatIsSupersededWithoutARestore` passes |
+
+No second model has reviewed its own change to `FollowerRule` for redirects.
+
 ## Not done
 
 - [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.

@@ -49,11 +49,12 @@ record ReceiptProvenanceChecker(HistoryIndex history, Findings findings) {
       return;
     }
     boolean isDependent = chain.hasWaitingPredecessor(verdict.getDependsOn()::equals);
-    // The history does not distinguish a retry with an empty receipt from one without a receipt.
     boolean canWait =
         isDependent
             || chain.isFromOtherEpoch()
-            || chain.getTransaction().hasFirstAttempt()
+            || (chain.getTransaction().hasFirstAttempt()
+                && entry.hasPresentedReceipt()
+                && history.getEpochs().hasRestore())
             || code == ErrorCode.BASE_LOST
             || code == ErrorCode.FAILED_BEFORE_RESTORE
             || (code == ErrorCode.HISTORY_PRUNED && chain.hasWaitingPredecessor(_ -> true));

@@ -15,8 +15,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -129,13 +129,113 @@ class ForgedFollowerTest {
     assertAccepted(!isSuperseded);
   }
 
-  /** The checker permits a receipt in the verdict of any failed retry. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsAnAdditionThatIsSupersededWithoutARestore() {
     commitRetry(sendSecondRetryWithoutRestore(/* issuesReceipt= */ true), /* isSuperseded= */ true);
 
     assertAccepted(false);
+  }
+
+  @CartesianTest
+  void failedRetryHasAReceiptOnlyIfItPresentsOneAfterARestore(
+      @Values(booleans = {false, true}) boolean isRestored,
+      @Values(booleans = {false, true}) boolean presentsReceipt) {
+    if (isRestored) {
+      scenario.restoreBackup(SETUP_TIMESTAMP);
+      office.advanceBase();
+      rep.advanceBase();
+    }
+    Upload conflict = office.commit(insert(ACME, "4711"));
+    Upload order = rep.send(insert(ACME, "4711")).refuse(NAME_TAKEN, conflict.getOperation(0));
+    rep.receiveVerdicts();
+    Upload retry =
+        presentsReceipt
+            ? rep.resend(rep.saveRetry(order), order.verdict.getReceipt())
+            : rep.retry(order);
+    retry.verdict.getReceiptBuilder();
+
+    retry.setOperationIndex(1).refuse(NAME_TAKEN, conflict.getOperation(0));
+
+    assertAccepted(isRestored && presentsReceipt);
+  }
+
+  @CartesianTest
+  void retryWithoutAReceiptHasOneOutcomeForEachSender(
+      @Values(strings = {"set", "max", "add", "otherField", "unseen", "otherStore"}) String variant,
+      @Values(strings = {"rep", "inbox", "office"}) String senderName,
+      @Values(strings = {"applied", "superseded", "failed"}) String outcome) {
+    Scenario.Device sender =
+        switch (senderName) {
+          case "rep" -> rep;
+          case "inbox" -> rep.createClone("inbox");
+          default -> office;
+        };
+    Upload waiting = sendWaitingOrder(add(ACME, "visits", 1));
+    commitLaterWrite(variant);
+    sender.advanceBase();
+
+    deliverOutcome(sender.retry(waiting), outcome);
+
+    assertAccepted(
+        outcome.equals(
+            switch (variant) {
+              case "set" -> senderName.equals("office") ? "failed" : "superseded";
+              case "max" -> senderName.equals("inbox") ? "applied" : "failed";
+              case "unseen" -> senderName.equals("office") ? "failed" : "applied";
+              default -> "applied";
+            }));
+  }
+
+  @CartesianTest
+  void lostCommitHasAFollowerOnlyAtABaseThatContainsIt(
+      @Values(strings = {"earlier", "containing", "otherEpoch"}) String base,
+      @Values(strings = {"applied", "superseded", "failed"}) String outcome) {
+    Upload account = office.send(insert(ACME, "branch")).signReceipt().commit();
+    rep.advanceBase();
+    Upload order =
+        rep.send(insert(account.getNodeId(0), "4711"), add(ACME, "visits", 1))
+            .signReceipt()
+            .commit();
+    if (base.equals("containing")) {
+      rep.download();
+    }
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    office.advanceBase();
+    if (base.equals("containing")) {
+      // The set then finds the value that it has observed.
+      scenario.addDevice("clerk").commit(add(ACME, "visits", 1));
+    }
+    rep.resend(order).setEffectiveBase(0).reject(BASE_LOST, NODE_MISSING);
+    rep.receiveVerdicts();
+    office.resend(account).commit();
+    if (base.equals("otherEpoch")) {
+      rep.download();
+    }
+    commitLaterWrite("set");
+    rep.advanceBase();
+
+    deliverOutcome(rep.retry(order), outcome);
+
+    assertAccepted(outcome.equals(base.equals("containing") ? "superseded" : "applied"));
+  }
+
+  @CartesianTest
+  void followerDoesNotSupersedeAWriteThatItsViewLacked(
+      @Values(booleans = {false, true}) boolean hasSkippedWrite,
+      @Values(strings = {"applied", "superseded", "failed"}) String outcome) {
+    Upload waiting =
+        sendWaitingOrder(
+            add(Scenario.BOLT, "visits", 1), add(ACME, hasSkippedWrite ? "visits" : "other", 2));
+    commitLaterWrite("set");
+    rep.advanceBase();
+    Transaction.Builder retry =
+        rep.saveRetry(waiting).toBuilder().removeOperations(WRITE_INDEX + 1);
+    retry.getOperationsBuilder(WRITE_INDEX).getAddBuilder().setNode(ACME);
+    retry.addRedirectsBuilder().setFrom(Scenario.BOLT).setTo(ACME);
+
+    deliverOutcome(rep.send(retry.build()), outcome);
+
+    assertAccepted(outcome.equals("applied"));
   }
 
   /** A set follows the refused first retry. The second retry presents an empty receipt. */
@@ -177,11 +277,7 @@ class ForgedFollowerTest {
   private void checkRetryOutcome(Upload waiting, String variant, String outcome) {
     Upload retry = sendRetry(variant.equals("otherChain") ? office : rep, waiting);
 
-    if (outcome.equals("failed")) {
-      retry.setOperationIndex(WRITE_INDEX).reject(BASE_LOST, VALUE_CHANGED);
-    } else {
-      commitRetry(retry, outcome.equals("superseded"));
-    }
+    deliverOutcome(retry, outcome);
 
     assertAccepted(
         outcome.equals(
@@ -193,10 +289,13 @@ class ForgedFollowerTest {
   }
 
   /** The order fails on a lost account, which then returns. It stays in the rep's view. */
-  private Upload sendWaitingOrder(Operation write) {
+  private Upload sendWaitingOrder(Operation... writes) {
     Upload account = office.send(insert(ACME, "branch")).signReceipt().commit();
     rep.advanceBase();
-    Transaction order = rep.save(insert(account.getNodeId(0), "4711"), write);
+    Transaction order =
+        rep.save(
+            Stream.concat(Stream.of(insert(account.getNodeId(0), "4711")), Stream.of(writes))
+                .toArray(Operation[]::new));
     scenario.restoreBackup(SETUP_TIMESTAMP);
     Upload waiting = rep.send(order).setEffectiveBase(0).reject(BASE_LOST, NODE_MISSING);
     rep.download();
@@ -208,6 +307,16 @@ class ForgedFollowerTest {
   private static Upload sendRetry(Scenario.Device device, Upload waiting) {
     device.advanceBase();
     return device.resend(device.saveRetry(waiting), waiting.verdict.getReceipt());
+  }
+
+  private static void deliverOutcome(Upload retry, String outcome) {
+    if (outcome.equals("failed")) {
+      // A retry that presents no receipt gets an empty one.
+      retry.verdict.getReceiptBuilder();
+      retry.setOperationIndex(WRITE_INDEX).reject(BASE_LOST, VALUE_CHANGED);
+    } else {
+      commitRetry(retry, outcome.equals("superseded"));
+    }
   }
 
   private static void commitRetry(Upload retry, boolean isSuperseded) {

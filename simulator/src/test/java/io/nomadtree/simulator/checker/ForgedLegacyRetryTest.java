@@ -18,6 +18,9 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -130,6 +133,48 @@ class ForgedLegacyRetryTest {
     assertAccepted(false);
   }
 
+  @CartesianTest
+  void firstResolveOfAFirstAttemptDecides(
+      @Values(booleans = {false, true}) boolean hasSeenRedirect,
+      @Values(booleans = {false, true}) boolean isSecondRetry,
+      @Values(booleans = {false, true}) boolean namesFirstAttempt,
+      @Values(booleans = {false, true}) boolean isCommitted) {
+    redirectOrder();
+    Upload newer = sendFailure(rep);
+    Upload first = hasSeenRedirect ? newer : refund;
+    List<Operation> operations =
+        new ArrayList<>(
+            List.of(
+                createResolve(first),
+                createResolve(hasSeenRedirect ? refund : newer),
+                createCredit(ACME),
+                createOrderEdit()));
+    if (isSecondRetry) {
+      operations.addFirst(createResolve(sendFailure(rep, createResolve(first))));
+    }
+    Transaction.Builder retry = rep.save(operations.toArray(Operation[]::new)).toBuilder();
+    if (namesFirstAttempt) {
+      retry.setFirstAttempt(operations.getFirst().getResolve().getTransaction());
+    }
+
+    if (isCommitted) {
+      rep.send(retry.build()).commit();
+    } else {
+      rejectAsRedirected(rep.send(retry.build()));
+    }
+
+    assertAccepted(isCommitted == hasSeenRedirect);
+  }
+
+  @Test
+  void reportsCommitOfARetryWithoutItsResolve() {
+    redirectOrder();
+
+    rep.send(rep.saveRetry(refund).toBuilder().removeOperations(0).build()).commit();
+
+    assertAccepted(false);
+  }
+
   /** Commits the order below BOLT, without its refused set. Both devices download that commit. */
   private void redirectOrder() {
     office.advanceBase();
@@ -141,12 +186,18 @@ class ForgedLegacyRetryTest {
   }
 
   /** Returns a failed transaction of {@code device} whose base is the latest timestamp. */
-  private Upload sendFailure(Scenario.Device device) {
+  private Upload sendFailure(Scenario.Device device, Operation... resolves) {
     device.advanceBase();
     office.advanceBase();
     String name = "node" + scenario.getLastTimestamp();
     Upload conflict = office.commit(insert(TERMS, name));
-    Upload failure = device.send(insert(TERMS, name)).refuse(NAME_TAKEN, conflict.getOperation(0));
+    Operation[] operations = Arrays.copyOf(resolves, resolves.length + 1);
+    operations[resolves.length] = insert(TERMS, name);
+    Upload failure =
+        device
+            .send(operations)
+            .setOperationIndex(resolves.length)
+            .refuse(NAME_TAKEN, conflict.getOperation(0));
     device.advanceBase();
     return failure;
   }
