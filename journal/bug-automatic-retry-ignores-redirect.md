@@ -58,3 +58,6 @@ after a redirect, or was the refund of an order that had committed under `acme`.
 In the test's history, the plain retry then failed, and `--redirect=/acme=/acme` gave the right credits. But a real refund of such an order no longer inherited the redirect either,
 which the contract promises, and `refundOfAnOrderThatHadCommittedAsARetryWaits` failed. It was reverted.
 A narrower rule could still inherit if the work's own chain has the order's lost retry without that redirect. That was not built, and it would break the promise for the refunds of other devices.
+
+**A model's review** of both proofs, by reading. The first holds: the two histories differ only in intent. The second holds for pending work, and for acknowledged work only with today's receipts,
+which could record the redirects that a commit had seen. Both show that no rule always picks the right account. Neither excludes a rule that asks a person more often.

@@ -19,6 +19,9 @@ Behind a follower's `max`, an `add` in a changed retry or by SDK 0.2.0 now waits
 
 **Tests.** `RestoreFollowerTest.inboxRetryHasNoEffectOnWhatAFollowerHasSet` and `FollowerScriptTest`, which sends the requests without receipts, as SDK 0.2.0 does. Six cases failed without the fix.
 
+**A second model's testing** ran 32 combinations of pending or acknowledged work, later `set` and retry on real processes, and 16 with the TypeScript SDK of 0.2.0. An addition that the `set` had not seen was kept, as was that of an ordinary refusal.
+It found [a dropped redirected addition](bug-follower-drops-redirected-addition.md), and the old symptom [behind another device's `set`](bug-inbox-retry-overtakes-other-device.md).
+
 ## Open: acknowledged work of SDK 0.2.0
 
 That SDK does not say that a resent order had committed. These two histories give the restored cluster the same transactions, with the same bases, epochs and counts of pending predecessors:

@@ -8,3 +8,4 @@
 - **Wrong guess:** this file and the README said that SDK 0.1.0 records no epoch, and so misses the redirect of another store's order after a restore. It does record one.
   On real processes, the retries of both SDKs of 0.1.0 fail with `NODE_REDIRECTED`. `RedirectScriptTest.retriesOfAnEarlierSdkMissNoRedirectOfAnotherStoreAfterARestore` passed without any change.
 - **Test:** `RedirectScriptTest.retryOfAnEarlierSdkCommitsOnlyOnTheNewAccount`, which failed without the fix.
+- **Another model's testing** confirmed that the guess was wrong, on real processes: with pending and acknowledged refunds, first uploaded before or after the redirect.

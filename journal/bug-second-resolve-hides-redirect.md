@@ -11,3 +11,6 @@
 - **Cost:** `TransactionFact` has one more field.
 - **Tests:** `RedirectScriptTest.retryThatAlsoResolvesNewerWorkIsRefused`, `retryOfWorkThatHasSeenTheRedirectCanAlsoResolveOlderWork` and
   `ForgedLegacyRetryTest.reportsCommitOfARetryThatAlsoResolvesNewerWork`. All five cases failed without the fix.
+- **A second model's testing** reran the script with the TypeScript SDKs of all three releases. No refund reached the old account.
+- **Open:** it reproduced both remaining cases of `firstAttempt`. The key then differs between two attempts, so a consumer that stored a lost commit would store its retry too.
+  No fix was coded. `InboxRetryTest.feedReportsFirstAttemptOfAnAmendedRetryOfAnEarlierSdk` and `feedReportsFirstAttemptOfARepeatedRetryThatAlsoResolvesOtherWork` are expected to fail.

@@ -7,8 +7,10 @@ import io.nomadtree.server.cluster.ClusterOrigin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order waits after a restore, while a later order of its device commits. */
 class RestoreFollowerTest extends RestoreTestBase {
@@ -75,5 +77,31 @@ class RestoreFollowerTest extends RestoreTestBase {
     List.of(rep, rep).forEach(JsonDevice::sync);
 
     assertThat(rep.getField("/acme", "visits")).isEqualTo(expectedVisits);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void inboxRetryHasNoEffectOnWhatAnotherDeviceHadSetLater() throws IOException {
+    startCluster(createLayout(1, 1), new ClusterOrigin(false, null));
+    JsonDevice office = openDevice("office");
+    office.commit("{'op':'insert','parent':'/','name':'acme'}");
+    Path backup = createBackup("backup");
+    office.commit("{'op':'insert','parent':'/acme','name':'branch'}");
+    JsonDevice rep = openDevice("rep");
+    String order =
+        rep.transact(
+            "{'op':'insert','parent':'/acme/branch','name':'4711'}",
+            "{'op':'add','node':'/acme','field':'visits','delta':1}");
+    rep.syncCommit();
+    JsonDevice clerk = openDevice("clerk");
+    clerk.commit("{'op':'set','node':'/acme','field':'visits','value':100}");
+    restoreCluster(backup, createLayout(1, 1));
+    List.of(rep, clerk, office).forEach(JsonDevice::sync);
+
+    CommandResult.runCommand("transactions", "retry", order, "--cluster", clusterDirectory)
+        .assertSuccess();
+    office.sync();
+
+    assertThat(office.getField("/acme", "visits")).isEqualTo("100");
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which work the office's retry includes, and whose grants and rules judge it. */
 class InboxRetryTest extends OfficeTestBase {
@@ -267,6 +268,59 @@ class InboxRetryTest extends OfficeTestBase {
 
     assertThat(admin.get("/v1/history?node=~/west/acme/order").findValuesAsText("firstAttempt"))
         .containsExactly(order);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void feedReportsFirstAttemptOfAnAmendedRetryOfAnEarlierSdk() {
+    String order = queueOrder();
+    TransactionId other = queueForbiddenWork();
+    refuseOrderAndRestock();
+
+    queue(
+        tx -> {
+          tx.append(Resolutions.createResolve(TransactionIds.parse(order), false));
+          insertOrderAndResolve(tx, other);
+        });
+    rep.sync(SYNC_TIMEOUT);
+
+    assertLastCommitHasFirstAttempt(order);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void feedReportsFirstAttemptOfARepeatedRetryThatAlsoResolvesOtherWork() {
+    String order = queueOrder();
+    TransactionId id = TransactionIds.parse(order);
+    TransactionId other = queueForbiddenWork();
+    refuseOrderAndRestock();
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(formatSet("~/west/acme", "stock", 0));
+    rep.retry(
+        Retry.of(id, rep.getRefusals())
+            .replaceOperation(0, tx -> insertOrderAndResolve(tx, other)));
+    refuseOrderAndRestock();
+    rep.sync(SYNC_TIMEOUT);
+
+    rep.retry(Retry.of(id, rep.getRefusals()));
+    rep.sync(SYNC_TIMEOUT);
+
+    assertLastCommitHasFirstAttempt(order);
+  }
+
+  private TransactionId queueForbiddenWork() {
+    return rep.transact(tx -> tx.add(bolt, "credit", 1)).id();
+  }
+
+  private void insertOrderAndResolve(TransactionBuilder tx, TransactionId failedId) {
+    tx.append(Resolutions.createResolve(failedId, false));
+    tx.insert(acme, "order", Map.of());
+  }
+
+  private void assertLastCommitHasFirstAttempt(String expectedId) {
+    JsonNode events = admin.get("/v1/feed?from=%s&path=~/west", start).get("events");
+    assertThat(admin.summarize(events, "/status", "/firstAttempt"))
+        .endsWith("committed " + expectedId);
   }
 
   /** Retries a refused order as SDK 0.1.0 does, and returns the ID of the refused attempt. */
