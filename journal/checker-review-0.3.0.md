@@ -196,7 +196,7 @@ A model that had written none of these commits read their changes, and compared 
 | 7f0cc1c3, 414eb1cf, f9815884 | Stricter checker: redirects are compared, and `NOT_FOUND` for a concurrent `resolve` is reported |
 | 4f0399d0, 7bac9a30, 8f269071 | Stricter tests: a bound is asserted, a skipped checker runs, and an allowed error is gone |
 | 8af046cc, af334493, 400e947d, a6f495bf | Stricter: expected failures must now pass, with the same or more assertions |
-| d8f9f228, 952e111d, 39dcdc51, 6055042b | As strict: formatting, a lookup of the same fact, and extracted setup |
+| d8f9f228, 952e111d, 39dcdc51, 6055042b, 2f6af2df, 9a33ee4a | As strict: formatting, a lookup of the same fact, and extracted setup |
 | 2a02c58e, 2915df88 | As strict: the setup waits for a leader, and the checks are the same |
 | e0f3abb1, fe61d7ed, c311ea39 | They expect other verdicts, as the contract of the preceding commit does |
 | 501ce40e | It accepts a superseded write without a receipt, as its change of the contract does. The changed test still accepts exactly one verdict |
@@ -204,8 +204,9 @@ A model that had written none of these commits read their changes, and compared 
 | 3944c900, 91440227 | Only a recorded view omits the addition, as the contract says. `UndisplayedAdditionTest` requires reports for an overwritten or deleted sum |
 | 4bcdf0e4 | `RestoreScenario` is stricter. The devices' tests assert the new retention, and `BackupHorizonScriptTest` has the 30 days |
 | 122ada75 | **Weaker:** three passing cases became expected failures, because [their fix was undone](bug-import-short-totals.md). They are a known issue |
+| d63f7241 | **Weaker:** after failed runs, the quota test saves 3.5 MiB instead of 4.5 MiB. That still exceeds the documented amount, and the assertion is the same |
 | 76c70686 | **Weaker:** no test of `RestoreScriptTest` had an edit between a failed resend and its automatic retry, and `RestoreTest` ignored the verdicts of one sync. Both are restored, the first as `automaticRetryOverwritesNoEditThatWasMadeWhileItWaited` |
-| 4f2081e0 | More assertions, but **one case less:** the dismissal is now always uploaded before the page recovers. The case without that upload passed in one run |
+| 4f2081e0 | More assertions, but **one case less:** the dismissal was always uploaded before the page recovered. Restored as the case "offline rep" |
 
 ## A fourth model's review
 

@@ -568,7 +568,7 @@ test.for(["missing", "empty", "outdated"])(
 );
 
 // The server has resolved the order's ID, and its node IDs derive from that.
-test.for(["rep", "office"])(
+test.for(["rep", "offline rep", "office"])(
   "recovers an order whose placeholder the %s has dismissed",
   async (resolver) => {
     const { openRep, acme, office } = await createTree();
@@ -584,9 +584,11 @@ test.for(["rep", "office"])(
     await rep.close();
     await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 1);
     rep = await reopenRep();
-    await (resolver === "rep" ? rep : office).dismiss(id, rep.getRefusals());
-    await syncDevice(office);
-    await syncDevice(rep);
+    await (resolver === "office" ? office : rep).dismiss(id, rep.getRefusals());
+    if (resolver !== "offline rep") {
+      await syncDevice(office);
+      await syncDevice(rep);
+    }
     expect(rep.getRefusals()).toEqual([]);
     await rep.close();
     vi.mocked(readFile).mockReset();
