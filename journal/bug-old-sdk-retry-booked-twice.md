@@ -15,15 +15,16 @@ Retries of 0.1.0 have no `first_attempt`, so the event showed the retry's own ID
 An event takes it from the last of the leading `resolve` operations. A history reads the stored transaction for the same, and pruning keeps the result as `oldest_attempt`.
 
 Writing it to `TransactionLocation` was rejected: uploads read that field too, and the retries that earlier servers have stored would lack it.
-A retry that an earlier release has already pruned still shows its own ID. Only a scan of all resolutions could find its first attempt.
+For a retry that an earlier release has already pruned, the resolutions under its home key give the first attempt.
+That scan does not find the work of another store, whose resolution can be on any shard. A failed retry has no resolution, so nothing links it any more. Both still show their own ID.
 
 ## Cost
 
-A history reads the chunk of each transaction on its page, unless that is a retry of a current SDK. `StoredTransaction` has one more field. Speed was not measured.
+A history reads the chunk of each transaction on its page, unless that is a retry of a current SDK. `StoredTransaction` has one more field. A page with pruned transactions reads the resolutions of their stores. Speed was not measured.
 
 ## Test
 
-`InboxRetryTest.feedReportsFirstAttemptOfARetryThatOnlyResolvesIt`, `historyReportsFirstAttemptOfARetryThatOnlyResolvesIt`, and `TransactionFinderTest`.
+`InboxRetryTest.feedReportsFirstAttemptOfARetryThatOnlyResolvesIt`, `historyReportsFirstAttemptOfARetryThatOnlyResolvesIt`, and `TransactionFinderTest`, whose case of another store is expected to fail.
 
 A second model's testing retried an order with the TypeScript SDKs 0.1.0 and 0.2.0 on real processes. Both histories had the first attempt.
 

@@ -232,6 +232,9 @@ public final class TransactionFinder {
     if (!isMatch) {
       return null;
     }
+    if (!stored.getContentHash().isEmpty()) {
+      record = createRecord(transactions.recoverOldestAttempt(stored));
+    }
     if (request.getUnresolvedOnly()) {
       addLatestAttempt(store, record);
     }

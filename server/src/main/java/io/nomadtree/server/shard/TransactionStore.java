@@ -8,6 +8,7 @@ import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -19,7 +20,10 @@ import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +35,11 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionStore {
   private static final int HASH_BYTES = 16;
 
+  private record OperationKey(TransactionId transaction, int index) {}
+
   private final KeyValueStore store;
+  private final Map<Long, Map<OperationKey, TransactionId>> resolveTargetsByHomeKey =
+      new HashMap<>(0);
   private long cachedTimestamp;
   private StoredChunk cachedChunk = StoredChunk.getDefaultInstance();
 
@@ -173,9 +181,50 @@ public final class TransactionStore {
     if (stored == null) {
       return firstAttempt;
     }
+    stored = recoverOldestAttempt(stored);
     return stored.hasOldestAttempt()
         ? stored.getOldestAttempt()
         : Resolutions.getOldestAttempt(parseTransaction(stored));
+  }
+
+  /**
+   * Pruning before 0.3.0 kept no {@code oldest_attempt}. Adds it to a commit whose leading
+   * operations resolved work of the same home key.
+   */
+  public StoredTransaction recoverOldestAttempt(StoredTransaction stored) {
+    if (stored.getContentHash().isEmpty()
+        || stored.hasOldestAttempt()
+        || parseTransaction(stored).hasFirstAttempt()) {
+      return stored;
+    }
+    TransactionId id = stored.getVerdict().getTransaction();
+    Map<OperationKey, TransactionId> targets =
+        resolveTargetsByHomeKey.computeIfAbsent(id.getHomeKey(), _ -> loadResolveTargets(id));
+    int count = 0;
+    while (targets.containsKey(new OperationKey(id, count))) {
+      count++;
+    }
+    TransactionId oldest = targets.get(new OperationKey(id, count - 1));
+    return oldest == null ? stored : stored.toBuilder().setOldestAttempt(oldest).build();
+  }
+
+  /** Returns the retried work under the home key of {@code id}, by its committed resolve. */
+  private Map<OperationKey, TransactionId> loadResolveTargets(TransactionId id) {
+    Map<OperationKey, TransactionId> targets = new HashMap<>();
+    byte[] key = ShardKeys.getResolutionKey(id);
+    Messages.forEach(
+        Resolution.parser(),
+        store,
+        Arrays.copyOf(key, key.length - Long.BYTES),
+        resolution -> {
+          CommittedOperation resolve = resolution.getResolvedBy();
+          if (resolution.hasResolvedBy() && !resolution.getDismissed()) {
+            targets.put(
+                new OperationKey(resolve.getTransaction(), resolve.getOperationIndex()),
+                resolution.getTransaction());
+          }
+        });
+    return targets;
   }
 
   public @Nullable Resolution loadResolution(TransactionId id) {

@@ -2,16 +2,19 @@ package io.nomadtree.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.simulation.MemoryStore;
@@ -57,14 +60,23 @@ class TransactionFinderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retryThatAnEarlierReleaseHasPrunedKeepsItsFirstAttempt() {
-    TransactionId firstAttempt = TransactionIds.create(1, 2);
+    assertPrunedRetryHasFirstAttempt(TransactionIds.create(1, 2));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retryOfAnotherStoreThatAnEarlierReleaseHasPrunedKeepsItsFirstAttempt() {
+    assertPrunedRetryHasFirstAttempt(TransactionIds.create(2, 2));
+  }
+
+  private static void assertPrunedRetryHasFirstAttempt(TransactionId firstAttempt) {
     TransactionId retry = TransactionIds.create(1, 3);
     StoredChunk.Builder chunk = StoredChunk.newBuilder();
     chunk
         .addTransactionsBuilder()
         .setTransaction(Transaction.newBuilder().setId(retry).build().toByteString())
+        .setContentHash(ByteString.copyFrom(new byte[16]))
         .getVerdictBuilder()
         .setTransaction(retry)
         .setTimestamp(10);
@@ -79,6 +91,7 @@ class TransactionFinderTest {
     batch.put(
         ShardKeys.getResolutionKey(firstAttempt),
         Resolution.newBuilder()
+            .setTransaction(firstAttempt)
             .setResolvedBy(CommittedOperation.newBuilder().setTransaction(retry))
             .build()
             .toByteString());
@@ -86,5 +99,8 @@ class TransactionFinderTest {
     store.write(batch);
 
     assertThat(new TransactionStore(store).loadOldestAttempt(retry)).isEqualTo(firstAttempt);
+    var request = FindTransactionsRequest.newBuilder().setTransaction(retry).build();
+    var record = TransactionFinder.find(store, KeyRange.ALL, request).getRecords(0);
+    assertThat(record.getTransaction().getFirstAttempt()).isEqualTo(firstAttempt);
   }
 }
