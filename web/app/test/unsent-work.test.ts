@@ -120,3 +120,23 @@ test("an order waits through the expiry of its token, and commits after a new li
   expect(await rep.page.getByRole("alert").count()).toBe(0);
   await expectOneCommit(orderNumber);
 });
+
+test("the start page keeps its account and draft when an earlier account arrives", async () => {
+  const rep = await Rep.open(`${demo.cluster.urls[0]}/app/#token=${await issueRepToken("start")}`);
+  await rep.page.getByLabel("New note").fill("Deliver on Monday");
+  const heading = rep.main.getByRole("heading", { level: 1 });
+  const title = await heading.innerText();
+
+  await fetch(`${demo.cluster.urls[0]}/v1/transact`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${demo.cluster.token}` },
+    body: JSON.stringify({
+      idempotencyKey: "start",
+      operations: [{ op: "insert", parent: "/sales/accounts", fields: { title: "AAA Foods" } }],
+    }),
+  });
+  await rep.page.getByRole("navigation").getByRole("link", { name: "AAA Foods" }).waitFor();
+
+  expect(await heading.innerText()).toBe(title);
+  expect(await rep.page.getByLabel("New note").inputValue()).toBe("Deliver on Monday");
+});

@@ -1,5 +1,5 @@
 import { foldText, NomadtreeError, type SyncStatus } from "@nomadtree/sdk";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { formatError } from "../../../site-support/errors.js";
 import { useRoute } from "../../../site-support/route.js";
 import { useOrphanedDrafts } from "../drafts.js";
@@ -23,7 +23,8 @@ export function App() {
   const accounts = useLiveQuery(listAccounts);
   const drafts = useOrphanedDrafts(accounts);
   const [section, accountId, subpage] = useRoute();
-  const account = section ? accounts.find(({ id }) => id === accountId) : accounts[0];
+  const startAccount = useStartAccount(accounts);
+  const account = section ? accounts.find(({ id }) => id === accountId) : startAccount;
   const AccountContent = subpage === "order" ? OrderPage : AccountPage;
   return (
     <div class={section ? "app has-page" : "app"}>
@@ -48,6 +49,14 @@ export function App() {
       </main>
     </div>
   );
+}
+
+/** Returns the first account, and keeps it even if a download changes the order of `accounts`. */
+function useStartAccount(accounts: Account[]): Account | undefined {
+  const selectedId = useRef<Account["id"] | undefined>(undefined);
+  const account = accounts.find(({ id }) => id === selectedId.current) ?? accounts[0];
+  selectedId.current = account?.id;
+  return account;
 }
 
 function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number }) {
