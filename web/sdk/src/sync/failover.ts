@@ -27,6 +27,7 @@ export interface Endpoint {
 }
 
 const DEFAULT_TIMEOUT_MILLIS = 30_000;
+const TOKEN_RETRY_MILLIS = 30_000;
 /** The server sends a frame at least every second while it works. */
 export const MIN_IDLE_TIMEOUT_MILLIS = 3000;
 const MAX_IDLE_TIMEOUT_DOUBLINGS = 4;
@@ -166,7 +167,7 @@ export class Failover {
     return {
       url,
       tokenNumber: drawTokenNumber(),
-      token: await waitUnlessAborted(this.#getToken(), signal),
+      token: await this.#getToken(signal),
       idleTimeoutMillis:
         MIN_IDLE_TIMEOUT_MILLIS << Math.min(doublingCount, MAX_IDLE_TIMEOUT_DOUBLINGS),
       uploadMillis: 0,
@@ -232,7 +233,7 @@ export class Failover {
 
   /**
    * Throws a permanent `error`, unless another token or another node can succeed. Returns whether
-   * the supplier has replaced a rejected token.
+   * the supplier has replaced a rejected token, or the operation has ended while waiting for that.
    */
   async #handleRejection(error: NomadtreeError, call: Call | undefined): Promise<boolean> {
     if (!call || error.code !== "UNAUTHENTICATED") {
@@ -240,7 +241,13 @@ export class Failover {
     }
     if (!this.#hasRenewedToken) {
       this.#hasRenewedToken = true;
-      if ((await this.#getToken()) !== call.token) {
+      const token = await this.#getToken(call.signal).catch((cause: unknown) => {
+        if (!call.signal.aborted) {
+          throw cause;
+        }
+        this.lastFailure = `${call.url}: ${error.message}`;
+      });
+      if (token !== call.token) {
         return true;
       }
     }
@@ -254,9 +261,17 @@ export class Failover {
     return false;
   }
 
-  async #getToken(): Promise<string> {
+  /** Repeats the token function's call until one of the calls settles, or `signal` aborts. */
+  #getToken(signal: AbortSignal): Promise<string> {
     const { token } = this.endpoint.options;
-    return (typeof token === "function" ? await token() : token).trim();
+    const readToken = async () => (typeof token === "function" ? await token() : token).trim();
+    let timer: ReturnType<typeof setInterval>;
+    const firstResult = new Promise<string>((resolve, reject) => {
+      const requestToken = () => void readToken().then(resolve, reject);
+      timer = setInterval(requestToken, TOKEN_RETRY_MILLIS);
+      requestToken();
+    });
+    return waitUnlessAborted(firstResult, signal).finally(() => clearInterval(timer));
   }
 }
 

@@ -1,0 +1,45 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { NomadtreeError } from "../src/model/errors.js";
+import type { Call } from "../src/sync/connection.js";
+import { createEndpoint, Failover } from "../src/sync/failover.js";
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+/** Returns the request's result after 60 s. Each call of the token function takes one of `tokens`. */
+async function runRequest(tokens: (string | Promise<string>)[], timeoutMillis: number) {
+  const token = () => tokens.shift() ?? createPendingToken();
+  const authenticate = (call: Call) =>
+    call.token === "valid"
+      ? Promise.resolve("complete")
+      : Promise.reject(new NomadtreeError("UNAUTHENTICATED", "the token has expired"));
+  let state = "pending";
+  void new Failover(createEndpoint({ urls: ["unused"], token }))
+    .run(authenticate, { timeoutMillis })
+    .then((result) => (state = result ?? "timeout"));
+  await vi.advanceTimersByTimeAsync(60_000);
+  return { state, timerCount: vi.getTimerCount() };
+}
+
+function createPendingToken(): Promise<string> {
+  return new Promise(() => undefined);
+}
+
+test("the timeout ends the wait for a rejected token's replacement", async () => {
+  expect(await runRequest(["expired"], 1000)).toEqual({ state: "timeout", timerCount: 0 });
+});
+
+test.for([{ earlier: [] }, { earlier: ["expired"] }])(
+  "repeats a call that never resolves, after $earlier",
+  async ({ earlier }) => {
+    const tokens = [...earlier, createPendingToken(), "valid"];
+
+    expect(await runRequest(tokens, Infinity)).toEqual({ state: "complete", timerCount: 0 });
+  },
+);
+
+test("accepts a token that arrives after its call was repeated", async () => {
+  const slowToken = new Promise<string>((resolve) => setTimeout(() => resolve("valid"), 45_000));
+
+  expect(await runRequest([slowToken], Infinity)).toEqual({ state: "complete", timerCount: 0 });
+});
