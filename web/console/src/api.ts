@@ -3,11 +3,13 @@ import { base64Decode } from "@bufbuild/protobuf/wire";
 
 const TOKEN_KEY = "console-token";
 const TIMEOUT_MILLIS = 60_000;
+const MAX_SEQUENCE_ATTEMPT_COUNT = 20;
 
 export class ApiError extends Error {
   constructor(
     readonly status: number,
     message: string,
+    readonly code?: string,
   ) {
     super(message);
   }
@@ -65,12 +67,34 @@ export async function requestText(target: string, body?: object): Promise<string
   if (response.ok) {
     return response.text();
   }
-  const error = (await response.json().catch(() => ({}))) as { message?: string };
-  throw new ApiError(response.status, error.message ?? `HTTP status ${response.status}`);
+  const error = (await response.json().catch(() => ({}))) as { message?: string; code?: string };
+  throw new ApiError(
+    response.status,
+    error.message ?? `HTTP status ${response.status}`,
+    error.code,
+  );
 }
 
 export async function requestJson<T>(target: string, body?: object): Promise<T> {
   return JSON.parse(await requestText(target, body), preserveDigits) as T;
+}
+
+/** Sends `/v1/devices/update` with a sequence, and repeats it with a new one if that expires. */
+export async function sendDeviceUpdate(subject: string, action: string): Promise<void> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    const { sequence } = await requestJson<{ sequence: string }>("/v1/sequence", {
+      target: "DEVICES",
+    });
+    try {
+      await requestText("/v1/devices/update", { subject, action, sequence });
+      return;
+    } catch (error) {
+      const hasExpired = error instanceof ApiError && error.code === "SEQUENCE_EXPIRED";
+      if (!hasExpired || attemptCount === MAX_SEQUENCE_ATTEMPT_COUNT) {
+        throw error;
+      }
+    }
+  }
 }
 
 function preserveDigits(_key: string, value: unknown, context?: { source?: string }): unknown {

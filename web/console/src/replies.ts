@@ -72,7 +72,12 @@ export interface Operation {
   min?: Value;
   max?: Value;
   equals?: Value;
+  otherwise?: { node: string; field: string; value: Value }[];
+  name?: string | null;
   target?: string;
+  pinned?: boolean;
+  pinnedTimestamp?: string;
+  dismissed?: boolean;
   transaction?: string;
   malformed?: string;
 }

@@ -443,6 +443,51 @@ test("revokes, reinstates and retires a device, which stays listed", async () =>
   expect(await runListing("devices", "list", REP_NAME)).toMatchObject([{ revoked: true }]);
 });
 
+test("repeats a revocation whose sequence has expired", async () => {
+  const subject = "console-sequence";
+  await findDeviceRow(subject);
+  await page.route(
+    "**/v1/devices/update",
+    async (route) => {
+      await runCommand("devices", "reinstate", subject, "--cluster", cluster.directory);
+      await route.continue();
+    },
+    { times: 1 },
+  );
+  const firstReply = page.waitForResponse("**/v1/devices/update");
+
+  await page.getByRole("button", { name: `Revoke ${subject}` }).click();
+
+  expect(await (await firstReply).json()).toMatchObject({ code: "SEQUENCE_EXPIRED" });
+  expect(await page.getByRole("status").innerText()).toContain(`Revoked ${subject}.`);
+  expect(await runListing("devices", "list", subject)).toMatchObject([{ revoked: true }]);
+});
+
+test("lists the otherwise writes and the pinning that a retry applies", async () => {
+  const token = await issueToken(cluster, "console-arguments", "--read", "/console");
+  const otherwise = [{ op: "set", node: "$order", field: "total", value: 777 }];
+  const operations = [
+    { op: "insert", parent: "/console", name: "prohibited", as: "order" },
+    { op: "add", node: "/console", field: "available", delta: -1, min: 0, otherwise },
+    { op: "repoint", node: "$order", field: "price", target: "/console", pinned: true },
+  ];
+  const response = await fetch(`${cluster.urls[0]}/v1/transact`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify({ idempotencyKey: "arguments", operations }),
+  });
+  expect(await response.json()).toMatchObject({ status: "invalid" });
+
+  await openPage("Inbox");
+  const card = page.locator(".refusal", { hasText: "console-arguments" });
+  const text = await card.locator("details").innerText();
+
+  expect.soft(text).toMatch(/available ≥ 0\s+otherwise\s+set \S+\s+total = 777/);
+  expect.soft(text).toMatch(/price = → \S+ \(pinned\)/);
+  await card.getByRole("button", { name: "Dismiss" }).click();
+  await card.waitFor({ state: "detached" });
+});
+
 test("revokes a device that has never downloaded", async () => {
   const device = await openDevice("console-unlisted");
   const row = await findDeviceRow("console-unlisted");

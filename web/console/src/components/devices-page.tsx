@@ -1,5 +1,5 @@
 import type { AddressQuery } from "../address.js";
-import { isAdministrator, requestJson, requestText } from "../api.js";
+import { isAdministrator, sendDeviceUpdate } from "../api.js";
 import { formatAge, formatTime } from "../format.js";
 import { useAction } from "../hooks.js";
 import { useListing } from "../listing.js";
@@ -38,10 +38,7 @@ export function DevicesPage({ query }: { query: AddressQuery }) {
       : "";
     if (confirm(`${name} ${subject}? ${ACTIONS[name].effect}${warning}`)) {
       runAction(async () => {
-        const { sequence } = await requestJson<{ sequence: string }>("/v1/sequence", {
-          target: "DEVICES",
-        });
-        await requestText("/v1/devices/update", { subject, action: name.toUpperCase(), sequence });
+        await sendDeviceUpdate(subject, name.toUpperCase());
         return { text: `${ACTIONS[name].confirmation} ${subject}.${warning}`, isError: isEmpty };
       });
     }

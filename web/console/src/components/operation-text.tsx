@@ -27,21 +27,39 @@ export function OperationText(props: { operation: Operation; isCommitted?: boole
           </span>
         ))}
       </p>
+      {operation.otherwise?.map((set, index) => (
+        <OperationText
+          key={index}
+          operation={{ ...set, op: "otherwise set", operationIndex: operation.operationIndex }}
+        />
+      ))}
     </div>
   );
 }
 
 function listArguments(operation: Operation): [string, Value][] {
-  const { field = "", fields = {}, target, previousPath } = operation;
+  const { field = "", fields = {}, target, pinned = false, pinnedTimestamp } = operation;
+  const { path, previousPath, intoPath } = operation;
   const candidates: [string, Value | undefined][] = [
-    [`${field} =`, target === undefined ? operation.value : { ref: target, pinned: false }],
+    [
+      `${field} =`,
+      target === undefined ? operation.value : { ref: target, pinned, pinnedTimestamp },
+    ],
     [`${field} +=`, operation.delta],
     [`${field} equals`, operation.equals],
     [`${field} ≥`, operation.min],
     [`${field} ≤`, operation.max],
-    ["to", previousPath === undefined ? undefined : operation.path],
-    ["into", operation.intoPath],
+    ["to", previousPath === undefined ? undefined : (path ?? undefined)],
+    // A path contains the parent and the name, but a node that never existed has none.
+    ["under", path ? undefined : createReference(operation.parent)],
+    ["named", path ? undefined : operation.name],
+    ["into", intoPath ?? createReference(operation.into)],
+    ["dismissed", operation.dismissed],
     ...Object.entries(fields).map(([name, value]): [string, Value] => [`${name} =`, value]),
   ];
   return candidates.filter((candidate): candidate is [string, Value] => candidate[1] !== undefined);
+}
+
+function createReference(id: string | undefined): Value | undefined {
+  return id === undefined ? undefined : { ref: id, pinned: false };
 }

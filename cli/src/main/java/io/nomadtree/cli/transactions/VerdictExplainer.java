@@ -191,11 +191,12 @@ final class VerdictExplainer {
   private String describeAction(TransactionRecord record, Operation operation) {
     FieldOperation field = FieldRules.getFieldOperation(operation);
     if (field != null) {
-      return "%s on field %s of %s"
+      return "%s on field %s of %s%s"
           .formatted(
               TransactionJson.formatKind(field.kind()),
               quote(field.field()),
-              describeNode(record, field.node()));
+              describeNode(record, field.node()),
+              describeOtherwise(record, field));
     }
     return switch (operation.getKindCase()) {
       case INSERT -> "insert under " + describeNode(record, operation.getInsert().getParent());
@@ -226,6 +227,13 @@ final class VerdictExplainer {
       case RESOLVE -> "resolve " + TransactionIds.format(operation.getResolve().getTransaction());
       default -> "of an unknown kind";
     };
+  }
+
+  private String describeOtherwise(TransactionRecord record, FieldOperation field) {
+    return field.otherwise().stream()
+        .map(set -> Operation.newBuilder().setSet(set).build())
+        .map(set -> ", otherwise " + describeAction(record, set))
+        .collect(Collectors.joining());
   }
 
   /** Prefers the path that the author saw. */
