@@ -19,10 +19,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a device in sync without polling. One thread holds a live-update stream open, on any node
- * that answers, and another syncs when that reports a change or a transaction is saved. Both retry
- * until this or the device is closed, whatever the failure. The device's listeners report the
- * results. Thread-safe.
+ * Keeps a device in sync. One thread holds a live-update stream open, on any node that answers, and
+ * another syncs when that reports a change or a transaction is saved. Both retry until this or the
+ * device is closed, whatever the failure. The device's listeners report the results. Thread-safe.
  */
 public final class LiveSync implements AutoCloseable {
   /** A sync or stream that is still failing after this long starts over. */
@@ -30,6 +29,9 @@ public final class LiveSync implements AutoCloseable {
 
   /** The wait after a failure that a quick retry cannot fix. A saved transaction ends it. */
   private static final long FAILURE_DELAY_MILLIS = 30_000;
+
+  /** The stream reports neither a dismissal nor that an automatic retry is due. */
+  private static final long REFUSAL_POLL_MILLIS = 15_000;
 
   /** A watermark that no device has. */
   private static final long UNCONDITIONAL = Long.MAX_VALUE;
@@ -139,9 +141,15 @@ public final class LiveSync implements AutoCloseable {
   private void runSyncs() throws InterruptedException {
     while (true) {
       long timestamp;
+      boolean hasRefusals = !device.getRefusals().isEmpty();
       synchronized (lock) {
         while (requiredWatermark == 0 && !isClosed) {
-          lock.wait();
+          if (hasRefusals) {
+            lock.wait(REFUSAL_POLL_MILLIS);
+            requiredWatermark = UNCONDITIONAL;
+          } else {
+            lock.wait();
+          }
         }
         if (isClosed) {
           return;

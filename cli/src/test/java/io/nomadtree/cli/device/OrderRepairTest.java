@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.Main;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.TransactionRecord;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Orders that meet sold-out stock, credit holds, merges and refusals, on a real cluster. */
@@ -26,6 +30,22 @@ class OrderRepairTest extends ClusterTestBase {
     assertThat(rep.read("~/west/acme/order").get("fields"))
         .hasToString("{\"backorder\":true,\"held\":true}");
     assertThat(rep.getField("~/stock", "available")).isEqualTo("4");
+  }
+
+  @Test
+  void describesAnOperationWithItsOtherwiseList() {
+    rep.execute(
+        """
+        {'command':'transact','metadata':{'businessKey':'%s'},'operations':[\
+          {'op':'insert','parent':'~/west/acme','name':'order','as':'order'},\
+          {'op':'add','node':'~/stock','field':'available','delta':-15,'min':0,\
+           'otherwise':[{'op':'set','node':'$order','field':'total','value':777}]}]}\
+        """
+            .formatted(testName));
+    rep.syncCommit();
+
+    assertThat(runTransactions(0, "find", "--key", testName))
+        .contains("otherwise set on field \"total\" of /%s/west/acme/order)".formatted(testName));
   }
 
   @Test
@@ -133,6 +153,30 @@ class OrderRepairTest extends ClusterTestBase {
 
     assertThat(getRefusals()).hasSize(1);
     assertThat(runTransactions(0, "find", "--key", testName)).contains("It was dismissed by");
+  }
+
+  @Test
+  void liveSyncReceivesTheOfficesDismissals() {
+    refuseOrderAndDependent();
+
+    try (var _ = rep.device().startLiveSync(_ -> {})) {
+      // The initial syncs can receive the first dismissal, so only the second proves a poll.
+      for (TransactionRecord refusal : rep.device().getRefusals()) {
+        CompletableFuture<Boolean> removal = new CompletableFuture<>();
+        int refusalCount = rep.device().getRefusals().size();
+        Runnable removeListener =
+            rep.device()
+                .addChangeListener(
+                    _ -> {
+                      if (rep.device().getRefusals().size() < refusalCount) {
+                        removal.complete(true);
+                      }
+                    });
+        runTransactions(0, "dismiss", TransactionIds.format(refusal.getTransaction().getId()));
+        assertThat(removal).succeedsWithin(Duration.ofSeconds(60));
+        removeListener.run();
+      }
+    }
   }
 
   private String placeOrder(String account, String number) {
