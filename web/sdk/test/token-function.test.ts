@@ -32,7 +32,7 @@ test("the timeout ends the wait for a rejected token's replacement", async () =>
 test.for([{ earlier: [] }, { earlier: ["expired"] }])(
   "repeats a call that never resolves, after $earlier",
   async ({ earlier }) => {
-    const tokens = [...earlier, createPendingToken(), "valid"];
+    const tokens = [...earlier, createPendingToken(), "valid", "valid"];
 
     expect(await runRequest(tokens, Infinity)).toEqual({ state: "complete", timerCount: 0 });
   },
