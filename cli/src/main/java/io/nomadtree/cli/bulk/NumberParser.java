@@ -27,6 +27,9 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
       Pattern.compile("[+-]?[1-9][0-9]{0,2}([,'\u2019\\h])([0-9]{2,3}\\1)*[0-9]{3}(\\.[0-9]*)?");
   private static final Pattern AMBIGUOUS_GROUP = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
 
+  /** Spreadsheets write integers with an exponent from 12 digits on. */
+  private static final BigDecimal MIN_ROUNDED_INTEGER = new BigDecimal("1E+11");
+
   /** Returns null if {@code specification} is not a numeric column type. */
   static @Nullable NumberParser create(String specification) {
     Matcher match = SPECIFICATION.matcher(specification);
@@ -53,8 +56,12 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
       return Values.ofDecimal(number);
     }
     BigDecimal stripped = number.stripTrailingZeros();
-    // With a negative scale, the exponent stands for digits that the cell omits.
-    return stripped.scale() > 0 || number.scale() < 0 ? null : Values.ofDecimal(stripped);
+    return stripped.scale() > 0 || mayBeRounded(number) ? null : Values.ofDecimal(stripped);
+  }
+
+  /** With a negative scale, the exponent stands for digits that the cell omits. */
+  private static boolean mayBeRounded(BigDecimal number) {
+    return number.scale() < 0 && number.abs().compareTo(MIN_ROUNDED_INTEGER) >= 0;
   }
 
   private boolean omitsDigits(String cell) {
@@ -62,7 +69,7 @@ record NumberParser(boolean isInteger, boolean hasDecimalComma, boolean isGroupe
         cell.length() > Limits.MAX_DECIMAL_LENGTH
             ? null
             : removeFormatting(convertSeparators(cell));
-    return text != null && new BigDecimal(text).scale() < 0;
+    return text != null && mayBeRounded(new BigDecimal(text));
   }
 
   /** Returns {@code text} with a leading minus and no groups, or null if it is not a number. */

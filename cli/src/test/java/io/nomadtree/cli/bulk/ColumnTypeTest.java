@@ -46,6 +46,9 @@ class ColumnTypeTest {
           dateTime:yyyyMMdd HHmm z  | 20260701 1200 Asia/Tokyo | 2026-07-01T12:00:00+09:00
           dateTime:yyyyMMdd HHmmX VV | 20261025 0230+01 Europe/Paris | 2026-10-25T02:30:00+01:00
           integer                   | 17850.0                 | 17850
+          integer                   | 1e+05                   | 100000
+          integer:,                 | -1,2e+07                | -12000000
+          integer                   | 9.9e+10                 | 99000000000
           date                      | 1996-07-04 00:00:00.000 | 1996-07-04
           date:d MMM yyyy           | 4 JUL 1996              | 1996-07-04
           dateTime                  | 2010-12-01 08:26        | 2010-12-01T08:26:00
@@ -76,6 +79,8 @@ class ColumnTypeTest {
           integer                  | 1.5
           integer                  | 1.000
           integer                  | 1E+12
+          integer                  | 1E+11
+          integer                  | -1.23457E+11
           integer:,                | 1,23457E+12
           date:yyyyMMdd            | 2025111
           date:yyyy[-]MM[-]dd      | 2024112
