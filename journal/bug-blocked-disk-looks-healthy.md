@@ -9,3 +9,6 @@
 - **Cost:** one new status field. The disk shows only after 20 s. The detector misses a system call that keeps using CPU time while it hangs: the script's
   library polled every 20 ms, so its rerun uses one that sleeps, as a thread in a blocked fsync does, and waits 26 s instead of 15 s.
 - **Tests:** `BlockedDiskScriptTest`, `ApiServerTest.isReadyWithAHungTaskOnlyIfItLeads` and `ClusterStatusTest.isUnhealthyWhileANodeHasAHungTask`.
+
+A second model's testing ran both scripts. The changed one has the same checks but an easier fault, and passes. With the original, `add-node` now succeeds, but the node still looks healthy and ready.
+`HungTaskDetectorTest.reportsABlockedTaskThatPolls` is expected to fail.

@@ -6,3 +6,5 @@
 - **Fix:** it strips each name, as templates do. A blank name between two slashes makes the row bad.
 - **Cost:** such nodes of an earlier import must be renamed before `--update`.
 - **Tests:** `ImportCellTest.stripsWhitespaceAroundEachNameOfAPathColumn`.
+
+A second model's testing imported empty paths, and paths with outer slashes and with spaces around and within names, into a real cluster. All gave the expected tree.

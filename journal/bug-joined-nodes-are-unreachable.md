@@ -6,3 +6,7 @@
 - **Fix:** if no listed node is active, it lists the map's active nodes, with an empty `dataDirectory`. The last node's configuration stays as `node-template.json`.
 - **Cost:** one status request for each drain. A drain with `--no-wait` or `--url` does not edit `cluster.json`, as before.
 - **Tests:** `MembershipCommandsTest.reachesJoinedNodesAfterTheLastListedNodeIsDrained`.
+
+A second model's testing reran the script, which passed. The bug remains if the last listed node is drained with `--no-wait` or `--url`, and then stopped.
+`drain --cluster` before the stop avoided it, and `cluster start` with that node's directory repaired it. No fix was attempted before the release;
+`reachesJoinedNodesAfterTheLastListedNodeIsDrainedWithoutWaiting` is expected to fail.

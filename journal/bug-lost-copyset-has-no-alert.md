@@ -6,3 +6,5 @@
 - **Fix:** every node exports it for every shard of its map. The alert rule is unchanged.
 - **Cost:** one series for each node and shard.
 - **Tests:** `MembershipCommandsTest.exportsTheLeaderGaugeOfAShardWithoutARunningReplica`.
+
+A second model's testing reran the script, which passed. After a split, a node without a replica of the new shard exported its series too.

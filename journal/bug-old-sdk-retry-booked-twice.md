@@ -29,3 +29,6 @@ A history reads the chunk of each transaction on its page, unless that is a retr
 A second model's testing retried an order with the TypeScript SDKs 0.1.0 and 0.2.0 on real processes. Both histories had the first attempt.
 
 `TransactionFinderTest.retryThatAnEarlierReleaseHasPrunedKeepsItsFirstAttempt` is expected to fail.
+
+A second model's testing let real servers of 0.1.0 and 0.2.0 prune the work of Java SDK 0.1.0, and upgraded them. A first and a second retry had their first attempt only with the scan of resolutions.
+A failed retry, a dismissal and a plain commit were right with and without it.

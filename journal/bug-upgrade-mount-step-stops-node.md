@@ -6,3 +6,5 @@
 - **Fix:** step 4 of the changelog says which files to move.
 - **Cost:** none.
 - **Tests:** none in the suite, since only a document changed. The script was rerun with the new steps, and with renames in place of mounts.
+
+A second model's testing reran the new steps on a directory of 0.2.0, also with renames, and the node started.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adds, removes and readdresses real node processes. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -102,19 +103,7 @@ class MembershipCommandsTest {
     Path file = directory.resolve("joined/node.json");
     NodeConfiguration joined =
         ClusterDirectory.open(directory).addNode(Ports.LOOPBACK_HOST, "", 0, file);
-    Process server =
-        new ProcessBuilder(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-Xmx512m",
-                "-Dnomadtree.warmUpSeconds=0",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "server",
-                "--config=" + file)
-            .redirectErrorStream(true)
-            .redirectOutput(file.resolveSibling("node.out").toFile())
-            .start();
+    Process server = startServer(file);
     try {
       awaitState(2, ClusterNode.State.ACTIVE);
       runOnCluster("drain", "--node=1").assertSuccess();
@@ -128,6 +117,24 @@ class MembershipCommandsTest {
       runOnCluster("drain", "--node=2").assertSuccess();
       assertThat(LocalCluster.open(directory).getNodeIds()).containsExactly(3);
       assertThat(LocalCluster.open(directory).getUrls()).doesNotContain(joined.formatUrl());
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reachesJoinedNodesAfterTheLastListedNodeIsDrainedWithoutWaiting() throws Exception {
+    startCluster(1);
+    Path file = directory.resolve("joined/node.json");
+    ClusterDirectory.open(directory).addNode(Ports.LOOPBACK_HOST, "", 0, file);
+    Process server = startServer(file);
+    try {
+      awaitState(2, ClusterNode.State.ACTIVE);
+      drainWithoutWaiting(1);
+      LocalCluster.open(directory).stopNode(1);
+
+      runOnCluster("status").assertSuccess();
     } finally {
       server.destroyForcibly().waitFor();
     }
@@ -187,6 +194,21 @@ class MembershipCommandsTest {
   private void startCluster(int nodeCount) {
     runOnCluster("start", "--nodes=" + nodeCount, "--replicas=1", "--shards=1", "--base-port=0")
         .assertSuccess();
+  }
+
+  private static Process startServer(Path file) throws IOException {
+    return new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-Xmx512m",
+            "-Dnomadtree.warmUpSeconds=0",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "server",
+            "--config=" + file)
+        .redirectErrorStream(true)
+        .redirectOutput(file.resolveSibling("node.out").toFile())
+        .start();
   }
 
   private void replaceNode(int nodeId) throws IOException {
