@@ -16,7 +16,7 @@ An event takes it from the last of the leading `resolve` operations. A history r
 
 Writing it to `TransactionLocation` was rejected: uploads read that field too, and the retries that earlier servers have stored would lack it.
 For a retry that an earlier release has already pruned, the resolutions under its home key give the first attempt.
-That scan does not find the work of another store, whose resolution can be on any shard. A failed retry has no resolution, so nothing links it any more. Both still show their own ID.
+That scan does not find the work of another store, whose resolution can be on any shard. Its retry still shows its own ID. No release prunes a failed retry.
 
 ## Cost
 
