@@ -11,14 +11,29 @@ Without the delete, 28 such transactions committed, the last in 0.2 s.
 ## Cause
 
 A refusal has an effective base. For it, `Chain` loads all stored predecessors above the base, and keeps their decoded operations outside `EvaluationMemory`.
-Each upload does so again.
+Each upload does so again. Most of the heap went to `OperationIndex`, of which a chain has three, each with three facts for every insert.
+
+## Attempt: index a refused transaction's own nodes on demand (kept, but no fix)
+
+`OperationIndex` now omits a failed stored predecessor's facts on the nodes of its own nonce, until a lookup names such a node. It then adds them in queue order,
+so every lookup has the same result as before. Each figure is from one run, on one node with 384 MB, on a busy machine.
+
+| Outbox | Before | After |
+|---|---|---|
+| The script's 40 transactions, of which only the last has pending predecessors | Exit after 26 refusals | All 40 refused, the 25th in 1.0 s |
+| Each has all predecessors pending, as in a real outbox | Exit after 14 refusals, the 14th in 14.2 s | Exit after 79 refusals, the 14th in 1.0 s and the 79th in 49.2 s |
+
+The decoded operations, and an entry for each in the indexes, remain. So the heap still grows with the outbox, and the time with its square.
+An evaluation that asks for a node of every refused predecessor saves nothing, and makes one more pass over their operations. That case was not measured.
 
 ## Why it is open
 
-No fix was coded. Omitting the operations of failed predecessors that are not pending would help this script, but no real outbox, in which they are pending.
+Omitting the operations of failed predecessors that are not pending would help this script, but no real outbox, in which they are pending.
 The search for dependencies reads those, so a fix needs a stored index of the facts that they name. A limit would turn refusals that can be retried with
 their dependencies into verdicts without them.
 
 ## Test
 
 `ChainTest.loadsABoundedNumberOfRefusedPredecessors` is expected to fail. It counts the loaded transactions, and does not run a node out of memory.
+`indexesTheNodesOfARefusedPredecessorOnlyOnDemand` fails without the attempt, with 301 indexed facts instead of 1.
+`keepsTheQueueOrderOfOperationsThatAreIndexedOnDemand` passes with and without it.

@@ -1,8 +1,11 @@
 package io.nomadtree.server.validation;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -19,6 +22,12 @@ final class OperationIndex {
   private final Predicate<OwnOperation> condition;
   private final Deque<OwnOperation> operations = new ArrayDeque<>(0);
   private final Map<Fact, Deque<OwnOperation>> operationsByFact = new HashMap<>();
+
+  /**
+   * The failed stored links whose facts on the nodes of their own nonce are not indexed yet. Those
+   * are three for each insert, and few transactions ask for any.
+   */
+  private final Map<Long, Chain.Link> deferredLinksByNonce = new HashMap<>();
 
   /** The position of the oldest indexed link. */
   private int firstPosition;
@@ -41,6 +50,10 @@ final class OperationIndex {
 
   Deque<OwnOperation> getByFact(Fact fact) {
     update();
+    Chain.Link deferred = deferredLinksByNonce.remove(fact.node().group());
+    if (deferred != null) {
+      indexDeferredFacts(deferred);
+    }
     Deque<OwnOperation> found = operationsByFact.get(fact);
     return found != null ? found : new ArrayDeque<>(0);
   }
@@ -59,6 +72,9 @@ final class OperationIndex {
   private void update() {
     while (firstPosition > chain.getFirstPosition()) {
       Chain.Link link = chain.getLink(--firstPosition);
+      if (link.failure != null) {
+        deferredLinksByNonce.put(link.envelope.getId().getNonce(), link);
+      }
       for (int index = link.operations.size() - 1; index >= 0; index--) {
         add(new OwnOperation(link, index), Deque::addFirst);
       }
@@ -80,8 +96,34 @@ final class OperationIndex {
     if (condition.test(own)) {
       inserter.accept(operations, own);
       for (Fact fact : own.listNamedFacts()) {
-        inserter.accept(operationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
+        if (!isDeferred(own.link(), fact)) {
+          inserter.accept(operationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
+        }
       }
     }
+  }
+
+  private void indexDeferredFacts(Chain.Link link) {
+    Map<Fact, List<OwnOperation>> additionsByFact = new HashMap<>();
+    for (int index = 0; index < link.operations.size(); index++) {
+      OwnOperation own = new OwnOperation(link, index);
+      for (Fact fact : own.listNamedFacts()) {
+        if (isDeferred(link, fact) && condition.test(own)) {
+          additionsByFact.computeIfAbsent(fact, _ -> new ArrayList<>(1)).add(own);
+        }
+      }
+    }
+    additionsByFact.forEach(
+        (fact, merged) -> {
+          merged.addAll(operationsByFact.getOrDefault(fact, new ArrayDeque<>(0)));
+          merged.sort(Comparator.naturalOrder());
+          operationsByFact.put(fact, new ArrayDeque<>(merged));
+        });
+  }
+
+  private static boolean isDeferred(Chain.Link link, Fact fact) {
+    return link.position < 0
+        && link.failure != null
+        && fact.node().group() == link.envelope.getId().getNonce();
   }
 }
