@@ -15,3 +15,14 @@
 
 A second model's testing reran the script three times, and three more times with saves until one failed, after 2,592 orders. Each upload succeeded.
 The changed test is weaker than its first version, because it no longer exhausts the reserve.
+
+## The test saves 4.5 MiB again
+
+- **Cause of its failures:** once no block was left to release, the write failed although the compaction after its last attempt had freed the log of earlier writes.
+  The trace of the one failure in 15 runs ended at a usage of 7.43 MB, under a quota of 8 MB.
+- **Failed attempt:** running the reserve's whole loop a second time failed in 1 of 175 runs. The first failure refills the reserve, and the second loop can end in the same way.
+- **Fix:** each such write is repeated once after its compaction, before more blocks are released. A standalone copy of the test passed 133 of 133 runs on a loaded machine.
+- **Cost:** up to twice the compactions at the quota.
+- **Still open:** saves leave a constant 1 MiB, whatever the number of their verdicts. Twelve batches of 1,600 records failed in 15 of 15 runs, in the fourth to sixth batch.
+  No repetition can fix that, and a reserve that grows with the outbox was not tried. "stores the verdicts of many small saves that have used the reserve" is expected to fail.
+  It writes records to the storage; the case was not run with real orders.

@@ -60,10 +60,14 @@ export class IndexedDbStorage implements Storage {
   }
 
   write(batch: Batch, precondition: Precondition, options?: WriteOptions): Promise<void> {
-    const writeRecords = () =>
+    const writeRecords = (isRepeated = false): Promise<void> =>
       this.#writeRecords(batch, precondition).catch(async (error: unknown) => {
         if (isOutOfSpace(error) && batch.size >= MIN_COMPACTED_RECORD_COUNT) {
           await this.#compactFiles().catch(() => undefined);
+          // The compaction has also freed the log of earlier writes, which can be enough.
+          if (!isRepeated) {
+            return writeRecords(true);
+          }
         }
         throw error;
       });

@@ -300,7 +300,8 @@ test("saves orders after a download or other data has filled the quota, also in 
   expect(await tab.evaluate(({ total }) => total)).toBe("201");
 });
 
-test("stores large batches of verdicts at the quota, although aborted writes take space", async () => {
+/** Saves 4.5 MiB at the quota, then `batchCount` batches of verdicts. Returns their record count. */
+async function storeVerdictsAtQuota(batchCount: number): Promise<number> {
   // The other tests have used the quotas of this profile's origins.
   const ownContext = await launchChromium(await createDirectory());
   onTestFinished(() => ownContext.close());
@@ -308,7 +309,7 @@ test("stores large batches of verdicts at the quota, although aborted writes tak
   const module = new URL("page-module.ts", import.meta.url);
   const page = await openPageWithModule(ownContext, origin, module, "sdk");
 
-  const recordCount = await page.evaluate(async () => {
+  return page.evaluate(async (writeCount) => {
     const storage = await sdk.IndexedDbStorage.open("verdicts");
     const precondition = { key: "state", value: undefined };
     const writeRecords = (kind: string, length: number, byteCount: number) => {
@@ -321,17 +322,23 @@ test("stores large batches of verdicts at the quota, although aborted writes tak
       return storage.write(batch, precondition, { isSave: kind === "entry" });
     };
     await sdk.fillQuota();
-    // 3.5 MiB, which exceeds the documented 2,500 orders of 1 kB.
-    for (let index = 0; index < 56; index++) {
+    for (let index = 0; index < 72; index++) {
       await writeRecords("entry", 1, 1 << 16);
     }
-    for (let index = 0; index < 3; index++) {
+    for (let index = 0; index < writeCount; index++) {
       await writeRecords("verdict", 1600, 8);
     }
     return (await storage.readRange("verdict/", "verdict0")).length;
-  });
+  }, batchCount);
+}
 
-  expect(recordCount).toBe(4800);
+test("stores large batches of verdicts at the quota, although aborted writes take space", async () => {
+  expect(await storeVerdictsAtQuota(3)).toBe(4800);
+});
+
+// Saves leave about 1 MiB, whatever their number, and these records take over 2 MB.
+test.fails("stores the verdicts of many small saves that have used the reserve", async () => {
+  expect(await storeVerdictsAtQuota(12)).toBe(19_200);
 });
 
 test.for(["resetCache", "a revocation"])(
