@@ -632,35 +632,49 @@ async function uploadPlaceholder(options?: Partial<ClientOptions>) {
   return { acme, office, id, placeholders, reopenRep };
 }
 
-test("recovers an order once if a restore loses the dismissal of its placeholder", async () => {
-  let cluster = await startOwnCluster("--nodes", "1");
-  const { directory, token } = cluster;
-  const { acme, id, reopenRep } = await uploadPlaceholder({ urls: () => cluster.urls, token });
-  const retryOrdersAndReadTotal = async () => {
-    const rep = await reopenRep();
-    await syncDevice(rep);
-    for (const { transaction } of rep.getRefusals()) {
-      if (transaction.operations.length > 0) {
-        await rep.retry(transaction.id);
+test.for(["empty", "filled", "retried"])(
+  "recovers an order once if a restore loses the dismissal of its %s placeholder",
+  async (stage) => {
+    let cluster = await startOwnCluster("--nodes", "1");
+    const { directory, token } = cluster;
+    const { acme, id, reopenRep } = await uploadPlaceholder({ urls: () => cluster.urls, token });
+    const retryOrdersAndReadTotal = async () => {
+      const rep = await reopenRep();
+      await syncDevice(rep);
+      for (const { transaction } of rep.getRefusals()) {
+        if (transaction.operations.length > 0) {
+          await rep.retry(transaction.id);
+        }
       }
+      await syncDevice(rep);
+      const total = readField(rep, acme, "total");
+      await rep.close();
+      return total;
+    };
+    const backup = await createDirectory();
+    await runCommand("backup", backup, "--cluster", directory);
+    if (stage !== "empty") {
+      const rep = await reopenRep();
+      if (stage === "retried") {
+        await rep.retry(id);
+      }
+      await rep.close();
     }
-    await syncDevice(rep);
-    const total = readField(rep, acme, "total");
-    await rep.close();
-    return total;
-  };
-  const backup = await createDirectory();
-  await runCommand("backup", backup, "--cluster", directory);
-  await runCommand("transactions", "dismiss", id, "--cluster", directory);
-  expect(await retryOrdersAndReadTotal()).toBe("1");
+    await runCommand("transactions", "dismiss", id, "--cluster", directory);
+    const total = await retryOrdersAndReadTotal();
+    // The dismissal supersedes a pending retry, which is a known issue.
+    if (stage !== "retried") {
+      expect(total).toBe("1");
+    }
 
-  cluster = await startOwnCluster("--nodes", "1", "--for-restore", "--keys-from", directory);
-  await runCommand("restore", backup, "--cluster", cluster.directory);
+    cluster = await startOwnCluster("--nodes", "1", "--for-restore", "--keys-from", directory);
+    await runCommand("restore", backup, "--cluster", cluster.directory);
 
-  expect(await retryOrdersAndReadTotal()).toBe("1");
-});
+    expect(await retryOrdersAndReadTotal()).toBe("1");
+  },
+);
 
-test.fails("keeps a recovered order if the office dismisses its empty placeholder", async () => {
+test("keeps a recovered order if the office dismisses its empty placeholder", async () => {
   const { office, id, placeholders, reopenRep } = await uploadPlaceholder();
   await (await reopenRep()).close();
   await office.dismiss(id, placeholders);
@@ -669,6 +683,32 @@ test.fails("keeps a recovered order if the office dismisses its empty placeholde
   const refusals = (await reopenRep()).getRefusals();
 
   expect(refusals.map(({ transaction }) => transaction.operations.length)).toEqual([2]);
+});
+
+test.fails(
+  "keeps a recovered order if the office dismisses before its retry is uploaded",
+  async () => {
+    const { acme, office, id, placeholders, reopenRep } = await uploadPlaceholder();
+    let rep = await reopenRep();
+    await rep.retry(id);
+    await rep.close();
+    await office.dismiss(id, placeholders);
+    await syncDevice(office);
+
+    rep = await reopenRep();
+
+    expect(readField(rep, acme, "total") === "1" || rep.getRefusals().length > 0).toBe(true);
+  },
+);
+
+test("does not recover an order again after the rep has dismissed it", async () => {
+  const { id, reopenRep } = await uploadPlaceholder();
+  const rep = await reopenRep();
+  await rep.dismiss(id);
+  await syncDevice(rep);
+  await rep.close();
+
+  expect((await reopenRep()).getRefusals()).toEqual([]);
 });
 
 test("recovers the last orders of another subject than the one that met the failure", async () => {

@@ -1,5 +1,5 @@
 /** The placeholders that stand for transactions which the store has lost. */
-import { fromBinary } from "@bufbuild/protobuf";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { DeviceState } from "../generated/nomadtree/client/store_pb.js";
 import { Omission, TransactionSchema } from "../generated/nomadtree/v1/transaction_pb.js";
 import type { TransactionId } from "../model/ids.js";
@@ -12,6 +12,12 @@ export function isEmptyPlaceholder({ transaction, bytes }: OutboxEntry): boolean
     transaction.operations.length === 0 &&
     fromBinary(TransactionSchema, bytes).omission === Omission.DAMAGED
   );
+}
+
+export function clearOperations(entry: DecidedEntry): DecidedEntry {
+  const message = { ...fromBinary(TransactionSchema, entry.bytes), operations: [] };
+  const transaction = { ...entry.transaction, operations: [] };
+  return { ...entry, transaction, bytes: toBinary(TransactionSchema, message) };
 }
 
 /** Returns the empty placeholders in `failed` that `resolutions` dismiss, and whose work was unsent. */

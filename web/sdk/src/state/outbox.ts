@@ -16,7 +16,7 @@ import {
 } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
-import { collectLostNonces } from "./lost-entries.js";
+import { clearOperations, collectLostNonces } from "./lost-entries.js";
 
 const MAX_UPLOAD_COUNT = 2000;
 const MAX_EXPIRY_BATCH_SIZE = 1024;
@@ -154,9 +154,8 @@ export class Outbox {
 
   /** Replaces the transaction of the covered refusal that has the sequence number of `entry`. */
   async replaceRefusal(entry: DecidedEntry): Promise<void> {
-    // Of a decided entry, the store would write only the verdict.
-    const undecided = { ...entry, verdict: undefined, verdictMessage: undefined };
-    await this.store.write({ entries: [undecided] });
+    const filledSequences = [...this.store.state.filledSequences, entry.sequence];
+    await this.store.write({ state: { filledSequences }, entries: [removeVerdict(entry)] });
     this.unresolved = mergeEntries(this.unresolved, [entry]);
   }
 
@@ -204,10 +203,14 @@ export class Outbox {
       resendSequence = lastSequence < this.#lastDecidedSequence ? lastSequence + 1n : 0n;
     }
     const unresolvedSequences = unresolved.map((entry) => entry.sequence);
-    const lostNonces = { ...collectLostNonces(failed, allResolutions), ...state.lostNonces };
+    const { cleared, filledSequences } = this.#clearDismissedPlaceholders(decided, resolutions);
+    const lostNonces = {
+      ...collectLostNonces([...failed, ...cleared], allResolutions),
+      ...state.lostNonces,
+    };
     await this.store.write({
-      state: { resendSequence, unresolvedSequences, resolvedWork, lostNonces },
-      entries: decided,
+      state: { resendSequence, unresolvedSequences, resolvedWork, lostNonces, filledSequences },
+      entries: [...cleared.map(removeVerdict), ...decided],
     });
 
     this.unresolved = unresolved;
@@ -216,6 +219,31 @@ export class Outbox {
     this.pending = [];
     this.pendingResolutions = new Set();
     this.#addPending(remaining);
+  }
+
+  /**
+   * Returns the filled placeholders that `resolutions` dismiss while the server has them as empty,
+   * and the new `filledSequences`. They lose their operations, which return under another ID, so
+   * that a restore cannot reopen a second copy.
+   */
+  #clearDismissedPlaceholders(
+    decided: readonly DecidedEntry[],
+    resolutions: ReadonlyMap<TransactionId, ResolutionSummary>,
+  ): { cleared: DecidedEntry[]; filledSequences: bigint[] } {
+    const filled = this.unresolved.filter(
+      ({ sequence, transaction }) =>
+        this.store.state.filledSequences.includes(sequence) &&
+        !decided.some((resent) => resent.sequence === sequence) &&
+        !this.pendingResolutions.has(transaction.id),
+    );
+    return {
+      cleared: filled
+        .filter(({ transaction }) => resolutions.get(transaction.id)?.dismissed)
+        .map(clearOperations),
+      filledSequences: filled
+        .filter(({ transaction }) => !resolutions.has(transaction.id))
+        .map(({ sequence }) => sequence),
+    };
   }
 
   /** Returns the `coveredSequence` that goes with `watermark`. */
@@ -271,6 +299,11 @@ function listResolvedIds({ transaction, verdict }: DecidedEntry): TransactionId[
   }
   const isSuperseded = verdict.operationIndex === 0 && verdict.guardFailure === "ALREADY_RESOLVED";
   return isSuperseded ? getResolvedIds(transaction).slice(0, 1) : [];
+}
+
+/** Of a decided entry, the store would write only the verdict. */
+function removeVerdict(entry: DecidedEntry): OutboxEntry {
+  return { ...entry, verdict: undefined, verdictMessage: undefined };
 }
 
 /** Keeps only the dismissals that a restore has lost, while their refusals are not back. */

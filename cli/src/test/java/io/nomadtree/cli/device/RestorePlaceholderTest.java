@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore reopens a placeholder whose order has returned under another ID. */
 class RestorePlaceholderTest extends RestoreTestBase {
-  @Test
-  void recoversOrderOnceIfTheDismissalOfItsPlaceholderIsLost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversOrderOnceIfTheDismissalOfItsPlaceholderIsLost(boolean isFilled) throws IOException {
     startCluster(createLayout(1, 1), new ClusterOrigin(false, null));
     Path backup = createBackup("backup");
     try (JsonDevice rep = openDevice("rep")) {
@@ -31,16 +33,25 @@ class RestorePlaceholderTest extends RestoreTestBase {
     byte[] original = Files.readAllBytes(file);
     DamagedStoreTest.zeroPages(file, "order-15-");
     byte[] damaged = Files.readAllBytes(file);
+    List<TransactionRecord> placeholders;
     try (JsonDevice rep = openDevice("rep")) {
-      assertThat(rep.device().getRefusals()).isNotEmpty();
-      for (TransactionRecord record : rep.device().getRefusals()) {
+      placeholders = rep.device().getRefusals();
+    }
+    assertThat(placeholders).isNotEmpty();
+    if (isFilled) {
+      DamagedStoreTest.restoreDamagedBytes(file, original, damaged);
+    }
+    try (JsonDevice rep = openDevice("rep")) {
+      for (TransactionRecord record : placeholders) {
         String id = TransactionIds.format(record.getTransaction().getId());
         CommandResult.runCommand("transactions", "dismiss", id, "--cluster", clusterDirectory)
             .assertSuccess();
       }
       rep.sync();
     }
-    DamagedStoreTest.restoreDamagedBytes(file, original, damaged);
+    if (!isFilled) {
+      DamagedStoreTest.restoreDamagedBytes(file, original, damaged);
+    }
     assertThat(retryOrdersAndReadTotal()).isEqualTo("30");
 
     restoreCluster(backup, createLayout(1, 1));

@@ -168,7 +168,8 @@ final class Outbox {
 
   /** Replaces the transaction of the covered refusal with the sequence number of {@code entry}. */
   void replaceRefusal(OutboxEntry entry) {
-    store.writeEntries(store.readState(), List.of(entry));
+    store.writeEntries(
+        store.readState().toBuilder().addFilledSequences(entry.sequence()).build(), List.of(entry));
     unresolved.put(entry.sequence(), entry);
   }
 
@@ -200,6 +201,10 @@ final class Outbox {
     resolutions.forEach(each -> resolutionsByWork.put(each.getTransaction(), each));
     Set<TransactionId> resolvedIds = new HashSet<>(resolutionsByWork.keySet());
     DeviceState.Builder state = store.readState().toBuilder();
+    List<OutboxEntry> written =
+        recovery.clearDismissedPlaceholders(state, decided, resolutionsByWork);
+    written.forEach(entry -> newUnresolved.put(entry.sequence(), entry));
+    written.addAll(decided);
     for (OutboxEntry entry : decided) {
       if (getVerdict(entry).getStatus() == VerdictStatus.COMMITTED) {
         newUnresolved.remove(entry.sequence());
@@ -234,7 +239,7 @@ final class Outbox {
     }
     state.clearResolvedWork().addAllResolvedWork(resolvedWork);
     state.clearUnresolvedSequences().addAllUnresolvedSequences(newUnresolved.keySet());
-    store.writeEntries(state.build(), decided);
+    store.writeEntries(state.build(), written);
     unresolved = newUnresolved;
     for (OutboxEntry entry : decided) {
       pending.remove(entry.sequence());

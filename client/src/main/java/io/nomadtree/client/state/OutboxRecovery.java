@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -42,6 +43,37 @@ final class OutboxRecovery {
   OutboxRecovery(DeviceStore store, Outbox outbox) {
     this.store = store;
     this.outbox = outbox;
+  }
+
+  /**
+   * Returns the filled placeholders that {@code resolutions} dismiss while the server has them as
+   * empty, and updates {@code filled_sequences}. They lose their operations, which return under
+   * another ID, so that a restore cannot reopen a second copy.
+   */
+  List<OutboxEntry> clearDismissedPlaceholders(
+      DeviceState.Builder state,
+      List<OutboxEntry> decided,
+      Map<TransactionId, Resolution> resolutions) {
+    List<OutboxEntry> cleared = new ArrayList<>();
+    List<Long> filledSequences = List.copyOf(state.getFilledSequencesList());
+    state.clearFilledSequences();
+    for (OutboxEntry entry : outbox.getUnresolved()) {
+      TransactionId id = entry.transaction().getId();
+      if (!filledSequences.contains(entry.sequence())
+          || decided.stream().anyMatch(resent -> resent.sequence() == entry.sequence())
+          || outbox.getPending().stream()
+              .anyMatch(own -> Outbox.getResolvedIds(own.transaction()).contains(id))) {
+        continue;
+      }
+      Resolution resolution = resolutions.get(id);
+      if (resolution == null) {
+        state.addFilledSequences(entry.sequence());
+      } else if (resolution.getDismissed()) {
+        Transaction empty = entry.transaction().toBuilder().clearOperations().build();
+        cleared.add(new OutboxEntry(entry.sequence(), empty, entry.verdict()));
+      }
+    }
+    return cleared;
   }
 
   /**
@@ -93,7 +125,7 @@ final class OutboxRecovery {
     Map<Long, Transaction> appended = new LinkedHashMap<>();
     long lastNonce = outbox.getLastNonce();
     DeviceState state = store.readState();
-    DeviceState.Builder newState = state.toBuilder();
+    Map<Long, Long> newLostNonces = new HashMap<>();
     Map<NodeId, NodeId> newNodeIds = new HashMap<>();
     for (OutboxEntry original : store.readReplacedEntries()) {
       // The loss of a retry or dismissal has left its refusal unresolved.
@@ -130,11 +162,12 @@ final class OutboxRecovery {
         Transaction found = remapNodeIds(original.transaction(), id, newNodeIds);
         appended.put(nonce, createRecoveredTransaction(found, position));
         lastNonce = nonce;
-        newState.putLostNonces(original.sequence(), nonce == derivedNonce ? nonce : 0);
+        newLostNonces.put(original.sequence(), nonce == derivedNonce ? nonce : 0);
       }
     }
     if (!appended.isEmpty()) {
-      outbox.append(newState.build(), new ArrayList<>(appended.values()));
+      DeviceState newState = store.readState().toBuilder().putAllLostNonces(newLostNonces).build();
+      outbox.append(newState, new ArrayList<>(appended.values()));
     }
   }
 
