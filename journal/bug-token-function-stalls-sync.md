@@ -22,3 +22,6 @@ A function that takes over 30 s has overlapping calls.
 ## Test
 
 `token-function.test.ts`, with fake timers and no server.
+
+A second model's testing saw three of its first four cases fail without the fix. Against a real node, automatic sync resumed 30 s after a call had stalled, also after a rejected token,
+and no call followed `close`. It found that the fix [could end a slow sign-in](bug-repeated-token-call-ends-sync.md).

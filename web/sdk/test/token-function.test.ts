@@ -7,8 +7,11 @@ beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
 
 /** Returns the request's result after 60 s. Each call of the token function takes one of `tokens`. */
-async function runRequest(tokens: (string | Promise<string>)[], timeoutMillis: number) {
-  const token = () => tokens.shift() ?? createPendingToken();
+async function runRequest(tokens: (string | Promise<string> | Error)[], timeoutMillis: number) {
+  const token = () => {
+    const result = tokens.shift() ?? createPendingToken();
+    return result instanceof Error ? Promise.reject(result) : result;
+  };
   const authenticate = (call: Call) =>
     call.token === "valid"
       ? Promise.resolve("complete")
@@ -16,7 +19,8 @@ async function runRequest(tokens: (string | Promise<string>)[], timeoutMillis: n
   let state = "pending";
   void new Failover(createEndpoint({ urls: ["unused"], token }))
     .run(authenticate, { timeoutMillis })
-    .then((result) => (state = result ?? "timeout"));
+    .then((result) => (state = result ?? "timeout"))
+    .catch(() => (state = "failed"));
   await vi.advanceTimersByTimeAsync(60_000);
   return { state, timerCount: vi.getTimerCount() };
 }
@@ -42,4 +46,17 @@ test("accepts a token that arrives after its call was repeated", async () => {
   const slowToken = new Promise<string>((resolve) => setTimeout(() => resolve("valid"), 45_000));
 
   expect(await runRequest([slowToken], Infinity)).toEqual({ state: "complete", timerCount: 0 });
+});
+
+test("accepts a slow token although the function rejects overlapping calls", async () => {
+  const slowToken = new Promise<string>((resolve) => setTimeout(() => resolve("valid"), 45_000));
+  const tokens = [slowToken, new Error("a sign-in is in progress")];
+
+  expect(await runRequest(tokens, Infinity)).toEqual({ state: "complete", timerCount: 0 });
+});
+
+test("fails if the first call rejects", async () => {
+  const tokens = [new Error("the user has signed out"), "valid"];
+
+  expect(await runRequest(tokens, Infinity)).toEqual({ state: "failed", timerCount: 0 });
 });

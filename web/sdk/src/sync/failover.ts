@@ -261,15 +261,16 @@ export class Failover {
     return false;
   }
 
-  /** Repeats the token function's call until one of the calls settles, or `signal` aborts. */
+  /** Calls the token function until any call resolves, the first rejects, or `signal` aborts. */
   #getToken(signal: AbortSignal): Promise<string> {
     const { token } = this.endpoint.options;
     const readToken = async () => (typeof token === "function" ? await token() : token).trim();
     let timer: ReturnType<typeof setInterval>;
     const firstResult = new Promise<string>((resolve, reject) => {
-      const requestToken = () => void readToken().then(resolve, reject);
-      timer = setInterval(requestToken, TOKEN_RETRY_MILLIS);
-      requestToken();
+      // A slow sign-in can reject the calls that overlap it, and still succeed.
+      const repeatCall = () => void readToken().then(resolve, () => undefined);
+      timer = setInterval(repeatCall, TOKEN_RETRY_MILLIS);
+      readToken().then(resolve, reject);
     });
     return waitUnlessAborted(firstResult, signal).finally(() => clearInterval(timer));
   }
