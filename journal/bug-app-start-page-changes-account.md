@@ -21,3 +21,5 @@ None is expected. It was not measured.
 ## Test
 
 "the start page keeps its account and draft when an earlier account arrives" in `unsent-work.test.ts`.
+
+A second model's testing reran the script, and in Chromium renamed and deleted the shown account, left the page and reloaded it. No draft was lost.

@@ -24,3 +24,6 @@ Longer cards and lines.
 
 "lists the otherwise writes and the pinning that a retry applies" in `console.test.ts`, and
 `OrderRepairTest.describesAnOperationWithItsOtherwiseList`. No test covers `dismissed` or nodes without a path.
+
+A second model's testing reran the script, and read three more refusals in Chromium and with `transactions find`. The console showed `otherwise` values that were absent, false,
+markup, a long decimal and a pinned reference. It names their node by its ID.

@@ -21,3 +21,6 @@ None is expected. It was not measured.
 ## Test
 
 "repeats a revocation whose sequence has expired" in `console.test.ts`.
+
+A second model's testing expired the sequences of a revocation, a reinstatement and a retirement one to three times, in Chromium against three nodes. Each took effect.
+After 20 expiries the console showed the error, and the device was not revoked.

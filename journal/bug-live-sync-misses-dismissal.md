@@ -22,3 +22,6 @@ Four syncs a minute for each such device.
 ## Test
 
 `OrderRepairTest.liveSyncReceivesTheOfficesDismissals`.
+
+A second model's testing ran a Java program with two refusals against a real node. Its token supplier was called twice in 32 idle seconds, and not at all in 17 s once both were dismissed.
+The dismissals arrived after 14 and 15 s, and 50 orders committed without waiting for a poll.

@@ -7,3 +7,6 @@
 - **Fix:** the return stores the derived nonce there, and the recovery skips a transaction whose derived nonce is stored. No attempt failed.
 - **Cost:** the reopened placeholder stays empty until a person dismisses it again. The field belongs to the unreleased store format 3.
 - **Test:** `RestorePlaceholderTest`, and "recovers an order once if a restore loses the dismissal of its placeholder" in `log-recovery.test.ts`. Both failed without the fix.
+
+Another model's testing reran the script, whose 8 cases passed, and ran 16 more through two restores with both SDKs (`restore_variants`): late recoveries and retries, repeated dismissals,
+the office's retry, `resetCache` and copied stores. In 14, each order committed once. In the other two, [an older copy of the store repeated one](bug-copied-placeholder-repeats-order.md).
