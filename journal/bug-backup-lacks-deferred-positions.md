@@ -25,3 +25,6 @@ A new kind of key in backup format 4 and data directory format 5, which are both
 ## Test
 
 `ForcedRejoinScriptTest.keepsSubtreesWhoseLostParentIsResentAfterARestore` failed before the fix.
+
+A second model's testing ran a `force-rejoin` twice on real processes, each followed by restores into 5, 1 and 3 shards, with a split and a restart between them.
+All 269 subtrees returned once their parents were resent. A subtree that a person had moved meanwhile stayed there. A horizon above the lost commits was not tested.

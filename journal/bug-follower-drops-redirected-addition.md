@@ -7,6 +7,8 @@
 - **Fix:** no follower decides a fact to which the retry redirects an operation of the waiting attempt. The contract and the checker changed with it.
 - **Cost:** a write that has a follower scans the retry's redirects. SDK 0.2.0 records no redirects, so the fix does not cover its own redirected retries.
 - **Test:** `FollowerScriptTest.followerDoesNotSupersedeAnAdditionThatIsRedirectedToASkippedOne`, which failed without the fix.
+- **A third model's testing** ran ten kinds of redirect on real processes, in the inbox and on a device. The case with the skip now gives 101. The fix causes one wrong result:
+  a retry that skips the redirected addition gives 102 instead of 100. With the TypeScript SDK 0.2.0, the redirected addition is still dropped.
 
 ## Open: the retry keeps both additions
 

@@ -33,3 +33,6 @@ One AES pass for each page. It was not measured.
 ## Test
 
 `TokenSignerTest`. `hidesTheScanPosition` and `confirmsNoGuessedPlaintext` failed before the fix.
+
+A second model's testing reran the script, and interrupted downloads of both SDKs, current and 0.2.0, on real processes. They and a page token resumed after an upgrade from 0.2.0 and after a split.
+After a new cluster key or a restore, the downloads began again, and the page token got `CURSOR_INVALID`, as did 88 altered ones. No node or pending order was missing.

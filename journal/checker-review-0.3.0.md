@@ -254,7 +254,12 @@ That model had written neither commit. Its forgeries are in `ForgedFollowerTest`
 | c070d62a | 16 commits and refusals of a first or second retry that also resolves older or newer work, with and without `first_attempt`; a retry without its `resolve` | All nine wrong ones are reported |
 | Earlier | A receipt in the verdict of a failed retry that presented none, or without any restore | **Both passed.** Now reported, so `reportsAnAdditionThatIsSupersededWithoutARestore` passes |
 
-No second model has reviewed its own change to `FollowerRule` for redirects.
+Another model then reviewed that one's changes, with 38 more histories in `ForgedFollowerTest`.
+
+| Commit | Forgeries | Result |
+|---|---|---|
+| 7c2314d4 | An applied, superseded or failed addition behind a `set` or `max`, with a redirect of that write, of another field, of another node, to another node, or of a node to itself | Only the contract's outcome passes. The contract also exempts a fact [if the retry skips the redirected operation](bug-follower-drops-redirected-addition.md), so the checker accepts that open bug |
+| c7ddf572 | A receipt or a superseded addition for an ordinary refusal, before or after an unrelated restore | All six wrong ones are reported |
 
 ## Not done
 

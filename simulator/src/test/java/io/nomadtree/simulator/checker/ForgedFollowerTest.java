@@ -12,6 +12,7 @@ import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.SETUP_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
@@ -236,6 +237,66 @@ class ForgedFollowerTest {
     deliverOutcome(rep.send(retry.build()), outcome);
 
     assertAccepted(outcome.equals("applied"));
+  }
+
+  @CartesianTest
+  void onlyRedirectOfAWriteToItsFactExemptsFromAFollower(
+      @Values(strings = {"write", "otherField", "otherTarget", "otherSource", "self"})
+          String variant,
+      @Values(strings = {"set", "max"}) String followerKind,
+      @Values(strings = {"applied", "superseded", "failed"}) String outcome) {
+    Operation targetAddition = add(ACME, "visits", 1);
+    Operation sourceAddition =
+        add(Scenario.BOLT, variant.equals("otherField") ? "other" : "visits", 2);
+    boolean isExempt = variant.equals("write");
+    Upload waiting =
+        isExempt
+            ? sendWaitingOrder(sourceAddition, targetAddition)
+            : sendWaitingOrder(targetAddition, sourceAddition);
+    commitLaterWrite(followerKind);
+    rep.advanceBase();
+    ByteString source =
+        switch (variant) {
+          case "otherSource" -> Scenario.EAST;
+          case "self" -> ACME;
+          default -> Scenario.BOLT;
+        };
+    ByteString target = variant.equals("otherTarget") ? Scenario.EAST : ACME;
+    Transaction.Builder retry = rep.saveRetry(waiting).toBuilder();
+    retry.addRedirectsBuilder().setFrom(source).setTo(target);
+    if (isExempt) {
+      retry.removeOperations(WRITE_INDEX + 1);
+    }
+    retry.getOperationsBuilderList().stream()
+        .filter(operation -> operation.getAdd().getNode().equals(source))
+        .forEach(operation -> operation.getAddBuilder().setNode(target));
+
+    deliverOutcome(rep.send(retry.build()), outcome);
+
+    String followerOutcome = followerKind.equals("set") ? "superseded" : "failed";
+    assertAccepted(outcome.equals(isExempt ? "applied" : followerOutcome));
+  }
+
+  @CartesianTest
+  void unrelatedRestoreDoesNotJustifyASupersededAddition(
+      @Values(booleans = {false, true}) boolean isRestoredFirst,
+      @Values(booleans = {false, true}) boolean issuesReceipt,
+      @Values(booleans = {false, true}) boolean isSuperseded) {
+    if (isRestoredFirst) {
+      restoreWithoutLoss();
+    }
+    commitRetry(sendSecondRetryWithoutRestore(issuesReceipt), isSuperseded);
+    if (!isRestoredFirst) {
+      restoreWithoutLoss();
+    }
+
+    assertAccepted(!isSuperseded && !issuesReceipt);
+  }
+
+  private void restoreWithoutLoss() {
+    scenario.restoreBackup(scenario.getLastTimestamp());
+    office.advanceBase();
+    rep.advanceBase();
   }
 
   /** A set follows the refused first retry. The second retry presents an empty receipt. */
