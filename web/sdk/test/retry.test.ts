@@ -197,3 +197,25 @@ test.each(["reopened", "stale"])(
     expect(await syncDevice(rep)).toEqual(["committed"]);
   },
 );
+
+test("does not mark the resolve of an amendment as replayed in a later retry", async () => {
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep();
+  const { id } = await rep.transact((tx) => tx.set(acme, "phone", "rep"));
+  const other = await rep.transact((tx) => tx.set(acme, "fax", "rep"));
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "office"));
+  await commitTransaction(office, (tx) => tx.set(acme, "fax", "office"));
+  expect(await syncDevice(rep)).toEqual(["refused", "refused"]);
+  const resolveOtherWork = (tx: TransactionBuilder): void => {
+    tx.append({ op: "resolve", transaction: other.id, dismissed: false });
+    tx.set(acme, "phone", "rep");
+  };
+  await rep.retry(id, { replacements: new Map([[0, resolveOtherWork]]) });
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", "changed"));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+
+  const [retry] = await rep.retry(id);
+
+  expect(retry?.operations.map((each) => each.isReplayed ?? false)).toEqual([false, false, true]);
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+});

@@ -183,7 +183,13 @@ class Attempt {
         checkSynchronous(replacements.get(index)?.(builder));
       } else {
         const renamed = renamer?.renameFields(operation, index) ?? operation;
-        this.#replayOperation(index, { ...this.#mapNodes(renamed), isReplayed: true });
+        // The feed takes a replayed resolve for that of an earlier attempt.
+        const isAddedResolve =
+          original.firstAttempt !== undefined &&
+          index > 0 &&
+          operation.op === "resolve" &&
+          !operation.isReplayed;
+        this.#replayOperation(index, { ...this.#mapNodes(renamed), isReplayed: !isAddedResolve });
       }
       if (this.#formerId && this.#substitute) {
         this.redirects.recordCreation(this.#formerId, this.#substitute);

@@ -206,8 +206,14 @@ public final class Replayer {
         if (replacement != null) {
           replacement.accept(this::appendAmendment);
         } else {
-          replayOperation(
-              index, mapNodes(renamer.renameFields(index)).toBuilder().setIsReplayed(true).build());
+          // Resolutions.getOldestAttempt takes a replayed resolve for that of an earlier attempt.
+          boolean isAddedResolve =
+              original.hasFirstAttempt()
+                  && index > 0
+                  && operation.hasResolve()
+                  && !operation.getIsReplayed();
+          Operation mapped = mapNodes(renamer.renameFields(index));
+          replayOperation(index, mapped.toBuilder().setIsReplayed(!isAddedResolve).build());
         }
         if (formerId != null && substitute != null) {
           redirects.recordCreation(formerId, substitute);

@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which work the office's retry includes, and whose grants and rules judge it. */
@@ -287,9 +289,9 @@ class InboxRetryTest extends OfficeTestBase {
     assertLastCommitHasFirstAttempt(order);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void feedReportsFirstAttemptOfARepeatedRetryThatAlsoResolvesOtherWork() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void feedReportsFirstAttemptOfARepeatedRetryThatAlsoResolvesOtherWork(boolean usesInbox) {
     String order = queueOrder();
     TransactionId id = TransactionIds.parse(order);
     TransactionId other = queueForbiddenWork();
@@ -302,7 +304,11 @@ class InboxRetryTest extends OfficeTestBase {
     refuseOrderAndRestock();
     rep.sync(SYNC_TIMEOUT);
 
-    rep.retry(Retry.of(id, rep.getRefusals()));
+    if (usesInbox) {
+      admin.post("/v1/inbox/retry", "{'transaction':'%s'}", order);
+    } else {
+      rep.retry(Retry.of(id, rep.getRefusals()));
+    }
     rep.sync(SYNC_TIMEOUT);
 
     assertLastCommitHasFirstAttempt(order);
