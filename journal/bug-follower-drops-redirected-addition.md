@@ -12,5 +12,11 @@
 
 ## Open: the retry keeps both additions
 
-Both are now applied, which gives 103. A retry does not record which operation each of its own replays, and amendments shift the indexes. Matching them was not tried.
+Both are now applied, which gives 103. A retry does not record which operation each of its own replays, and amendments shift the indexes.
 `FollowerScriptTest.followerSupersedesOnlyTheAdditionThatWasNotRedirected` is expected to fail.
+So are three variants with a skipped or an equal addition.
+
+- **Failed attempt:** `QueueOrder` matched operations by index if all were replayed and their count was unchanged. But a failed retry that skips one operation and appends another
+  shifts the indexes of the next retry. In a scripted simulation, that dropped the redirected addition, and gave 100 instead of 101. It was reverted.
+- **No rule of the server fixes every case.** If both deltas are equal, skipping either addition gives the same retry. The right value is 100 for one and 101 for the other.
+- **Second attempt:** [matching by delta](bug-follower-drops-amended-addition.md).

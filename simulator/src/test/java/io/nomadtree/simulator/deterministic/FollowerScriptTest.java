@@ -96,6 +96,73 @@ class FollowerScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void followerDoesNotSupersedeAnAdditionOfAnEarlierAmendment() {
+    TransactionId order = uploadOrderAndFollower(tx -> tx.set(acme, "visits", 100));
+    TransactionId amended =
+        queueRetry(
+            createRetry(order)
+                .redirect(account, east)
+                .append(tx -> tx.set(bolt, "note", 1))
+                .append(tx -> tx.add(acme, "visits", 5))
+                .append(tx -> tx.add(acme, "visits", 1)));
+    commit(office, tx -> tx.set(bolt, "note", 2));
+    upload(rep);
+
+    assertCommitted(queueRetry(createRetry(amended).skipOperation(3)));
+
+    assertThat(getNumber("/west/acme", "visits")).isEqualTo(106);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void followerSupersedesAnAdditionIfTheRedirectedOneIsSkipped() {
+    TransactionId order = uploadOrderForBothAccounts();
+
+    assertCommitted(
+        queueRetry(
+            createRetry(order).redirect(account, east).redirect(acme, bolt).skipOperation(1)));
+
+    assertThat(getNumber("/east/bolt", "visits")).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void followerDoesNotSupersedeAnAdditionThatAnEarlierSdkRedirects() {
+    TransactionId order = uploadOrderForBothAccounts();
+    TransactionId retry =
+        queueRetry(
+            createRetry(order).redirect(account, east).redirect(acme, bolt).skipOperation(2));
+    rep.rewriteUnsentTransactions(queued -> queued.toBuilder().clearRedirects().build());
+
+    assertCommitted(retry);
+
+    assertThat(getNumber("/east/bolt", "visits")).isEqualTo(101);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void followerSupersedesOneOfTwoEqualAdditions() {
+    TransactionId order = uploadOrderForBothAccounts(1);
+
+    assertCommitted(queueRetry(createRetry(order).redirect(account, east).redirect(acme, bolt)));
+
+    assertThat(getNumber("/east/bolt", "visits")).isEqualTo(101);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void followerSupersedesAnAdditionIfAnEqualRedirectedOneIsSkipped() {
+    TransactionId order = uploadOrderForBothAccounts(1);
+
+    assertCommitted(
+        queueRetry(
+            createRetry(order).redirect(account, east).redirect(acme, bolt).skipOperation(1)));
+
+    assertThat(getNumber("/east/bolt", "visits")).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void followerSupersedesOnlyTheAdditionThatWasNotRedirected() {
     TransactionId order = uploadOrderForBothAccounts();
 
@@ -118,10 +185,14 @@ class FollowerScriptTest extends ScriptedTestBase {
 
   /** The order adds 1 to acme and 2 to bolt. Its follower sets bolt to 100. */
   private TransactionId uploadOrderForBothAccounts() {
+    return uploadOrderForBothAccounts(2);
+  }
+
+  private TransactionId uploadOrderForBothAccounts(long boltDelta) {
     return uploadOrderAndFollower(
         tx -> {
           addOrder(tx);
-          tx.add(bolt, "visits", 2);
+          tx.add(bolt, "visits", boltDelta);
         },
         tx -> tx.set(bolt, "visits", 100));
   }
