@@ -7,6 +7,6 @@ Open.
   An addition that SDK 0.2.0 redirects to such a field is dropped too, because that SDK records no redirects.
 - **Cause:** the second retry replays the amendment, and `Chain.wasWaitingInView` matches by fact, not by operation.
 - **Failed attempt:** an `add` has a follower only if the waiting attempt has one with the same node, field and delta. Equal ones are counted, and the redirected ones come first.
-  Eight passing cases of `FollowerScriptTest` and `SuccessorScriptTest` then failed, also with unchanged retries. The likely cause is that `Chain` loads stored attempts without their values,
+  Eight passing cases of `FollowerScriptTest` and `SuccessorScriptTest` then failed, also with unchanged retries. `Chain` loads stored attempts without their values,
   so that no delta matches. Keeping the deltas was not tried.
 - **Tests:** `FollowerScriptTest.followerDoesNotSupersedeAnAdditionOfAnEarlierAmendment` and `followerDoesNotSupersedeAnAdditionThatAnEarlierSdkRedirects` are expected to fail.

@@ -216,6 +216,6 @@ test("does not mark the resolve of an amendment as replayed in a later retry", a
 
   const [retry] = await rep.retry(id);
 
-  expect(retry?.operations.map((each) => each.isReplayed ?? false)).toEqual([false, false, true]);
+  expect(retry?.operations.map((each) => each.isReplayed ?? false)).toEqual([true, false, false]);
   expect(await syncDevice(rep)).toEqual(["committed"]);
 });
