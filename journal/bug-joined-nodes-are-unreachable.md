@@ -10,3 +10,6 @@
 A second model's testing reran the script, which passed. The bug remains if the last listed node is drained with `--no-wait` or `--url`, and then stopped.
 `drain --cluster` before the stop avoided it, and `cluster start` with that node's directory repaired it. No fix was attempted before the release;
 `reachesJoinedNodesAfterTheLastListedNodeIsDrainedWithoutWaiting` is expected to fail.
+
+The first test failed once in CI on an overloaded machine, with a refused connection. A delay of 10 s before the joined node opens its HTTP port gives the same failure:
+the drain ends before that node has finished starting. The test now waits for that start, and passes with the delay.

@@ -106,6 +106,14 @@ class MembershipCommandsTest {
     Process server = startServer(file);
     try {
       awaitState(2, ClusterNode.State.ACTIVE);
+      // A node takes replicas before it opens its HTTP port.
+      LocalCluster.open(directory)
+          .getClient()
+          .awaitStatus(
+              status ->
+                  status.nodes().stream()
+                      .anyMatch(
+                          node -> node.url().equals(joined.formatUrl()) && node.error() == null));
       runOnCluster("drain", "--node=1").assertSuccess();
       Files.delete(getConfigurationFile(1).toPath());
 
