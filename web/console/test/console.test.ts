@@ -839,7 +839,13 @@ test("follows the moves of a drain, and reads the tree after them", async () => 
   // The move cannot end while the node that has the shard is paused.
   process.kill(pid, "SIGSTOP");
   try {
-    await runCommand("cluster", "drain", "--node", "2", "--no-wait", "--cluster", moving.directory);
+    // No move is planned once the node has been silent for 3 s, and a command can start later.
+    const response = await fetch(`${moving.urls[0]}/v1/cluster/drain`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${moving.token}`, "Content-Type": "application/json" },
+      body: `{"nodeId":2}`,
+    });
+    expect(response.status, await response.text()).toBe(200);
     await expect.poll(() => listBadges("Nodes")).toEqual(["up", "no answer", "draining"]);
     await expect
       .poll(async () => (await listBadges("Shards")).join())

@@ -100,6 +100,7 @@ function ShardRow({ shard }: { shard: Shard }) {
   const { placement, leader } = shard;
   const dataLeader = placement.id === 0 ? undefined : leader;
   const nodeIds = [...new Set([...placement.voterNodeIds, ...placement.targetNodeIds])];
+  const hasVoterStatus = placement.voterNodeIds.some((nodeId) => shard.replicas.has(nodeId));
   return (
     <tr>
       <th title={`First key ${placement.firstKey.toString(16).padStart(16, "0")}`}>
@@ -117,7 +118,7 @@ function ShardRow({ shard }: { shard: Shard }) {
           ))}
       </td>
       <td class="number">{leader?.term.toLocaleString("en")}</td>
-      <td class="number">{shard.replicas.size > 0 && shard.commitIndex.toLocaleString("en")}</td>
+      <td class="number">{hasVoterStatus && shard.commitIndex.toLocaleString("en")}</td>
       <td class="number">{dataLeader && formatMebibytes(dataLeader.storedBytes)}</td>
       <td class="number">{dataLeader?.uploadsPerSecond}</td>
     </tr>
