@@ -26,3 +26,5 @@ The changed test is weaker than its first version, because it no longer exhausts
 - **Still open:** saves leave a constant 1 MiB, whatever the number of their verdicts. Twelve batches of 1,600 records failed in 15 of 15 runs, in the fourth to sixth batch.
   No repetition can fix that, and a reserve that grows with the outbox was not tried. "stores the verdicts of many small saves that have used the reserve" is expected to fail.
   It writes records to the storage; the case was not run with real orders.
+
+A second model's testing saved orders in Chromium until one failed at the quota, in one run. All 2,593 committed, and the server had no others.

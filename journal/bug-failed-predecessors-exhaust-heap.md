@@ -37,3 +37,6 @@ their dependencies into verdicts without them.
 `ChainTest.loadsABoundedNumberOfRefusedPredecessors` is expected to fail. It counts the loaded transactions, and does not run a node out of memory.
 `indexesTheNodesOfARefusedPredecessorOnlyOnDemand` fails without the attempt, with 301 indexed facts instead of 1.
 `keepsTheQueueOrderOfOperationsThatAreIndexedOnDemand` passes with and without it.
+
+A second model's testing compared each lookup with that of the former index, in a patched simulator, over 3,400 seeds (`conflict`, `resend` and `reorder`).
+All 2.5 million were equal, and 4,645 of them indexed a predecessor on demand. It did not measure the heap again.

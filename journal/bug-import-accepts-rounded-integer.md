@@ -10,3 +10,4 @@
 - **Tests:** `ImportCellTest.rejectsAnIntegerWhoseExponentReplacesDigits` and `ColumnTypeTest`.
 
 A second model added the minimum size, and imported nine notations into a real cluster. Only `1E+11` and `(1.23457E+11)` were bad rows.
+A third model's testing imported 17 notations, and a key written as `1e+05` in one table and `100000` in another. All followed the manual.

@@ -7,3 +7,5 @@
 - **Fix:** any call can supply the token, but only the first call's rejection ends the wait. No attempt failed.
 - **Cost:** while the first call is pending, the errors of the later ones are not reported. They repeat until one resolves or the request's timeout expires.
 - **Test:** "accepts a slow token although the function rejects overlapping calls" in `token-function.test.ts`, which failed without the fix.
+
+Another model's testing reran the script's seven token cases against a real node. With rejected overlapping calls, both kinds of sync completed after 40 s, and no call followed `close`.

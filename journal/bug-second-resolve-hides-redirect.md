@@ -14,7 +14,8 @@
 - **A second model's testing** reran the script with the TypeScript SDKs of all three releases. No refund reached the old account.
   It reproduced both remaining cases of `firstAttempt`. The key then differs between two attempts, so a consumer that stored a lost commit would store its retry too.
 - **Fix of the repeated retry:** the replay had marked the amendment's `resolve` as replayed, like that of an earlier attempt. Both SDKs and the inbox now leave it unmarked.
-  Tests: `InboxRetryTest.feedReportsFirstAttemptOfARepeatedRetryThatAlsoResolvesOtherWork`, which was expected to fail, and `retry.test.ts`. The script was not rerun.
+  Tests: `InboxRetryTest.feedReportsFirstAttemptOfARepeatedRetryThatAlsoResolvesOtherWork`, which was expected to fail, and `retry.test.ts`.
+  A second model's testing reran the script with the TypeScript SDK. `firstAttempt` was also right after a third retry, on the device and in the inbox, and after the device's resend.
 
 ## Open: earlier SDKs
 

@@ -615,7 +615,8 @@ test.for(["rep", "offline rep", "office"])(
 async function uploadPlaceholder(options?: Partial<ClientOptions>) {
   const { openRep, acme, office } = await createTree(options);
   const directory = await createDirectory();
-  const reopenRep = async () => openRep({}, await DirectoryStorage.open(directory));
+  const reopenRep = async (storeDirectory = directory) =>
+    openRep({}, await DirectoryStorage.open(storeDirectory));
   let rep = await reopenRep();
   const { id } = await rep.transact((tx) => {
     tx.insert(acme, "", { note: "x".repeat(10_000) });
@@ -629,7 +630,20 @@ async function uploadPlaceholder(options?: Partial<ClientOptions>) {
   await rep.close();
   vi.mocked(readFile).mockReset();
   vi.mocked(open).mockReset();
-  return { acme, office, id, placeholders, reopenRep };
+  const retryOrdersAndReadTotal = async (storeDirectory = directory) => {
+    const rep = await reopenRep(storeDirectory);
+    await syncDevice(rep);
+    for (const { transaction } of rep.getRefusals()) {
+      if (transaction.operations.length > 0) {
+        await rep.retry(transaction.id);
+      }
+    }
+    await syncDevice(rep);
+    const total = readField(rep, acme, "total");
+    await rep.close();
+    return total;
+  };
+  return { acme, office, id, placeholders, directory, reopenRep, retryOrdersAndReadTotal };
 }
 
 test.for(["empty", "filled", "retried"])(
@@ -637,20 +651,10 @@ test.for(["empty", "filled", "retried"])(
   async (stage) => {
     let cluster = await startOwnCluster("--nodes", "1");
     const { directory, token } = cluster;
-    const { acme, id, reopenRep } = await uploadPlaceholder({ urls: () => cluster.urls, token });
-    const retryOrdersAndReadTotal = async () => {
-      const rep = await reopenRep();
-      await syncDevice(rep);
-      for (const { transaction } of rep.getRefusals()) {
-        if (transaction.operations.length > 0) {
-          await rep.retry(transaction.id);
-        }
-      }
-      await syncDevice(rep);
-      const total = readField(rep, acme, "total");
-      await rep.close();
-      return total;
-    };
+    const { id, reopenRep, retryOrdersAndReadTotal } = await uploadPlaceholder({
+      urls: () => cluster.urls,
+      token,
+    });
     const backup = await createDirectory();
     await runCommand("backup", backup, "--cluster", directory);
     if (stage !== "empty") {
@@ -698,6 +702,56 @@ test.fails(
     rep = await reopenRep();
 
     expect(readField(rep, acme, "total") === "1" || rep.getRefusals().length > 0).toBe(true);
+  },
+);
+
+/** Fills the placeholder of an order that adds 1, on a cluster that the test can restore. */
+async function fillPlaceholder() {
+  let cluster = await startOwnCluster("--nodes", "1");
+  const { directory, token } = cluster;
+  const order = await uploadPlaceholder({ urls: () => cluster.urls, token });
+  await (await order.reopenRep()).close();
+  const backup = await createDirectory();
+  return {
+    ...order,
+    dismissInOffice: () => runCommand("transactions", "dismiss", order.id, "--cluster", directory),
+    createBackup: () => runCommand("backup", backup, "--cluster", directory),
+    restoreBackup: async () => {
+      cluster = await startOwnCluster("--nodes", "1", "--for-restore", "--keys-from", directory);
+      await runCommand("restore", backup, "--cluster", cluster.directory);
+    },
+  };
+}
+
+test.fails("keeps a recovered order if a restore follows the office's dismissal", async () => {
+  const order = await fillPlaceholder();
+  await order.dismissInOffice();
+  await order.createBackup();
+
+  await order.restoreBackup();
+
+  expect(await order.retryOrdersAndReadTotal()).toBe("1");
+});
+
+test.fails(
+  "does not repeat a retry after a restore if a copy has recovered its order",
+  async () => {
+    const order = await fillPlaceholder();
+    const copyDirectory = await createDirectory();
+    cpSync(order.directory, copyDirectory, { recursive: true });
+    await order.createBackup();
+    const rep = await order.reopenRep();
+    await rep.retry(order.id);
+    await rep.close();
+    await order.dismissInOffice();
+    await order.retryOrdersAndReadTotal(copyDirectory);
+
+    await order.restoreBackup();
+    await syncDevice(await order.reopenRep(copyDirectory));
+    const original = await order.reopenRep();
+    await syncDevice(original);
+
+    expect(readField(original, order.acme, "total")).toBe("1");
   },
 );
 
