@@ -6,4 +6,4 @@
   `QueueOrder` considers only writes after the restored timestamp, but the checker's `FollowerRule` considers all since the first attempt.
   So does the [contract](../docs/validation.md), so the server would be less strict than its wording.
 - **Fix:** none was tried.
-- **Test:** only the seed, which any change to the code can shift. It has no script.
+- **Test:** `DeterministicSimulationTest.checksFollowerFromBeforeTheBackup` is expected to fail. It runs the seed, which a change to the code can shift.

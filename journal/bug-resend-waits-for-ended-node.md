@@ -20,5 +20,5 @@ server in `server-faults.test.ts`. Both failed without the fix.
 **Second fix.** In the `resend` seed 71002675 the missing node arrived together with a later rename, so the waiting rename had a conflict on the view. A signed resend
 that had failed on a missing node is now sent whenever the view has its nodes. `supersededResendCommitsOnceItsMissingNodeArrives` and the extended TypeScript test failed before.
 
-**Open.** In the `resend` seeds 82005140 at 191b69c7 and 83038823 at ecced2c0, the missing node arrived and was deleted between two syncs. No download shows such a node, so the device
+**Open.** In the `resend` seeds 82005140 at 191b69c7, 83038823 at ecced2c0, and 84003513 and 84021089 at b5a8acda, the missing node arrived and was deleted between two syncs. No download shows such a node, so the device
 cannot tell that from its absence, and waits for its interval. `resendCommitsOnceItsMissingNodeHasArrivedAndEnded` is expected to fail, and the test beside it shows the later commit.

@@ -10,6 +10,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Seeds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** Runs the server and the SDK under seeded faults. docs/testing.md shows how to replay a seed. */
@@ -85,6 +86,13 @@ class DeterministicSimulationTest {
   void justifiesEveryVerdictUnderConcentratedConflicts() {
     Seeds.runEach(CONFLICT_SEED_COUNT, seed -> totals.addRun(ConflictScenario.run(seed)));
     totals.assertReached(REQUIRED_CONFLICT_EVENTS, CONFLICT_SEED_COUNT);
+  }
+
+  /** See journal/bug-conflict-seed-902281.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void checksFollowerFromBeforeTheBackup() {
+    totals.addRun(ConflictScenario.run(902281));
   }
 
   @Test
