@@ -48,14 +48,18 @@ record QueueOrder(TreeFacts tree, FactHistory history, Chain chain, ResendOrder 
   private boolean checkFollowers(Fact fact) {
     Transaction retry = chain.getCurrent().envelope;
     OperationKind kind = chain.getCurrentOperation().kind();
-    long since = Math.max(order.resend.epochs.getRestoredTimestamp(), tree.getHorizon());
-    if (FieldRules.isRelative(kind)
-        && order.listOtherWriters(fact.toCell(), kind, since).isEmpty()) {
-      return false;
-    }
     Attempts attempts = new Attempts(tree, chain);
     Attempts.Attempt first = attempts.findFirstAttempt(retry);
     if (first == null) {
+      return false;
+    }
+    // Most retries share the restored timestamp, and with it their summaries of writers.
+    long since =
+        Math.max(
+            Math.min(order.resend.epochs.getRestoredTimestamp(), first.timestamp()),
+            tree.getHorizon());
+    if (FieldRules.isRelative(kind)
+        && order.listOtherWriters(fact.toCell(), kind, since).isEmpty()) {
       return false;
     }
     long homeKey = retry.getFirstAttempt().getHomeKey();

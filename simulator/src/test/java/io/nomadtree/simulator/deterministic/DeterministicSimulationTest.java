@@ -90,9 +90,26 @@ class DeterministicSimulationTest {
 
   /** See journal/bug-conflict-seed-902281.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void checksFollowerFromBeforeTheBackup() {
     totals.addRun(ConflictScenario.run(902281));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void acceptsMergeThatDiscardsAForwardedInsert() {
+    totals.addRun(ConflictScenario.run(84053383));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void commitsResendThatDeletesAndReopensANode() {
+    totals.addRun(ConflictScenario.run(84018939));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsMissedRedirectBeforeMissingGrant() {
+    totals.addRun(ConflictScenario.run(84049809));
   }
 
   @Test
