@@ -113,6 +113,12 @@ class DeterministicSimulationTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsLostBaseBeforeFalseGuard() {
+    totals.addRun(ConflictScenario.run(85011775));
+  }
+
+  @Test
   void decidesEveryTransactionOnceThroughRepeatedRestores() {
     Seeds.runEach(RESTORE_SEED_COUNT, seed -> totals.addRun(RestoreScenario.run(seed)));
     totals.assertReached(List.of("restores", "verdictsBASE_LOST"), RESTORE_SEED_COUNT);
