@@ -1,0 +1,154 @@
+package io.nomadtree.server.objectstore;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.server.runtime.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Objects as files below a directory, which several processes and hosts can share. A file is synced
+ * under a temporary name, and then renamed, or linked if it must not replace another.
+ *
+ * <p>The top directory is never created, so a file system that is not mounted is unavailable, and
+ * does not look like an empty store.
+ */
+public final class DirectoryObjectStore extends BlockingObjectStore {
+  /** A delete removes an empty directory, in which a write can be about to create a file. */
+  private static final int MAX_WRITE_ATTEMPTS = 10;
+
+  private final Path root;
+
+  public DirectoryObjectStore(Path root) {
+    super(root.toString());
+    this.root = root.toAbsolutePath();
+  }
+
+  @Override
+  boolean write(String name, ByteString content, boolean onlyIfAbsent) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return writeFile(root.resolve(name), content, onlyIfAbsent);
+      } catch (NoSuchFileException e) {
+        if (attempt == MAX_WRITE_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  Optional<ByteString> read(String name) throws IOException {
+    try {
+      return Optional.of(UnsafeByteOperations.unsafeWrap(Files.readAllBytes(root.resolve(name))));
+    } catch (NoSuchFileException e) {
+      checkRootExists();
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  List<String> list(String directory) throws IOException {
+    checkRootExists();
+    return listEntries(directory, Integer.MAX_VALUE);
+  }
+
+  @Override
+  void delete(String name) throws IOException {
+    checkRootExists();
+    Path file = root.resolve(name);
+    Files.deleteIfExists(file);
+    try {
+      for (Path path = getParent(file); !path.equals(root); path = getParent(path)) {
+        Files.deleteIfExists(path);
+      }
+    } catch (DirectoryNotEmptyException e) {
+      // Other objects keep this directory and those above it.
+    }
+  }
+
+  private boolean writeFile(Path file, ByteString content, boolean onlyIfAbsent)
+      throws IOException {
+    Path directory = getParent(file);
+    createDirectories(directory);
+    Path temporaryFile = directory.resolve("." + UUID.randomUUID() + ".partial");
+    boolean isWritten = true;
+    try {
+      try (FileChannel channel = DurableFiles.createSecretFile(temporaryFile)) {
+        content.writeTo(Channels.newOutputStream(channel));
+        channel.force(true);
+      }
+      if (onlyIfAbsent) {
+        Files.createLink(file, temporaryFile);
+      } else {
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      }
+    } catch (FileAlreadyExistsException e) {
+      isWritten = false;
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    // Another writer can have created the file or a directory, and have stopped before its sync.
+    for (Path path = file; !path.equals(root); path = getParent(path)) {
+      DurableFiles.syncDirectory(getParent(path));
+    }
+    return isWritten;
+  }
+
+  private void createDirectories(Path directory) throws IOException {
+    if (directory.equals(root)) {
+      checkRootExists();
+    } else if (!Files.isDirectory(directory)) {
+      createDirectories(getParent(directory));
+      try {
+        Files.createDirectory(directory);
+      } catch (FileAlreadyExistsException e) {
+        // Another writer was faster.
+      }
+    }
+  }
+
+  /** Omits temporary files, and directories that hold nothing else. */
+  private List<String> listEntries(String directory, int maxCount) throws IOException {
+    List<String> entries = new ArrayList<>();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(root.resolve(directory), "[!.]*")) {
+      for (Path path : paths) {
+        String name = directory + path.getFileName();
+        if (Files.isRegularFile(path)) {
+          entries.add(name);
+        } else if (ObjectNames.isEntry(name) && !listEntries(name + "/", 1).isEmpty()) {
+          entries.add(name + "/");
+        }
+        if (entries.size() == maxCount) {
+          break;
+        }
+      }
+    } catch (NoSuchFileException e) {
+      // A directory without objects is empty.
+    }
+    return entries;
+  }
+
+  private void checkRootExists() throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new IOException("the directory does not exist");
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.getParent());
+  }
+}

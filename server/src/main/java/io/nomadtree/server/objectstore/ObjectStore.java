@@ -1,0 +1,43 @@
+package io.nomadtree.server.objectstore;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Durable storage of whole objects outside the cluster. A read or a listing sees every write that
+ * has completed, and never a part of an object. Thread-safe, and no method blocks.
+ *
+ * <p>A name has segments of letters, digits, {@code .}, {@code _} and {@code -}, separated by
+ * {@code /}. No segment begins with a dot, and no name is a directory of another one.
+ *
+ * <p>A future completes on any thread. It fails with {@code UNAVAILABLE} if the store does not
+ * answer or refuses the request. A write that has failed can still take effect, also later.
+ */
+public interface ObjectStore extends AutoCloseable {
+  /** Creates or replaces an object. */
+  CompletableFuture<Void> putObject(String name, ByteString content);
+
+  /**
+   * Creates an object, or yields false if the name exists. The existing object can come from an
+   * earlier attempt of this very request, so a caller that needs to know compares its content.
+   */
+  CompletableFuture<Boolean> putObjectIfAbsent(String name, ByteString content);
+
+  /** Yields an empty result if the object does not exist. */
+  CompletableFuture<Optional<ByteString>> getObject(String name);
+
+  /**
+   * Yields the full names of the objects directly in {@code directory}, and of its subdirectories,
+   * in ascending order. The name of a directory ends with {@code /}, and that of the top one is
+   * empty. A directory exists as long as an object is below it.
+   */
+  CompletableFuture<List<String>> listDirectory(String directory);
+
+  /** Succeeds also if the object does not exist. */
+  CompletableFuture<Void> deleteObject(String name);
+
+  @Override
+  default void close() {}
+}

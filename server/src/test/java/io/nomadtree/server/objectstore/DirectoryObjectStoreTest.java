@@ -1,0 +1,45 @@
+package io.nomadtree.server.objectstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryObjectStoreTest extends ObjectStoreContract {
+  @TempDir Path directory;
+
+  @Override
+  ObjectStore openEmptyStore() {
+    return new DirectoryObjectStore(directory);
+  }
+
+  @Test
+  void hidesFileOfInterruptedWrite() throws IOException {
+    Files.createFile(Files.createDirectory(directory.resolve("a")).resolve(".1.partial"));
+    assertThat(store.listDirectory("").join()).isEmpty();
+    assertThat(store.listDirectory("a/").join()).isEmpty();
+  }
+
+  @Test
+  void removesDirectoriesWithTheirLastObject() {
+    store.putObject("a/b/c", FIRST).join();
+    store.deleteObject("a/b/c").join();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void isUnavailableWithoutTopDirectory() throws IOException {
+    Files.delete(directory);
+    for (CompletableFuture<?> request :
+        List.of(store.putObject("a/b", FIRST), store.getObject("a"), store.listDirectory(""))) {
+      assertThatThrownBy(request::join).hasMessageContaining("the directory does not exist");
+    }
+    assertThat(directory).doesNotExist();
+  }
+}
