@@ -59,6 +59,7 @@ final class HttpErrors {
           FAILED_BEFORE_RESTORE,
           PARTLY_LOST,
           BASE_LOST,
+          AMENDMENT_REFUSED,
           RULE_VIOLATED ->
           409;
       case HISTORY_PRUNED, CURSOR_INVALID -> 410;
