@@ -1,0 +1,51 @@
+package io.nomadtree.core;
+
+import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Derives claims from verdicts, also from those that releases before 0.4.0 have stored. */
+public final class Claims {
+  private Claims() {}
+
+  /** Returns whether {@code verdict} is the failure of work that was recovered after a restore. */
+  public static boolean isWaiting(Verdict verdict) {
+    return verdict.getStatus() != VerdictStatus.COMMITTED
+        && (verdict.hasClaim()
+            || verdict.hasReceipt()
+            || verdict.getError().getCode() == ErrorCode.BASE_LOST);
+  }
+
+  /**
+   * Returns what an upload of {@code transaction} presents once a restore has lost its {@code
+   * verdict}, or null if that is a failure of work that was not recovered.
+   */
+  public static @Nullable Claim findClaim(Transaction transaction, Verdict verdict) {
+    Claim first = verdict.hasReceipt() ? convertReceipt(transaction, verdict) : verdict.getClaim();
+    if (first.getTimestamp() != 0 || isWaiting(verdict)) {
+      return first;
+    }
+    return verdict.getStatus() == VerdictStatus.COMMITTED
+        ? Claim.newBuilder()
+            .setTimestamp(verdict.getTimestamp())
+            .addAllFallbackIndexes(verdict.getFallbackIndexesList())
+            .build()
+        : null;
+  }
+
+  private static Claim convertReceipt(Transaction transaction, Verdict verdict) {
+    Receipt receipt = verdict.getReceipt();
+    Claim.Builder claim = Claim.newBuilder().setTimestamp(receipt.getTimestamp());
+    if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+      return claim.addAllFallbackIndexes(verdict.getFallbackIndexesList()).build();
+    }
+    // The indexes of a receipt do not count the resolve that begins a retry.
+    int offset = transaction.hasFirstAttempt() ? 1 : 0;
+    receipt.getFallbackIndexesList().forEach(index -> claim.addFallbackIndexes(index + offset));
+    return claim.build();
+  }
+}
