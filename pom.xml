@@ -22,9 +22,12 @@
     <module>client</module>
     <module>android</module>
     <module>server</module>
+    <module>admin</module>
+    <module>importer</module>
     <module>simulator</module>
     <module>cli</module>
     <module>bench</module>
+    <module>integration-tests</module>
   </modules>
 
   <properties>
@@ -37,6 +40,16 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>io.nomadtree</groupId>
+        <artifactId>nomadtree-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nomadtree</groupId>
+        <artifactId>nomadtree-importer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>io.nomadtree</groupId>
         <artifactId>nomadtree-protocol</artifactId>

@@ -101,7 +101,7 @@
               <includeGroupIds>io.nomadtree</includeGroupIds>
               <includes>**/*.class</includes>
               <!-- This module has its own versions of these. -->
-              <excludes>io/nomadtree/core/BigEndian.class,io/nomadtree/core/ByteRanges.class</excludes>
+              <excludes>io/nomadtree/core/codec/BigEndian.class,io/nomadtree/core/codec/ByteRanges.class</excludes>
             </configuration>
           </execution>
           <!-- The Android Gradle plugin copies lib/ABI/*.so from a jar into the app. -->

@@ -12,25 +12,15 @@
   <dependencies>
     <dependency>
       <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-importer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nomadtree</groupId>
       <artifactId>nomadtree-simulator</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.networknt</groupId>
-      <artifactId>json-schema-validator</artifactId>
-      <version>2.0.8</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nomadtree</groupId>
       <artifactId>nomadtree-client</artifactId>
     </dependency>
     <dependency>
@@ -54,6 +58,20 @@
             <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
           </importPaths>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <!-- With maven.test.skip the jar is empty, but the dependency on it resolves. -->
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -2,13 +2,13 @@ package io.nomadtree.client;
 
 import io.nomadtree.client.state.TransactionBatch;
 import io.nomadtree.client.view.TransactionDraft;
-import io.nomadtree.core.Amendments;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.retry.Amendments;
+import io.nomadtree.core.retry.Replayer;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;

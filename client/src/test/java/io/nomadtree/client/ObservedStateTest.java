@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.client.state.SavedTransaction;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.ObservedHash;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.view.ObservedHash;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;

@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;

@@ -3,10 +3,10 @@ package io.nomadtree.core;
 import io.nomadtree.protocol.ErrorCode;
 
 /** Fixed-width hexadecimal for IDs and timestamps. Android before API 34 lacks HexFormat. */
-final class Hex {
+public final class Hex {
   private Hex() {}
 
-  static String formatLong(long value) {
+  public static String formatLong(long value) {
     String digits = Long.toHexString(value);
     return "0000000000000000".substring(digits.length()) + digits;
   }

@@ -2,6 +2,8 @@ package io.nomadtree.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.codec.BigEndian;
+import io.nomadtree.core.codec.FormatDefect;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.TransactionId;
 import java.nio.ByteBuffer;
@@ -64,7 +66,7 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
   }
 
   /** Returns null if an encoded ID can have {@code byteCount} bytes. */
-  static @Nullable FormatDefect checkSize(int byteCount) {
+  public static @Nullable FormatDefect checkSize(int byteCount) {
     return byteCount == BYTE_COUNT
         ? null
         : FormatDefect.ofMalformed("node ID has " + byteCount + " bytes; expected " + BYTE_COUNT);

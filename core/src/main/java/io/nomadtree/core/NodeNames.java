@@ -1,5 +1,6 @@
 package io.nomadtree.core;
 
+import io.nomadtree.core.codec.TransactionFormat;
 import io.nomadtree.protocol.Subscription;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;

@@ -34,7 +34,7 @@ public final class Operations {
     return transaction.getOperationsList().stream().anyMatch(Operations::isEnding);
   }
 
-  static boolean isEnding(Operation operation) {
+  public static boolean isEnding(Operation operation) {
     return operation.hasDelete() || operation.hasMerge();
   }
 

@@ -21,7 +21,7 @@ public final class Placeholders {
    * The retry of a placeholder would resolve the work without doing it, unless the device has
    * recovered its operations.
    */
-  static void checkReplayable(Transaction transaction) {
+  public static void checkReplayable(Transaction transaction) {
     boolean isRecovered =
         transaction.getOmission() == Omission.DAMAGED && transaction.getOperationsCount() > 0;
     if (isPlaceholder(transaction) && !isRecovered) {

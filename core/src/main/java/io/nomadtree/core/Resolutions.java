@@ -1,5 +1,6 @@
 package io.nomadtree.core;
 
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;

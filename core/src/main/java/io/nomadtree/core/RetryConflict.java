@@ -1,5 +1,6 @@
 package io.nomadtree.core;
 
+import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
@@ -42,7 +43,7 @@ public record RetryConflict(
     public static final Current NONE = new Current(null, null, null, null, null);
 
     /** Returns what an edit overwrites, in the form of {@code Verdict.found_value}, or null. */
-    @Nullable Value findOverwrittenValue() {
+    public @Nullable Value findOverwrittenValue() {
       if (parent != null) {
         return Values.ofLiveReference(parent);
       }

@@ -102,7 +102,7 @@ public final class Values {
   }
 
   /** Returns 0 unless {@code value} is a pinned reference. */
-  static long getPinnedTimestamp(Value value) {
+  public static long getPinnedTimestamp(Value value) {
     return value.getReference().getPinned() ? value.getReference().getPinnedTimestamp() : 0;
   }
 

@@ -7,7 +7,7 @@ import static io.nomadtree.bench.nomadtree.Operations.createRequest;
 import io.nomadtree.bench.nomadtree.TreeLayout.KeyKind;
 import io.nomadtree.bench.workload.Workload;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;

@@ -2,8 +2,8 @@ package io.nomadtree.bench.nomadtree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.bench.workload.Workload;
-import io.nomadtree.core.ObservedHash;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.view.ObservedHash;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.io.IOException;

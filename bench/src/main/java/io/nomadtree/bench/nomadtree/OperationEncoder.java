@@ -7,7 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Field;

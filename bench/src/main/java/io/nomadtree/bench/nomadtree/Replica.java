@@ -3,8 +3,8 @@ package io.nomadtree.bench.nomadtree;
 import static io.nomadtree.bench.workload.Checks.checkEqual;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;

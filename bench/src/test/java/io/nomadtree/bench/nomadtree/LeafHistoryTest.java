@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.bench.workload.Workload;
-import io.nomadtree.core.ObservedHash;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.view.ObservedHash;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;

@@ -2,8 +2,8 @@ package io.nomadtree.cli.backup;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.server.proto.BackupPage;
 import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.BackupRequest;

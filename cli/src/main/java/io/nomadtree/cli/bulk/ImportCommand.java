@@ -3,11 +3,9 @@ package io.nomadtree.cli.bulk;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.DurationConverter;
 import io.nomadtree.cli.device.EndpointConnection;
-import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.ClientOptions;
-import io.nomadtree.core.Timestamps;
+import io.nomadtree.importer.Importer;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -38,9 +36,6 @@ import picocli.CommandLine.Spec;
 public final class ImportCommand implements Callable<Integer> {
   private static final int EXIT_CODE_SKIPPED_ROWS = 3;
   private static final int MAX_PARALLELISM = 256;
-
-  /** The heap for each buffered key, so that the buffer and the cache take about a quarter. */
-  private static final int HEAP_BYTES_PER_KEY = 2048;
 
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
@@ -120,74 +115,24 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   /** Runs the command over the connection in {@code options}, and returns the exit code. */
-  int importInput(ClientOptions options)
+  public int importInput(ClientOptions options)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    Mapping mapping = mappingFile == null ? null : Mapping.load(mappingFile);
-    if (isUpdate && mapping != null) {
-      mapping.checkAllNamed();
-    }
-    PrintWriter errorOutput = spec.commandLine().getErr();
-    Report report = new Report(errorOutput);
-    Uploader.Settings settings = new Uploader.Settings(options, timeout, parallelism);
-    int threadCount = Math.min(jobCount, inputs.size());
-    int maxBufferedNodeCount =
-        Math.clamp(
-            Runtime.getRuntime().maxMemory() / threadCount / HEAP_BYTES_PER_KEY,
-            1,
-            Integer.MAX_VALUE);
-    try (ServerClient server = new ServerClient(options).withTimeout(timeout)) {
-      InputImporter importer =
-          new InputImporter(
-              server, settings, mappingFile, mapping, skipsBadRows, maxBufferedNodeCount);
-      InputImporter.Result result =
-          hasParts
-              ? new PartScheduler(
-                      importer, new SharedTarget(server, targetPath, settings, report), errorOutput)
-                  .importParts(inputs, threadCount)
-              : importer.importInput(
-                  inputs.getFirst(), selectTarget(server, settings, report), report);
-      result.checkDifferences();
-      spec.commandLine().getOut().println(formatResult(result));
-      return result.errorCount() > 0 ? EXIT_CODE_SKIPPED_ROWS : ExitCode.OK;
-    }
-  }
-
-  private InputImporter.TargetOpener selectTarget(
-      ServerClient server, Uploader.Settings settings, Report report) throws IOException {
-    if (isUpdate) {
-      return fingerprint ->
-          new UpdateTarget(server, targetPath, fingerprint, deletesMissing, precedesResends);
-    }
-    if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
-      return fingerprint ->
-          new SharedTarget(server, targetPath, settings, report)
-              .createOnlyPart(fingerprint, settings, report);
-    }
-    return fingerprint -> new NewTarget(server, targetPath, fingerprint, report);
-  }
-
-  private String formatResult(InputImporter.Result result) {
-    String timestamp = Timestamps.format(result.timestamp());
-    if (!isUpdate) {
-      return "Imported %s at timestamp %s (rows: %d, nodes: %d, errors: %d)"
-          .formatted(
-              targetPath,
-              timestamp,
-              result.rowCount(),
-              result.nodeCount() + (hasParts ? 0 : 1),
-              result.errorCount());
-    }
-    Updater.Counts updates = result.updates();
-    return "Updated %s at timestamp %s (rows: %d, new nodes: %d, changed fields: %d, deleted nodes: %d, kept without a row: %d, errors: %d)"
-        .formatted(
-            targetPath,
-            timestamp,
-            result.rowCount(),
-            result.nodeCount(),
-            updates.changedFieldCount(),
-            updates.deletedCount(),
-            updates.keptCount(),
-            result.errorCount());
+    Importer.Summary summary =
+        new Importer(
+                inputs,
+                targetPath,
+                mappingFile,
+                hasParts,
+                isUpdate,
+                deletesMissing,
+                precedesResends,
+                skipsBadRows,
+                jobCount,
+                parallelism,
+                timeout)
+            .importInputs(options, spec.commandLine().getErr());
+    spec.commandLine().getOut().println(summary.text());
+    return summary.errorCount() > 0 ? EXIT_CODE_SKIPPED_ROWS : ExitCode.OK;
   }
 
   private void checkOptions() throws IOException {
@@ -212,7 +157,7 @@ public final class ImportCommand implements Callable<Integer> {
         throw createUsageError(
             "INPUT " + input + " must be a directory with --mapping, and an export without it");
       }
-      if (!partNames.add(PartScheduler.getPartName(input))) {
+      if (!partNames.add(Importer.getPartName(input))) {
         throw createUsageError(
             "INPUT " + input + " has the name of another; each part needs its own");
       }

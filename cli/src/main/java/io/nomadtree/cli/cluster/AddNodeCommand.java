@@ -2,7 +2,7 @@ package io.nomadtree.cli.cluster;
 
 import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.LocalCluster;
-import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.node.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

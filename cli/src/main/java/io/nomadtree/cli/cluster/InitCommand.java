@@ -2,9 +2,9 @@ package io.nomadtree.cli.cluster;
 
 import io.nomadtree.server.auth.OidcConfiguration;
 import io.nomadtree.server.cluster.ClusterDirectory;
-import io.nomadtree.server.cluster.Ports;
 import io.nomadtree.server.node.ClusterLayout;
 import io.nomadtree.server.node.NodeTuning;
+import io.nomadtree.server.node.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;

@@ -3,7 +3,7 @@ package io.nomadtree.cli.cluster;
 import io.nomadtree.cli.DurationConverter;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.LocalClusterOptions;
-import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.node.Ports;
 import io.nomadtree.server.retention.RetentionPolicy;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

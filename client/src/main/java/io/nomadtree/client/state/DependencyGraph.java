@@ -2,9 +2,9 @@ package io.nomadtree.client.state;
 
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.ResolvedWork;
-import io.nomadtree.core.DependencyRedirects;
-import io.nomadtree.core.DependencyRedirects.Work;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.retry.DependencyRedirects;
+import io.nomadtree.core.retry.DependencyRedirects.Work;
 import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolution;

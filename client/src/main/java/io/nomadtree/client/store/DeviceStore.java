@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The SDK calls one method at a time, from any thread. Each write is atomic, is durable when it
  * returns, and replaces the metadata with its {@code state}. A chunk is in the encoding of {@link
- * io.nomadtree.core.Chunks}. Failures are {@link StoreException}s.
+ * io.nomadtree.core.codec.Chunks}. Failures are {@link StoreException}s.
  */
 public interface DeviceStore extends Replica, AutoCloseable {
   /** Returns the last state written, or the default instance. */

@@ -2,8 +2,8 @@ package io.nomadtree.client.view;
 
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.ReferenceTrial;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.retry.ReferenceTrial;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.nomadtree.client.view;
 
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.FieldRules.FieldOperation;
-import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;

@@ -1,13 +1,13 @@
 package io.nomadtree.client.view;
 
-import io.nomadtree.core.FallbackRestriction;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Observations;
 import io.nomadtree.core.Operations;
-import io.nomadtree.core.ReferenceTrial;
-import io.nomadtree.core.Replayer;
-import io.nomadtree.core.TransactionFormat;
+import io.nomadtree.core.codec.TransactionFormat;
+import io.nomadtree.core.retry.FallbackRestriction;
+import io.nomadtree.core.retry.ReferenceTrial;
+import io.nomadtree.core.retry.Replayer;
 import io.nomadtree.core.rules.ViewRules;
+import io.nomadtree.core.view.Observations;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Redirect;

@@ -1,6 +1,6 @@
 package io.nomadtree.core.rules;
 
-import io.nomadtree.core.InsertedFields;
+import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.protocol.FieldRule;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Permission;

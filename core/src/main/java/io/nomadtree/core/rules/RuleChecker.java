@@ -1,9 +1,9 @@
 package io.nomadtree.core.rules;
 
 import io.nomadtree.core.FieldRules;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.core.rules.PathRules.FieldEntry;
 import io.nomadtree.protocol.CopySource;
 import io.nomadtree.protocol.OperationKind;

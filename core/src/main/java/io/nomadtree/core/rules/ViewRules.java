@@ -1,9 +1,9 @@
 package io.nomadtree.core.rules;
 
 import io.nomadtree.core.FieldRules;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Observations;
+import io.nomadtree.core.codec.InsertedFields;
+import io.nomadtree.core.view.Observations;
 import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Merge;

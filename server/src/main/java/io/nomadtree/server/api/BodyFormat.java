@@ -7,7 +7,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import com.google.protobuf.util.JsonFormat;
-import io.nomadtree.core.Chunks;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.SyncFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.nomadtree.server.api;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncFrame;

@@ -11,7 +11,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
-import io.nomadtree.core.BackingArray;
+import io.nomadtree.core.codec.BackingArray;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;

@@ -2,9 +2,9 @@ package io.nomadtree.server.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Verdict;

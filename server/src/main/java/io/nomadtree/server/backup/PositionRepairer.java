@@ -1,10 +1,10 @@
 package io.nomadtree.server.backup;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.protocol.Move;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.proto.DeferredPositions;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.OperationKind;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Receipt;

@@ -1,6 +1,6 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.validation.Failure;
 

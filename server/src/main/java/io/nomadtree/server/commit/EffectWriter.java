@@ -1,10 +1,10 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.Chunks;
+import io.nomadtree.core.codec.InsertedFields;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.EdgeWrite;

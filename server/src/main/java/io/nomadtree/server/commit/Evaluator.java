@@ -1,10 +1,10 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.RuleViolationException;
 import io.nomadtree.protocol.CommittedOperation;

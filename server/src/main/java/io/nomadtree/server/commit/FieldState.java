@@ -1,6 +1,6 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.tree.FieldVersion;

@@ -1,7 +1,7 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.server.tree.NodeHistory;
 import org.jspecify.annotations.Nullable;
 

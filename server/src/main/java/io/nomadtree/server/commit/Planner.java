@@ -1,9 +1,9 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;

@@ -1,12 +1,12 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.DecodedTransaction;
-import io.nomadtree.core.FormatDefect;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Timestamps;
-import io.nomadtree.core.TransactionReader;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.DecodedTransaction;
+import io.nomadtree.core.codec.FormatDefect;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;

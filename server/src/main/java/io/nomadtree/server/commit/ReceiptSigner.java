@@ -1,9 +1,9 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.auth.Hmac;

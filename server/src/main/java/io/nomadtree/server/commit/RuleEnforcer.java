@@ -1,9 +1,9 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.RuleChecker;
 import io.nomadtree.core.rules.RuleViolationException;

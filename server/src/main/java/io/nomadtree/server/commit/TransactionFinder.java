@@ -1,9 +1,9 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.DependencyRedirects;
-import io.nomadtree.core.DependencyRedirects.Work;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.retry.DependencyRedirects;
+import io.nomadtree.core.retry.DependencyRedirects.Work;
 import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;

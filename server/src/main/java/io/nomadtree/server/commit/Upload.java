@@ -1,11 +1,11 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Receipts;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.core.TransactionReader;
+import io.nomadtree.core.codec.DecodedTransaction;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;

@@ -1,11 +1,11 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.FieldRules;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;

@@ -1,9 +1,9 @@
 package io.nomadtree.server.download;
 
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Scope;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.proto.ScanRequest;

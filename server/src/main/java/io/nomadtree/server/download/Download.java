@@ -1,11 +1,11 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.Timeline;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SyncEnd;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.Chunks;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.proto.Anchor;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.download;
 
 import io.nomadtree.core.Scope;
-import io.nomadtree.core.WireReader;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.core.codec.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.SortedMap;

@@ -1,9 +1,9 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.Chunks;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;

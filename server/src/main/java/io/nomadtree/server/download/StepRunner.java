@@ -1,7 +1,7 @@
 package io.nomadtree.server.download;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.shard.ShardState;

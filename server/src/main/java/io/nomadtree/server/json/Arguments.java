@@ -2,8 +2,8 @@ package io.nomadtree.server.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.Surrogates;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.codec.Surrogates;
 import io.nomadtree.protocol.ErrorCode;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -2,8 +2,8 @@ package io.nomadtree.server.json;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.RetryConflict;
+import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.protocol.OperationKind;
 import java.util.List;
 import java.util.TreeMap;

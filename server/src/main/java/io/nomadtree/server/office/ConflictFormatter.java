@@ -1,11 +1,11 @@
 package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;

@@ -3,7 +3,7 @@ package io.nomadtree.server.office;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.OperationNodes;
-import io.nomadtree.core.Replayer.Failure;
+import io.nomadtree.core.retry.Replayer.Failure;
 import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;

@@ -2,14 +2,14 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.DependencyRedirects;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Receipts;
-import io.nomadtree.core.Replayer;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.retry.DependencyRedirects;
+import io.nomadtree.core.retry.Replayer;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;

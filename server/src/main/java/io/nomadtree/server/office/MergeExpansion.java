@@ -1,8 +1,8 @@
 package io.nomadtree.server.office;
 
 import io.nomadtree.core.AppliedOperation;
-import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Move;

@@ -1,18 +1,18 @@
 package io.nomadtree.server.office;
 
-import io.nomadtree.core.FallbackRestriction;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.Observations;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Operations;
-import io.nomadtree.core.ReferenceTrial;
-import io.nomadtree.core.Replayer;
-import io.nomadtree.core.TransactionFormat;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.codec.TransactionFormat;
+import io.nomadtree.core.retry.FallbackRestriction;
+import io.nomadtree.core.retry.ReferenceTrial;
+import io.nomadtree.core.retry.Replayer;
 import io.nomadtree.core.rules.ViewRules;
+import io.nomadtree.core.view.Observations;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;

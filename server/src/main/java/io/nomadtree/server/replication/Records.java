@@ -5,7 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.server.replication.proto.Entry;
 import io.nomadtree.server.storage.StorageException;
 import java.util.HexFormat;

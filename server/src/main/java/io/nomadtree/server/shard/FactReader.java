@@ -3,7 +3,7 @@ package io.nomadtree.server.shard;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;

@@ -3,7 +3,7 @@ package io.nomadtree.server.shard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.BigEndian;
+import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.TransactionLocation;

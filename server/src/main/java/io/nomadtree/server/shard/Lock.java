@@ -1,6 +1,6 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.core.DecodedOperation;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.OperationKind;

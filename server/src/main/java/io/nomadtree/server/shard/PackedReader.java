@@ -1,11 +1,11 @@
 package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.BackingArray;
-import io.nomadtree.core.BigEndian;
-import io.nomadtree.core.EncodedValues;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
+import io.nomadtree.core.codec.BackingArray;
+import io.nomadtree.core.codec.BigEndian;
+import io.nomadtree.core.codec.EncodedValues;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.StoredOriginalCommit;

@@ -2,8 +2,8 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.tree.Writer;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.ObservedHash;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.view.ObservedHash;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.storage.Messages;

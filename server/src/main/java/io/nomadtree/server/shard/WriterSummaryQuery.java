@@ -1,7 +1,7 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Values;
-import io.nomadtree.core.WireReader;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.tree.Cell;

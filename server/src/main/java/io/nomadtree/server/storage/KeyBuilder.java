@@ -1,6 +1,6 @@
 package io.nomadtree.server.storage;
 
-import io.nomadtree.core.BigEndian;
+import io.nomadtree.core.codec.BigEndian;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

@@ -1,7 +1,7 @@
 package io.nomadtree.server.storage;
 
-import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.Hashes;
+import io.nomadtree.core.codec.BigEndian;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

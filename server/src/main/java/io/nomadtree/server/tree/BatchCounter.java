@@ -1,6 +1,6 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.core.BigEndian;
+import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.storage.WriteBatch;

@@ -2,11 +2,11 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.BigEndian;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.BigEndian;
+import io.nomadtree.core.codec.InsertedFields;
+import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.StoredBlock;

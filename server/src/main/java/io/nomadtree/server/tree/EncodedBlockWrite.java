@@ -2,8 +2,8 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.server.proto.BlockWrite;
 import io.nomadtree.server.proto.StoredBlock;

@@ -2,7 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.StoredLink;
 import io.nomadtree.server.storage.KeyBuilder;

@@ -1,7 +1,7 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.WireReader;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.KeyBuilder;

@@ -3,7 +3,7 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.Values;
-import io.nomadtree.core.WireReader;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;

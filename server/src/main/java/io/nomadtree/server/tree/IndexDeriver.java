@@ -2,7 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;

@@ -3,7 +3,7 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.NodeUpdate;

@@ -2,9 +2,9 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.BackingArray;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.BackingArray;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.Chunks;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.server.proto.LogUpdate;
 import io.nomadtree.server.proto.StoredPack;
 import io.nomadtree.server.storage.KeyValueStore;

@@ -1,7 +1,7 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.BigEndian;
+import io.nomadtree.core.codec.BigEndian;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.BigEndian;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.core.BigEndian;
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.BigEndian;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.FieldWrite;

@@ -1,7 +1,7 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.core.BigEndian;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;

@@ -2,7 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.WireReader;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.LossResponse;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.LiveTree;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.view.LiveTree;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;

@@ -1,12 +1,12 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.core.TransactionReader;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.DecodedTransaction;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Receipt;

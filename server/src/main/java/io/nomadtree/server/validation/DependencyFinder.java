@@ -1,8 +1,8 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.core.rules.RuleViolationException;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.TransactionId;

@@ -1,9 +1,9 @@
 package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DiscardedFacts;
-import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.view.DiscardedFacts;
+import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Verdict;

@@ -1,11 +1,11 @@
 package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.DiscardedFacts;
-import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.view.DiscardedFacts;
+import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;

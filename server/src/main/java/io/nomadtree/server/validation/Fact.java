@@ -1,7 +1,7 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.server.tree.Cell;
 import java.util.ArrayList;
 import java.util.List;

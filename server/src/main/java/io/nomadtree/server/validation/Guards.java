@@ -1,7 +1,7 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;

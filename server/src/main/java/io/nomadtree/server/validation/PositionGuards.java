@@ -1,10 +1,10 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;

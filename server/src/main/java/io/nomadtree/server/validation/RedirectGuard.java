@@ -1,9 +1,9 @@
 package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.DecodedTransaction;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;

@@ -1,10 +1,10 @@
 package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedTransaction;
-import io.nomadtree.core.MergePlan;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Receipts;
+import io.nomadtree.core.codec.DecodedTransaction;
+import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.Discard;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.GuardFailure;

@@ -2,7 +2,7 @@ package io.nomadtree.server.validation;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.ObservedHash;
+import io.nomadtree.core.view.ObservedHash;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.TransactionFact;

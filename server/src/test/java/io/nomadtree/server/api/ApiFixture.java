@@ -9,7 +9,7 @@ import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.auth.TokenVerifier;
-import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.node.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

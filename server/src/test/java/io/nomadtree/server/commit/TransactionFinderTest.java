@@ -3,9 +3,9 @@ package io.nomadtree.server.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Resolution;

@@ -2,10 +2,10 @@ package io.nomadtree.server.download;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;

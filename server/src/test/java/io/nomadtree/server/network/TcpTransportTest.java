@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.netty.buffer.Unpooled;
 import io.nomadtree.server.auth.ClusterKey;
-import io.nomadtree.server.cluster.Ports;
+import io.nomadtree.server.node.Ports;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.runtime.Transport.Channel;

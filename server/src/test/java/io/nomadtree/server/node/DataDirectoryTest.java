@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nomadtree.server.cluster.Ports;
 import io.nomadtree.server.runtime.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,9 +3,9 @@ package io.nomadtree.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DecodedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.OperationKind;
 import java.util.List;

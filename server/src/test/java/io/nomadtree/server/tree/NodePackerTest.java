@@ -3,11 +3,11 @@ package io.nomadtree.server.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
-import io.nomadtree.core.WireReader;
-import io.nomadtree.core.WireWriter;
+import io.nomadtree.core.codec.Chunks;
+import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.server.proto.BlockWrite;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.MAP;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.core.TransactionReader;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Rename;

@@ -3,12 +3,12 @@ package io.nomadtree.server.validation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.ObservedHash;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.core.TransactionReader;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.TransactionReader;
+import io.nomadtree.core.view.DiscardedFacts;
+import io.nomadtree.core.view.ObservedHash;
 import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.Ensure;

@@ -1,9 +1,9 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.DecodedOperation;
-import io.nomadtree.core.InsertedFields;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Cell;

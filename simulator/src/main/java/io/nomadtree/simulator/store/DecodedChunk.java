@@ -1,8 +1,8 @@
 package io.nomadtree.simulator.store;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Observations;
+import io.nomadtree.core.view.Observations;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;

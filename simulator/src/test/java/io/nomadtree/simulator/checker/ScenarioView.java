@@ -3,7 +3,7 @@ package io.nomadtree.simulator.checker;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Observations;
+import io.nomadtree.core.view.Observations;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;

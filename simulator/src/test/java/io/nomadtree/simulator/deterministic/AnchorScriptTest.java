@@ -2,10 +2,10 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.protocol.Subscription;

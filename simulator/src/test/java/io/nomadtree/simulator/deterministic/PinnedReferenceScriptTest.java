@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.TransactionBuilder;
-import io.nomadtree.core.DiscardedFacts;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Device;
 import io.nomadtree.client.store.MemoryStore;
-import io.nomadtree.core.Chunks;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;

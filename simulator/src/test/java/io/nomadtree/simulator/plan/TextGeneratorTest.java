@@ -2,7 +2,7 @@ package io.nomadtree.simulator.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nomadtree.core.Chunks;
+import io.nomadtree.core.codec.Chunks;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,363 @@
+package io.nomadtree.core.retry;
+
+import io.nomadtree.core.Hashes;
+import io.nomadtree.core.Hex;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Operations;
+import io.nomadtree.core.Placeholders;
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.RetryConflict;
+import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.ViewRules;
+import io.nomadtree.core.view.Observations;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.protocol.Verdict;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the retries of a failed transaction and of its dependents, and tries each operation on the
+ * draft's view. A draft for which it returns conflicts must be discarded. Not thread-safe.
+ */
+public final class Replayer {
+  /** A new transaction without operations. */
+  public interface Draft extends Amendments.Appender {
+    /** Returns the base with the draft's operations applied. */
+    Observations.View getView();
+
+    long getBase();
+
+    void setFirstAttempt(TransactionId id);
+
+    void setRedirects(List<Redirect> redirects);
+
+    /**
+     * Adds an operation and applies it to the view. One with {@code is_replayed} is added as it is,
+     * whatever its guard. Any other is observed, pinned and checked as in a first attempt.
+     */
+    @Override
+    @Nullable NodeId append(Operation operation);
+
+    /**
+     * Adds an operation that is observed and checked anew. It keeps its pinned timestamps, and is
+     * exempt from {@link FallbackRestriction}, like the replay that it replaces.
+     */
+    void appendConsented(Operation operation);
+
+    /**
+     * Returns why {@code operation} fails whatever its author observed, such as a taken name. The
+     * result is null if it holds, or if only the commit can tell.
+     */
+    @Nullable Failure findFailure(Operation operation);
+
+    /**
+     * Returns whether the replayed delete or merge ends the target of a live reference that the
+     * draft has not written. A device finds only the sources that it carries.
+     */
+    boolean endsReferencedNode(Operation operation);
+
+    /** Returns whether a merge forwards {@code operation}. A device has no tombstones to tell. */
+    default boolean isForwarded(Operation operation) {
+      return false;
+    }
+
+    ViewRules getRules();
+  }
+
+  public record Failure(GuardFailure failure, String message) {}
+
+  /** The ordinals of a first attempt's inserts are below this. */
+  private static final int MIN_ADDED_ORDINAL = 1 << 20;
+
+  private final RetryRedirects redirects;
+
+  /** The nodes that a skipped operation or an omitted dependent was to create. */
+  private final Set<NodeId> omittedNodes = new HashSet<>();
+
+  private final Random random;
+
+  /** An automatic retry can be a resend, which repeats its first outcome and ignores references. */
+  private boolean isManual;
+
+  /**
+   * Starts the retries of one transaction and its dependents.
+   *
+   * @param redirects the nodes to use in place of those that the originals name
+   */
+  public Replayer(Map<NodeId, NodeId> redirects, Random random) {
+    this.redirects = new RetryRedirects(redirects);
+    this.random = random;
+  }
+
+  /**
+   * Makes a person's retry, which is consent to overwrite the refusal's {@code found_value}. It
+   * must be the first replay.
+   */
+  public List<RetryConflict> replayAmended(
+      TransactionRecord refusal, Amendments amendments, Draft draft) {
+    redirects.inheritRedirects(refusal);
+    isManual = true;
+    return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
+  }
+
+  /** Makes an automatic retry. It consents to nothing. */
+  public List<RetryConflict> replayUnchanged(Transaction original, Draft draft) {
+    return replayDependent(original, List.of(), draft);
+  }
+
+  /** Makes the retry of a dependent of the first replay. It consents to nothing. */
+  public List<RetryConflict> replayDependent(
+      Transaction original, List<Redirect> dependencyRedirects, Draft draft) {
+    boolean isQueued = false;
+    try {
+      redirects.checkDependencyRedirects(original, dependencyRedirects);
+      Attempt attempt =
+          new Attempt(original, Verdict.getDefaultInstance(), new Amendments(original), draft);
+      List<RetryConflict> conflicts = attempt.run();
+      isQueued = conflicts.isEmpty();
+      return conflicts;
+    } finally {
+      for (int index = 0; !isQueued && index < original.getOperationsCount(); index++) {
+        NodeId node =
+            Operations.findCreatedNode(original.getId(), index, original.getOperations(index));
+        if (node != null) {
+          omittedNodes.add(node);
+        }
+      }
+    }
+  }
+
+  /**
+   * A view takes such a node for one that it does not carry, and a commit accepts a pin of it.
+   * Anyone can have created an ensured one.
+   */
+  private List<RetryConflict> listUsesOfOmittedNodes(
+      Transaction original, Amendments amendments, UnaryOperator<NodeId> mapping) {
+    List<RetryConflict> conflicts = new ArrayList<>();
+    for (int index = 0; index < original.getOperationsCount(); index++) {
+      if (amendments.replacements.containsKey(index)) {
+        continue;
+      }
+      Operation operation = Operations.mapNodes(original.getOperations(index), mapping);
+      for (NodeId node : Operations.listNodes(operation)) {
+        if (omittedNodes.contains(node) && !node.isEnsured()) {
+          String message = "the retry leaves out the work that creates node " + node;
+          conflicts.add(
+              new RetryConflict(
+                  index,
+                  operation,
+                  GuardFailure.NODE_MISSING,
+                  message,
+                  RetryConflict.Current.NONE,
+                  null));
+          break;
+        }
+      }
+    }
+    return conflicts;
+  }
+
+  private final class Attempt {
+    private final Transaction original;
+    private final Verdict verdict;
+    private final Amendments amendments;
+    private final Draft draft;
+    private final TransactionId firstAttempt;
+    private final ReplayTrial trial;
+    private final EndedNodeTrial endedNodeTrial;
+    private final UnaryOperator<NodeId> mapping;
+    private final FieldRenamer renamer;
+    private final List<RetryConflict> conflicts = new ArrayList<>();
+
+    /** The node that the current operation of the original created, until the retry creates it. */
+    private @Nullable NodeId formerId;
+
+    /** The node that stands for {@link #formerId}, unless the retry creates that node. */
+    private @Nullable NodeId substitute;
+
+    Attempt(Transaction original, Verdict verdict, Amendments amendments, Draft draft) {
+      this.original = original;
+      this.verdict = verdict;
+      this.amendments = amendments;
+      this.draft = draft;
+      firstAttempt = Resolutions.getFirstAttempt(original);
+      trial = new ReplayTrial(draft.getView(), original.getBase());
+      endedNodeTrial = new EndedNodeTrial(original, verdict, draft);
+      mapping = redirects.beginReplay(original);
+      renamer = new FieldRenamer(original, verdict, draft.getRules(), mapping);
+    }
+
+    List<RetryConflict> run() {
+      Placeholders.checkReplayable(original);
+      draft.setFirstAttempt(firstAttempt);
+      if (!original.hasFirstAttempt()) {
+        draft.append(Resolutions.createResolve(firstAttempt, false));
+      }
+      for (int index = 0; index < original.getOperationsCount(); index++) {
+        Operation operation = original.getOperations(index);
+        formerId = Operations.findCreatedNode(original.getId(), index, operation);
+        Consumer<Amendments.Appender> replacement = amendments.replacements.get(index);
+        if (replacement != null) {
+          replacement.accept(this::appendAmendment);
+        } else {
+          // Resolutions.getOldestAttempt takes a replayed resolve for that of an earlier attempt.
+          boolean isAddedResolve =
+              original.hasFirstAttempt()
+                  && index > 0
+                  && operation.hasResolve()
+                  && !operation.getIsReplayed();
+          Operation mapped = mapNodes(renamer.renameFields(index));
+          replayOperation(index, mapped.toBuilder().setIsReplayed(!isAddedResolve).build());
+        }
+        if (formerId != null && substitute != null) {
+          redirects.recordCreation(formerId, substitute);
+        } else if (formerId != null) {
+          omittedNodes.add(formerId);
+        }
+        substitute = null;
+      }
+      formerId = null;
+      amendments.additions.forEach(addition -> addition.accept(this::appendAmendment));
+      draft.setRedirects(redirects.listRedirects());
+      return conflicts.isEmpty() && !omittedNodes.isEmpty()
+          ? listUsesOfOmittedNodes(original, amendments, mapping)
+          : conflicts;
+    }
+
+    /** A failing operation is applied too, so that later ones are tried as after a consent. */
+    private void replayOperation(int index, Operation operation) {
+      Failure failure = draft.findFailure(operation);
+      if (failure == null && !draft.isForwarded(operation)) {
+        failure = endedNodeTrial.findFailure(operation);
+      }
+      ReplayTrial.Comparison comparison = trial.compareOperation(operation);
+      if (failure != null) {
+        conflicts.add(
+            new RetryConflict(
+                index,
+                operation,
+                failure.failure(),
+                failure.message(),
+                RetryConflict.Current.NONE,
+                null));
+      } else if (comparison != null) {
+        String token = createConsentToken(index, operation);
+        if (amendments.consentTokens.contains(token) || overwritesFoundValue(index, comparison)) {
+          trial.recordOperation(operation, null, draft.isForwarded(operation));
+          draft.appendConsented(operation.toBuilder().clearIsReplayed().build());
+          return;
+        }
+        // A replay that the server has failed depends on more than the view displays.
+        if (!comparison.passes()
+            || (isManual && Operations.isEnding(operation) && draft.endsReferencedNode(operation))
+            || (isNamed(index, comparison) && original.getOperations(index).getIsReplayed())) {
+          conflicts.add(
+              new RetryConflict(
+                  index,
+                  operation,
+                  comparison.failure(),
+                  describeFailure(comparison.failure()),
+                  comparison.current(),
+                  token));
+        }
+      }
+      appendOperation(
+          isManual ? Observations.renewPrediction(operation, draft.getView()) : operation);
+    }
+
+    /** Returns whether the verdict says that the operation failed by what its author observed. */
+    private boolean isNamed(int index, ReplayTrial.Comparison comparison) {
+      return verdict.getOperationIndex() == index
+          && verdict.getGuardFailure() == comparison.failure()
+          && !verdict.hasDependsOn()
+          && !Resolutions.isBaseLost(verdict);
+    }
+
+    /** Returns whether an edit overwrites what its refusal reported. A redirected one does not. */
+    private boolean overwritesFoundValue(int index, ReplayTrial.Comparison comparison) {
+      Operation operation = original.getOperations(index);
+      Value current = comparison.current().findOverwrittenValue();
+      return isNamed(index, comparison)
+          && verdict.hasFoundValue()
+          && current != null
+          && Values.areIdentical(current, verdict.getFoundValue())
+          && mapNodes(operation).equals(operation);
+    }
+
+    private String createConsentToken(int index, Operation operation) {
+      Operation.Builder displayed = Observations.observe(operation, draft.getView()).toBuilder();
+      // These lists change with the watermark although the view displays the same.
+      if (displayed.hasDelete()) {
+        displayed.getDeleteBuilder().clearObservedNodes();
+      } else if (displayed.hasMerge()) {
+        displayed.getMergeBuilder().clearObservedNodes();
+      }
+      byte[] hash = Hashes.createSha256().digest(displayed.build().toByteArray());
+      return index + "-" + Hex.formatLong(ByteBuffer.wrap(hash).getLong());
+    }
+
+    /** The person has chosen its nodes, so no redirect applies. */
+    private @Nullable NodeId appendAmendment(Operation operation) {
+      return appendOperation(operation.toBuilder().clearIsReplayed().build());
+    }
+
+    /**
+     * The first insert that replaces an insert takes its ID. Otherwise the last ensured node, or
+     * else the first inserted one, stands for the operation's node.
+     */
+    private @Nullable NodeId appendOperation(Operation requested) {
+      Operation operation = requested;
+      if (requested.hasInsert()) {
+        Insert insert = requested.getInsert();
+        NodeId id = formerId != null && !formerId.isEnsured() ? formerId : createAddedId(insert);
+        operation = requested.toBuilder().setInsert(insert.toBuilder().setId(id.toBytes())).build();
+      }
+      boolean isForwarded = draft.isForwarded(operation);
+      NodeId createdNode = draft.append(operation);
+      trial.recordOperation(operation, createdNode, isForwarded);
+      if (formerId != null && createdNode != null) {
+        if (createdNode.equals(formerId)) {
+          redirects.recordCreation(formerId, createdNode);
+          formerId = null;
+        } else if (substitute == null || createdNode.isEnsured()) {
+          substitute = createdNode;
+        }
+      }
+      return createdNode;
+    }
+
+    private NodeId createAddedId(Insert insert) {
+      int ordinal = MIN_ADDED_ORDINAL + random.nextInt(Integer.MAX_VALUE - MIN_ADDED_ORDINAL);
+      return NodeId.ofInserted(firstAttempt, ordinal, insert.toBuilder().clearId().build());
+    }
+
+    private Operation mapNodes(Operation operation) {
+      return Operations.mapNodes(operation, mapping);
+    }
+  }
+
+  private static String describeFailure(GuardFailure failure) {
+    return switch (failure) {
+      case VALUE_CHANGED -> "it would overwrite a value that its author did not observe";
+      case POSITION_CHANGED ->
+          "it would overwrite a parent or name that its author did not observe";
+      case CHILDREN_CHANGED -> "it would validate children that its author did not observe";
+      default -> "it would discard data, or end a referenced node, that its author did not observe";
+    };
+  }
+}

@@ -1,0 +1,150 @@
+package io.nomadtree.importer;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Delete;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Value;
+import java.text.Normalizer;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the operations that bring existing nodes in line with the input. Not thread-safe. */
+final class Updater {
+  /**
+   * What an update does besides inserting. {@code keptCount} nodes are missing from the input, and
+   * stay.
+   */
+  record Counts(long changedFieldCount, long deletedCount, long keptCount) {
+    static final Counts NONE = new Counts(0, 0, 0);
+  }
+
+  private final SnapshotIndex snapshot;
+  private final Batcher batcher;
+  private final Report report;
+  private final boolean deletesMissing;
+  private final Set<String> removedFields = new HashSet<>();
+  private final Map<String, String> locationsByTitleCell = new LinkedHashMap<>();
+  private long changedFieldCount;
+  private long deletedCount;
+  private long keptCount;
+
+  Updater(SnapshotIndex snapshot, Batcher batcher, Report report, boolean deletesMissing) {
+    this.snapshot = snapshot;
+    this.batcher = batcher;
+    this.report = report;
+    this.deletesMissing = deletesMissing;
+  }
+
+  Counts getCounts() {
+    return new Counts(changedFieldCount, deletedCount, keptCount);
+  }
+
+  /** See {@link SnapshotIndex#matchChild}. */
+  @Nullable PlannedNode matchChild(PlannedNode parent, String name, boolean isRow) {
+    NodeId child =
+        parent.isExisting() ? snapshot.matchChild(parent.existingId(), name, isRow) : null;
+    return child == null ? null : PlannedNode.ofExistingChild(parent, child);
+  }
+
+  /** Returns whether {@code field} differs in the matched {@code node}, and records a removal. */
+  boolean detectChange(NodeId node, Field field) {
+    boolean isChanged =
+        !Values.areEqual(snapshot.getValue(node, field.getName()), field.getValue());
+    if (isChanged && field.getValue().equals(Values.ABSENT)) {
+      removedFields.add(field.getName());
+    }
+    return isChanged;
+  }
+
+  /** Writes {@code field} to the first of {@code dependencies}, a matched node, if it differs. */
+  void updateField(List<ScheduledNode> dependencies, Field field) {
+    NodeId node = dependencies.getFirst().id();
+    Value current = snapshot.getValue(node, field.getName());
+    if (Values.areEqual(current, field.getValue())) {
+      return;
+    }
+    changedFieldCount++;
+    batcher.selectBatch(dependencies).addSet(node, field, current);
+  }
+
+  /** Returns the names of the fields that the update removes, since the previous call. */
+  Set<String> takeRemovedFields() {
+    Set<String> fields = Set.copyOf(removedFields);
+    removedFields.clear();
+    return fields;
+  }
+
+  /** Records that the input has {@code node} as a parent or as the target of a reference. */
+  void keepNode(NodeId node) {
+    snapshot.markSelected(node);
+  }
+
+  /** Records a cell of a row that was skipped as a title. */
+  void addTitleCell(String cell, String location) {
+    locationsByTitleCell.put(Normalizer.normalize(cell, Normalizer.Form.NFC), location);
+  }
+
+  /** Adds the listed nodes if the update deletes any node. */
+  void expectListedNodes(TreeVerifier verifier) {
+    if (deletedCount > 0) {
+      snapshot.forEachMatched(
+          node ->
+              verifier.expectNode(node.toBuilder().clearFields().build(), "which the input lists"));
+    }
+  }
+
+  /** Deletes or counts the nodes that the input lacks. Call it after the last row. */
+  void finish() {
+    snapshot.forEachUnmatched(
+        node -> {
+          if (deletesMissing && isDeletable(node)) {
+            checkNotInTitle(node.getName());
+            deletedCount++;
+            report.setLocation("the deletion of " + BadRowException.quote(node.getName()));
+            batcher
+                .selectBatch(List.of(ScheduledNode.ofExisting(NodeId.of(node.getId()))))
+                .addOperation(
+                    Operation.newBuilder()
+                        .setDelete(
+                            Delete.newBuilder()
+                                .setNode(node.getId())
+                                .setRejectsMergeSurvivors(true))
+                        .build());
+          } else {
+            keptCount++;
+          }
+        });
+  }
+
+  private void checkNotInTitle(String name) {
+    locationsByTitleCell.forEach(
+        (cell, location) -> {
+          if (name.contains(cell)) {
+            report.reportError(
+                location,
+                "this row above the header can be that of %s, which --delete-missing would delete; move it below the header, or remove it"
+                    .formatted(BadRowException.quote(name)));
+          }
+        });
+  }
+
+  /** Its children can be data that no file holds, such as the orders of a customer. */
+  private boolean isDeletable(Node node) {
+    NodeId id = NodeId.of(node.getId());
+    boolean hasChildren = snapshot.hasChildren(id);
+    if (hasChildren) {
+      report.reportNote(
+          "node " + id,
+          BadRowException.quote(node.getName())
+              + " is missing from the input, but stays because it has children");
+    }
+    return !hasChildren;
+  }
+}

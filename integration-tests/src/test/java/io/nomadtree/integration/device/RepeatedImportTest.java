@@ -1,0 +1,252 @@
+package io.nomadtree.integration.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.nomadtree.client.ServerClient;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The node IDs of an import that is repeated after a restore or a delete. */
+class RepeatedImportTest extends RestoreTestBase {
+  private static final LocalClusterOptions LAYOUT = createLayout(1, 2).withReplicaCount(1);
+  private static final String ORDER = "{'op':'insert','parent':'/sales/bolt','name':'order'}";
+
+  private Path mapping;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    mapping =
+        Files.writeString(
+            directory.resolve("mapping.json"),
+            """
+            {"tables": [{"file": "rows.csv", "columns": {"id": "text", "city": "text"},
+                         "nodes": [{"name": "{id}", "placement": "spread", "fields": {"city": "city"}}]}]}
+            """);
+  }
+
+  @Test
+  void commitsOrderAfterTheLostImportIsRepeated() throws IOException {
+    Path backup = createBackup("backup");
+    importRows("bolt,B");
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+
+    importRows("bolt,B");
+    rep.sync();
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  void commitsOrderAfterALostPartHasCreatedItsTargetAgain() throws IOException {
+    Path backup = createBackup("backup");
+    importRows("bolt,B", "--parts");
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+
+    importRows("bolt,B", "--parts");
+    rep.sync();
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  void commitsOrderAfterTheLostUpdateIsRepeatedWithOtherChangedFields() throws IOException {
+    importRows("acme,A");
+    Path backup = createBackup("backup");
+    openDevice("office").commit("{'op':'set','node':'/sales/acme','field':'city','value':'C'}");
+    importRows("acme,A\nbolt,B", "--update");
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+    rep.sync();
+
+    importRows("acme,A\nbolt,B", "--update");
+    runOnCluster(List.of("transactions", "retry-base-lost"));
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  void updatesNoExistingNodeUntilTheDevicesHaveResent() throws IOException {
+    importRows("acme,A\nbolt,B");
+    JsonDevice rep = openDevice("rep");
+    openDevice("lost");
+    Path backup = createBackup("backup");
+    rep.commit(ORDER);
+    restoreCluster(backup, LAYOUT);
+
+    assertThatThrownBy(() -> importRows("acme,A", "--update", "--delete-missing"))
+        .hasMessageContaining("--before-resends");
+    rep.sync();
+    assertThatThrownBy(() -> importRows("acme,C", "--update"))
+        .hasMessageContaining("--before-resends");
+    importRows("acme,C", "--update", "--before-resends");
+    runOnCluster(List.of("devices", "retire", "lost"));
+    importRows("acme,A", "--update", "--delete-missing");
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsAnEditThatFollowedTheLostUpdate() throws IOException {
+    importRows("bolt,A");
+    JsonDevice rep = openDevice("rep");
+    Path backup = createBackup("backup");
+    rep.commit(ORDER);
+    importRows("bolt,B", "--update");
+    rep.sync();
+    rep.commit("{'op':'set','node':'/sales/bolt','field':'city','value':'C'}");
+    restoreCluster(backup, LAYOUT);
+    rep.sync();
+
+    importRows("bolt,B", "--update");
+
+    try (ServerClient server = createServerClient()) {
+      ReadRequest request = ReadRequest.newBuilder().setPath("/sales/bolt").build();
+      assertThat(server.readSubtree(request).getFirst().getFields(0).getValue().getText())
+          .isEqualTo("C");
+    }
+  }
+
+  @Test
+  void importsDeletedRowsAgainUnderNewIds() throws IOException {
+    JsonDevice office = openDevice("office");
+    List<NodeId> ids = new ArrayList<>();
+    for (int importIndex = 0; importIndex < 3; importIndex++) {
+      importRows("acme,A");
+      ids.addAll(listNodeIds("/sales"));
+      for (int updateIndex = 0; updateIndex < 3; updateIndex++) {
+        importRows("bolt,B", "--update");
+        ids.addAll(listNodeIds("/sales/bolt"));
+        importRows("acme,A", "--update", "--delete-missing");
+      }
+      office.sync();
+      office.commit("{'op':'delete','node':'/sales'}");
+    }
+
+    assertThat(ids).hasSize(3 * (2 + 3)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void reusesNoIdIfTheRepeatedUpdateInsertsOtherRows() throws IOException {
+    importRows("acme,A");
+    Path backup = createBackup("backup");
+    importRows("cole,C", "--update");
+    importRows("cole,C\nbolt,B", "--update");
+    NodeId lostId = listNodeIds("/sales/bolt").getFirst();
+    JsonDevice rep = openDevice("rep");
+    String order = rep.commit(ORDER).get("transaction").asText();
+    restoreCluster(backup, LAYOUT);
+
+    // The backup has no store, and the update still waits.
+    assertThatThrownBy(() -> importRows("acme,Z", "--update"))
+        .hasMessageContaining("--before-resends");
+    importRows("cole,C\nbolt,B", "--update");
+    rep.sync();
+
+    assertThat(listNodeIds("/sales")).hasSize(4).doesNotContain(lostId);
+    String redirect = lostId + "=" + listNodeIds("/sales/bolt").getFirst();
+    runOnCluster(List.of("transactions", "retry", order, "--redirect", redirect));
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  /** Each plan depends on a node that the restore loses: that of a path, or of a reference. */
+  @Test
+  void givesNoRowTheIdOfAnotherIfTheRepeatedPlanDiffers() throws IOException {
+    JsonDevice office = openDevice("office");
+    office.commit("{'op':'insert','parent':'/','name':'sales'}");
+    Path backup = createBackup("backup");
+    office.commit("{'op':'insert','parent':'/sales','name':'north'}");
+    Files.writeString(
+        mapping,
+        Files.readString(mapping)
+            .replace("\"name\"", "\"path\": [\"north\"], \"name\"")
+            .replace("spread", "inherit"));
+    importRows("acme,A\nbolt,B", "--parts");
+    office.commit("{'op':'insert','parent':'/','name':'source'}");
+    office.commit("{'op':'ensure','parent':'/source','name':'group'}");
+    office.commit(
+        "{'op':'set','node':'/source/group','field':'owner','value':{'ref':'/sales/north'}}");
+    office.commit("{'op':'insert','parent':'/source/group','name':'acme'}");
+    office.commit("{'op':'insert','parent':'/source/group','name':'bolt'}");
+    Path export = directory.resolve("source.jsonl");
+    runOnCluster(List.of("export", "/source", export));
+    runOnCluster(List.of("import", export, "--into=/copy"));
+    List<NodeId> lostPartIds = listNodeIds("/sales/north/bolt");
+    List<NodeId> lostCopyIds = listNodeIds("/copy");
+    restoreCluster(backup, LAYOUT);
+
+    importRows("acme,A\nbolt,B", "--parts");
+    CommandResult result =
+        CommandResult.runCommand(
+            "import", export, "--into=/copy", "--skip-bad-rows", "--cluster", clusterDirectory);
+
+    assertAll(
+        () -> assertThat(listNodeIds("/sales/north/acme")).isNotEmpty().isNotEqualTo(lostPartIds),
+        () -> assertThat(result.exitCode()).isEqualTo(3),
+        () -> assertThat(listNodeIds("/copy")).isEqualTo(lostCopyIds));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void commitsOrderAfterTheLostImportIsRepeatedWithoutTheAdministratorRole() throws IOException {
+    Principal writer = new Principal("erp", false, List.of("/"), List.of("/"), List.of());
+    Path tokenFile =
+        Files.writeString(
+            directory.resolve("token"),
+            cluster.getTokenIssuer().issueToken(writer, Duration.ofHours(1)));
+    Path backup = createBackup("backup");
+    importRows("bolt,B", "--token-file", tokenFile);
+    JsonDevice rep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+
+    importRows("bolt,B", "--token-file", tokenFile);
+    rep.sync();
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  private JsonDevice commitOrder() {
+    JsonDevice rep = openDevice("rep");
+    rep.commit(ORDER);
+    return rep;
+  }
+
+  private void importRows(String rows, Object... options) throws IOException {
+    Files.writeString(directory.resolve("rows.csv"), "id,city\n" + rows + "\n");
+    runOnCluster(List.of("import", directory, "--mapping", mapping, "--into", "/sales"), options);
+  }
+
+  private void runOnCluster(List<Object> command, Object... options) {
+    List<Object> arguments = new ArrayList<>(command);
+    arguments.addAll(List.of(options));
+    arguments.addAll(List.of("--cluster", clusterDirectory));
+    CommandResult result = CommandResult.runCommand(arguments.toArray());
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  private List<NodeId> listNodeIds(String path) {
+    try (ServerClient server = createServerClient()) {
+      return server.readSubtree(ReadRequest.newBuilder().setPath(path).build()).stream()
+          .map(node -> NodeId.of(node.getId()))
+          .toList();
+    }
+  }
+}

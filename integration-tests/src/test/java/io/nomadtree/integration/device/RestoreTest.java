@@ -1,0 +1,540 @@
+package io.nomadtree.integration.device;
+
+import static io.nomadtree.integration.device.ClusterTestBase.formatInsert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.connection.Call;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.connection.Connection;
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
+import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.json.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What becomes of the work that a backup lacks. */
+class RestoreTest extends RestoreTestBase {
+  private static final LocalClusterOptions LAYOUT = createLayout(1, 3);
+
+  private JsonDevice office;
+  private JsonDevice rep;
+
+  @BeforeEach
+  void createTree() throws IOException {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    office = openDevice("office");
+    office.commit(
+        formatInsert("/", "acme", "{'phone':'1','city':'A','total':0}"),
+        formatInsert("/", "old", "{}"),
+        formatInsert("/old", "bolt", "{}"));
+    rep = openDevice("rep");
+  }
+
+  @Test
+  void resentWorkCommitsOnlyOverWhatItsAuthorHadSeen() throws IOException {
+    Path backup = createBackup("backup");
+    office.commit(formatSet("phone", "office"));
+    String refused = rep.transact(formatSet("phone", "refused"), formatAdd(100));
+    assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("refused");
+    String retry =
+        rep.execute("{'command':'retry','transaction':'%s'}".formatted(refused))
+            .get("transaction")
+            .asText();
+    rep.syncCommit();
+    String edit = getId(rep.commit(formatSet("city", "B")));
+    String secondEdit = getId(rep.commit(formatSet("city", "C")));
+    String move = getId(rep.commit("{'op':'move','node':'/old/bolt','parent':'/'}"));
+    String delete = getId(rep.commit("{'op':'delete','node':'/old'}"));
+
+    restoreCluster(backup, LAYOUT);
+    openDevice("newcomer").commit(formatInsert("/", "bolt", "{}"));
+    Map<String, JsonNode> verdicts = syncById(rep);
+
+    // Without the office's lost edit, the refused transaction would commit beside its retry.
+    assertThat(verdicts.get(refused).at("/error/code").asText()).isEqualTo("FAILED_BEFORE_RESTORE");
+    assertThat(List.of(retry, edit, secondEdit))
+        .allMatch(id -> getStatus(verdicts.get(id)).equals("committed"));
+    assertThat(List.of(move, delete))
+        .allMatch(id -> verdicts.get(id).at("/error/code").asText().equals("BASE_LOST"));
+    assertThat(rep.getField("/acme", "total")).isEqualTo("100");
+    assertThat(rep.getChildNames("/old")).containsExactly("bolt");
+
+    // The retry overwrote the office's edit, so that has no effect when it is back.
+    office.syncCommit();
+    assertThat(rep.sync()).extracting(RestoreTest::getStatus).doesNotContain("committed");
+    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"refused\"");
+    assertThat(rep.getField("/acme", "total")).isEqualTo("100");
+    assertThat(rep.device().getRefusals())
+        .extracting(RestoreTest::getRecordId)
+        .containsExactly(move, delete);
+    assertThat(
+            createServerClient()
+                .findTransactions(
+                    FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build()))
+        .extracting(RestoreTest::getRecordId)
+        .containsExactly(move, delete);
+  }
+
+  @Test
+  void basesBeyondTheBackupCountOnlyUpToIt() throws IOException {
+    Path backup = createBackup("backup");
+    restoreCluster(backup, LAYOUT);
+    office.commit(formatSet("phone", "lost"));
+    rep.sync();
+    String edit = getId(rep.commit(formatSet("city", "B")));
+    String overwrite = rep.transact(formatSet("phone", "2"));
+
+    // The new cluster has never heard of the epoch that the rep comes from.
+    restoreCluster(backup, LAYOUT);
+    openDevice("newcomer").commit(formatSet("phone", "3"));
+    Map<String, JsonNode> verdicts = syncById(rep);
+
+    assertThat(getStatus(verdicts.get(edit))).isEqualTo("committed");
+    assertThat(verdicts.get(overwrite).at("/error/code").asText()).isEqualTo("BASE_LOST");
+    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"3\"");
+
+    // The first cluster's clock could have been years ahead.
+    Transaction.Builder fromFuture =
+        rep.device().getRefusals().getFirst().getTransaction().toBuilder()
+            .setId(TransactionIds.create(1, 1))
+            .clearPredecessorNonce()
+            .clearPendingPredecessorCount()
+            .setEpoch(1)
+            .setBase(Long.MAX_VALUE / 2);
+    assertThat(uploadTransaction(fromFuture).getError().getCode()).isEqualTo(ErrorCode.BASE_LOST);
+  }
+
+  @Test
+  void devicesRetainWhatEitherOfTheLastTwoBackupsLacks() throws IOException {
+    Path first = createBackup("first");
+    TransactionId beforeSecond = TransactionIds.parse(getId(rep.commit(formatAdd(1))));
+    Path second = createBackup("second");
+    rep.commit(formatAdd(10));
+    CommandResult.runCommand(
+            "backup", directory.resolve("copy"), "--copy-only", "--cluster", clusterDirectory)
+        .assertSuccess();
+    rep.sync();
+    assertThat(rep.device().findVerdict(beforeSecond)).isNotNull();
+    createBackup("third");
+    rep.commit(formatAdd(100));
+    assertThat(rep.device().findVerdict(beforeSecond)).isNull();
+
+    restoreCluster(second, LAYOUT);
+    rep.syncCommit();
+    assertThat(rep.getField("/acme", "total")).isEqualTo("111");
+
+    // An older backup loses what devices have dropped, but does not block the rest of their work.
+    restoreCluster(first, LAYOUT);
+    rep.commit(formatAdd(1000), formatSet("city", "B"));
+    assertThat(rep.getField("/acme", "total")).isEqualTo("1110");
+  }
+
+  @Test
+  void restoresOnlyOneIntactBackupIntoAClusterCreatedForIt() throws IOException {
+    Path older = createBackup("older");
+    rep.commit(formatAdd(1));
+    Path backup = createBackup("backup");
+    CommandResult.runCommand("backup", backup, "--cluster", clusterDirectory)
+        .assertFailure(1, "is not empty");
+    runRestore(backup).assertFailure(1, "created with --for-restore");
+    rep.commit(formatAdd(10));
+
+    replaceCluster(LAYOUT);
+    assertThat(rep.execute("{'command':'sync','timeoutMillis':300}").get("complete").asBoolean())
+        .isFalse();
+    runRestore(backup).assertSuccess();
+    rep.commit(formatAdd(100));
+    runRestore(backup).assertFailure(1, "already restored");
+    runRestore(older).assertFailure(1, "already holds another backup");
+
+    rep.sync();
+    assertThat(rep.getField("/acme", "total")).isEqualTo("111");
+  }
+
+  @Test
+  void feedCursorsStayValidUpToTheBackup() throws Exception {
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    api.post("/v1/consumers/create", Json.createObject().put("name", "erp"));
+    String early = api.get("/v1/feed", Map.of()).at("/events/0/cursor").asText();
+    String kept = getId(rep.commit(formatAdd(1)));
+    api.post(
+        "/v1/consumers/create", Json.createObject().put("name", "current").put("from", "latest"));
+    Path backup = createBackup("backup");
+    rep.commit(formatAdd(10));
+    String late = api.get("/v1/feed", Map.of()).get("cursor").asText();
+
+    restoreCluster(backup, createLayout(1, 1));
+
+    JsonClient restored = new JsonClient(cluster.getEndpoint());
+    assertThatThrownBy(() -> restored.get("/v1/feed", Map.of("cursor", late)))
+        .hasMessageContaining("from before a restore");
+    JsonNode byName = restored.get("/v1/feed", Map.of("consumer", "erp"));
+    assertThat(byName.path("lostAfter").asText())
+        .isGreaterThanOrEqualTo(byName.at("/events/1/timestamp").asText())
+        .isNotEmpty();
+    JsonNode repeated = Json.createObject().put("name", "current").put("cursor", early);
+    restored.post("/v1/consumers/acknowledge", repeated);
+    assertThat(restored.get("/v1/feed", Map.of("consumer", "current")).get("events")).isEmpty();
+    JsonNode page = restored.get("/v1/feed", Map.of("cursor", early));
+    assertThat(page.get("events").valueStream().map(RestoreTest::getId)).containsExactly(kept);
+    for (String cursor : List.of(page.get("cursor").asText(), early)) {
+      JsonNode request = Json.createObject().put("name", "erp").put("cursor", cursor);
+      assertThat(restored.post("/v1/consumers/acknowledge", request).get("cursor"))
+          .isEqualTo(page.get("cursor"));
+    }
+    assertThat(restored.get("/v1/feed", Map.of("consumer", "erp")).has("lostAfter")).isFalse();
+  }
+
+  @Test
+  void feedCommandPrintsLostAfterBeforeItAcknowledges() throws Exception {
+    new JsonClient(cluster.getEndpoint())
+        .post("/v1/consumers/create", Json.createObject().put("name", "erp").put("from", "latest"));
+    String kept = getId(rep.commit(formatAdd(1)));
+    restoreCluster(createBackup("backup"), createLayout(1, 1));
+    JsonNode page =
+        new JsonClient(cluster.getEndpoint()).get("/v1/feed", Map.of("consumer", "erp"));
+    Object[] command = {"feed", "--consumer", "erp", "--cluster", clusterDirectory};
+
+    List<JsonNode> lines =
+        CommandResult.runCommand(command).assertSuccess().lines().map(JsonDevice::parse).toList();
+
+    assertThat(lines).hasSize(2);
+    assertThat(lines.getFirst().path("lostAfter")).isEqualTo(page.get("lostAfter"));
+    assertThat(getId(lines.getLast())).isEqualTo(kept);
+    assertThat(CommandResult.runCommand(command).assertSuccess()).isEmpty();
+  }
+
+  @Test
+  void idempotencyKeysSurviveRestoreUnderNewClusterKey() throws Exception {
+    JsonNode request =
+        JsonDevice.parse(
+            "{'idempotencyKey':'k','operations':[%s]}".formatted(formatAdd(1)).replace('\'', '"'));
+    JsonNode verdict = new JsonClient(cluster.getEndpoint()).post("/v1/transact", request);
+    Path backup = createBackup("backup");
+
+    cluster.close();
+    startCluster(createLayout(1, 2), new ClusterOrigin(true, null));
+    runRestore(backup).assertSuccess();
+
+    assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
+        .isEqualTo(verdict);
+  }
+
+  @Test
+  void repeatedJsonTransactionGivesItsNodesTheSameIds() throws Exception {
+    String[] inserts = {
+      "{'op':'insert','parent':'/','name':'north','placement':'spread'}",
+      "{'op':'insert','parent':'/north','name':'cole','placement':'near'}"
+    };
+    Path backup = createBackup("backup");
+    commitJsonTransaction(inserts);
+    rep.sync();
+    rep.commit("{'op':'insert','parent':'/north/cole','name':'order','fields':{'total':5}}");
+    restoreCluster(backup, LAYOUT);
+
+    commitJsonTransaction(inserts);
+    rep.sync();
+
+    assertThat(rep.getField("/north/cole/order", "total")).isEqualTo("5");
+  }
+
+  @Test
+  void restoredCopyDoesNotCountAsABackup() throws IOException {
+    Path older = createBackup("older");
+    rep.commit(formatAdd(1));
+    Path copy = directory.resolve("copy");
+    CommandResult.runCommand("backup", copy, "--copy-only", "--cluster", clusterDirectory)
+        .assertSuccess();
+    restoreCluster(copy, LAYOUT);
+    createBackup("newer");
+    rep.commit(formatAdd(10));
+
+    restoreCluster(older, LAYOUT);
+    rep.sync();
+
+    assertThat(rep.getField("/acme", "total")).isEqualTo("11");
+  }
+
+  @Test
+  void lostTimestampIsNoBaseAndFirstIdempotencyKeyKeepsItsId() throws Exception {
+    Path backup = createBackup("backup");
+    JsonNode move =
+        JsonDevice.parse(
+            "{'idempotencyKey':'k','operations':[{'op':'move','node':'/old/bolt','parent':'/'}]}"
+                .replace('\'', '"'));
+    JsonNode verdict = new JsonClient(cluster.getEndpoint()).post("/v1/transact", move);
+    String lost = verdict.get("commitTimestamp").asText();
+    JsonNode delete =
+        JsonDevice.parse(
+            "{'idempotencyKey':'d','base':'%s','operations':[{'op':'delete','node':'/old'}]}"
+                .formatted(lost)
+                .replace('\'', '"'));
+
+    restoreCluster(backup, LAYOUT);
+
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    assertThatThrownBy(() -> api.post("/v1/transact", delete))
+        .hasMessageContaining("a restore has lost");
+    assertThatThrownBy(() -> api.get("/v1/tree", Map.of("node", "/old", "at", lost)))
+        .hasMessageContaining("a restore has lost");
+    assertThatThrownBy(() -> api.get("/v1/diff", Map.of("path", "/", "from", lost)))
+        .hasMessageContaining("a restore has lost");
+    assertThat(getId(api.post("/v1/transact", move))).isEqualTo(getId(verdict));
+  }
+
+  @Test
+  void lostTimestampIsRejectedAfterASecondRestore() throws Exception {
+    Path backup = createBackup("first");
+    String lost = commitJsonTransaction(formatSet("phone", "2"));
+    restoreCluster(backup, LAYOUT);
+    restoreCluster(createBackup("second"), LAYOUT);
+
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    assertThatThrownBy(() -> api.get("/v1/tree", Map.of("node", "/acme", "at", lost)))
+        .hasMessageContaining("a restore has lost");
+  }
+
+  @Test
+  void feedListsWhatAReorderedResendApplied() throws Exception {
+    Path backup = createBackup("backup");
+    String resend =
+        getId(
+            office.commit(
+                formatSet("phone", "2"),
+                "{'op':'rename','node':'/old/bolt','name':'first'}",
+                "{'op':'set','node':'/acme','field':'total','value':100}",
+                formatAdd(1),
+                formatSet("city", "B")));
+    rep.sync();
+    rep.commit(
+        formatSet("phone", "3"),
+        "{'op':'rename','node':'/old/first','name':'second'}",
+        formatAdd(-5));
+
+    restoreCluster(backup, LAYOUT);
+    rep.syncCommit();
+    office.syncCommit();
+
+    JsonNode events =
+        new JsonClient(cluster.getEndpoint())
+            .get("/v1/feed", Map.of("from", "0000000000000000"))
+            .get("events");
+    JsonNode event = events.get(events.size() - 1);
+    assertThat(getId(event)).isEqualTo(resend);
+    assertThat(event.get("effects"))
+        .extracting(effect -> effect.path("field").asText() + "=" + effect.path("value").asText())
+        .containsExactly("total=96", "city=B");
+    assertThat(office.getField("/acme", "total")).isEqualTo("96");
+  }
+
+  @Test
+  void resendDoesNotWaitForADeleteOrMergeThatNoDeviceRetains() throws Exception {
+    String ensure = "{'op':'ensure','parent':'/acme','name':'orders'}";
+    rep.commit(ensure);
+    Path backup = createBackup("backup");
+    commitJsonTransaction(
+        "{'op':'merge','node':'/old/bolt','into':'/acme'}",
+        "{'op':'delete','node':'/acme/orders'}");
+    rep.transact(formatInsert("/old/bolt", "4711", "{}"));
+    rep.transact(ensure, formatInsert("/acme/orders", "4712", "{}"));
+    assertThat(rep.sync())
+        .extracting(RestoreTest::getStatus)
+        .containsExactly("committed", "committed");
+
+    restoreCluster(backup, LAYOUT);
+
+    assertThat(rep.sync())
+        .extracting(RestoreTest::getStatus)
+        .containsExactly("committed", "committed");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void jsonTransactionAfterTheBackupSurvives() throws Exception {
+    Path backup = createBackup("backup");
+    commitJsonTransaction(formatSet("phone", "2"));
+
+    restoreCluster(backup, LAYOUT);
+    office.sync();
+    rep.sync();
+
+    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"2\"");
+  }
+
+  @Test
+  void nodeThatJoinsBeforeTheRestoreAwaitsIt() throws Exception {
+    Path backup = createBackup("backup");
+    replaceCluster(createLayout(1, 1));
+    CommandResult.runCommand("cluster", "add-node", "--data-dir", clusterDirectory).assertSuccess();
+    CommandResult.runCommand("cluster", "drain", "--node", 1, "--cluster", clusterDirectory)
+        .assertSuccess();
+
+    CommandResult.runCommand("cluster", "status", "--cluster", clusterDirectory)
+        .assertFailure(1, "serves once");
+    runRestore(backup).assertSuccess();
+    CommandResult.runCommand("cluster", "status", "--cluster", clusterDirectory).assertSuccess();
+  }
+
+  @Test
+  void revokedAuthorDelaysOnlyItsOwnResends() throws IOException {
+    JsonDevice other = openDevice("other");
+    Path backup = createBackup("backup");
+    office.commit(formatInsert("/", "dora", "{}"));
+    rep.commit(formatAdd(1));
+    other.sync();
+    other.commit(formatInsert("/dora", "order", "{}"));
+    restoreCluster(backup, LAYOUT);
+    CommandResult.runCommand("devices", "revoke", "rep", "--cluster", clusterDirectory)
+        .assertSuccess();
+    rep.send("{'command':'sync'}");
+    other.sync();
+    office.sync();
+
+    assertThat(
+            CommandResult.runCommand(
+                    "transactions", "retry-base-lost", "--cluster", clusterDirectory)
+                .output())
+        .contains("Committed: 1.", "BASE_LOST: 1.");
+    CommandResult.runCommand("devices", "reinstate", "rep", "--cluster", clusterDirectory)
+        .assertSuccess();
+    rep.sync();
+
+    assertThat(rep.getChildNames("/dora")).containsExactly("order");
+    assertThat(rep.getField("/acme", "total")).isEqualTo("1");
+  }
+
+  @Test
+  void retryByTheServerKeepsTheOrderOfAnEpochThatOnlyDevicesKnow() throws IOException {
+    String ensure = "{'op':'ensure','parent':'/acme','name':'notes'}";
+    office.commit(ensure);
+    Path backup = createBackup("backup");
+    restoreCluster(backup, LAYOUT);
+    office.sync();
+    office.commit("{'op':'delete','node':'/acme/notes'}");
+    rep.sync();
+    rep.commit(ensure);
+    restoreCluster(backup, LAYOUT);
+    rep.sync();
+
+    CommandResult.runCommand("transactions", "retry-base-lost", "--cluster", clusterDirectory);
+    office.sync();
+    rep.sync();
+
+    assertThat(rep.getChildNames("/acme")).containsExactly("notes");
+  }
+
+  /** Each version stores its author, so a long subject makes them exceed the limit on facts. */
+  @Test
+  void resendCommitsBehindMoreAdditionsThanACommitCanLoad() throws IOException {
+    Path backup = createBackup("backup");
+    rep.commit(formatAdd(1));
+    restoreCluster(backup, LAYOUT);
+    JsonDevice seller = openDevice("s".repeat(250));
+    for (int i = 0; i < 45; i++) {
+      seller.commit(Collections.nCopies(10_000, formatAdd(1)).toArray(String[]::new));
+    }
+
+    assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("committed");
+    assertThat(rep.getField("/acme", "total")).isEqualTo("450001");
+  }
+
+  @Test
+  void resendDoesNotWaitForAFormerNodeThatNoDeviceRetains() throws Exception {
+    Path backup = createBackup("backup");
+    commitJsonTransaction(
+        formatInsert("/acme", "draft", "{}"), "{'op':'delete','node':'/acme/draft'}");
+    rep.sync();
+    rep.commit(formatInsert("/acme", "draft", "{}"));
+
+    restoreCluster(backup, LAYOUT);
+
+    assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("committed");
+  }
+
+  @Test
+  void endedTokensStayEndedAfterRestore() throws IOException {
+    CommandResult.runCommand("token", "end", "--subject", "rep", "--cluster", clusterDirectory)
+        .assertSuccess();
+
+    restoreCluster(createBackup("backup"), createLayout(1, 2));
+
+    assertThat(rep.send("{'command':'sync'}").at("/error/code").asText())
+        .isEqualTo("UNAUTHENTICATED");
+    office.commit(formatAdd(1));
+  }
+
+  /** Returns the commit timestamp. */
+  private String commitJsonTransaction(String... operations) throws Exception {
+    String request =
+        "{'idempotencyKey':'k','operations':[%s]}".formatted(String.join(",", operations));
+    return new JsonClient(cluster.getEndpoint())
+        .post("/v1/transact", JsonDevice.parse(request.replace('\'', '"')))
+        .get("commitTimestamp")
+        .asText();
+  }
+
+  private Verdict uploadTransaction(Transaction.Builder transaction) throws IOException {
+    ClientOptions options = ClientOptions.of(cluster.getUrls(), "");
+    List<Verdict> verdicts = new ArrayList<>();
+    try (Connection connection = options.connection()) {
+      connection.sync(
+          new Call(cluster.getUrl(1), cluster.getAdministratorToken(), 30_000, 30_000),
+          SyncRequest.newBuilder()
+              .setProtocolVersion(Limits.PROTOCOL_VERSION)
+              .setHomeKey(transaction.getId().getHomeKey())
+              .addTransactions(transaction)
+              .setSkipDownload(true)
+              .build(),
+          frame -> verdicts.addAll(frame.getVerdicts().getVerdictsList()));
+    }
+    return verdicts.getFirst();
+  }
+
+  private static Map<String, JsonNode> syncById(JsonDevice device) {
+    return device.sync().stream()
+        .collect(Collectors.toMap(RestoreTest::getId, Function.identity()));
+  }
+
+  private static String getId(JsonNode verdict) {
+    return verdict.get("transaction").asText();
+  }
+
+  private static String getRecordId(TransactionRecord record) {
+    return TransactionIds.format(Resolutions.getFirstAttempt(record.getTransaction()));
+  }
+
+  private static String getStatus(JsonNode verdict) {
+    return verdict.get("status").asText();
+  }
+
+  private static String formatSet(String field, String value) {
+    return "{'op':'set','node':'/acme','field':'%s','value':'%s'}".formatted(field, value);
+  }
+
+  private static String formatAdd(int delta) {
+    return "{'op':'add','node':'/acme','field':'total','delta':%d}".formatted(delta);
+  }
+}

@@ -1,0 +1,156 @@
+package io.nomadtree.integration.office;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.networknt.schema.Schema;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one node as curl would, and checks every reply, and the body of every successful request,
+ * against the OpenAPI description that the node serves. Texts write double quotes as single ones,
+ * and the test's top-level path as a tilde. Thread-safe.
+ */
+@SuppressWarnings("AnnotateFormatMethod")
+record ApiCaller(String url, String token, String topPath) {
+  static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private static final Map<String, Schema> SCHEMAS = new ConcurrentHashMap<>();
+
+  /** Throws {@link NomadtreeException} for an error reply. */
+  JsonNode get(String pathAndQuery, Object... arguments) {
+    String target = expand(pathAndQuery.formatted(arguments));
+    return send(createRequest(target).build(), null);
+  }
+
+  JsonNode post(String path, String body, Object... arguments) {
+    String text = expand(body.formatted(arguments));
+    return send(createRequest(path).POST(HttpRequest.BodyPublishers.ofString(text)).build(), text);
+  }
+
+  JsonNode transact(String key, String... operations) {
+    return post(
+        "/v1/transact",
+        "{'idempotencyKey':'~%s','operations':[%s]}",
+        key,
+        String.join(",", operations));
+  }
+
+  /** Returns the commit timestamp. */
+  String commit(String... operations) {
+    JsonNode verdict = transact(UUID.randomUUID().toString(), operations);
+    assertThat(verdict.get("status").textValue()).as("%s", verdict).isEqualTo("committed");
+    return verdict.get("commitTimestamp").textValue();
+  }
+
+  String getId(String path) {
+    return get("/v1/tree?node=%s&depth=0", path).requiredAt("/node/id").textValue();
+  }
+
+  HttpRequest.Builder createRequest(String target) {
+    return HttpRequest.newBuilder(URI.create(url + target))
+        .timeout(Duration.ofSeconds(90))
+        .header("Authorization", "Bearer " + token)
+        .header("Content-Type", "application/json");
+  }
+
+  String expand(String text) {
+    return text.replace('\'', '"').replace("~", topPath);
+  }
+
+  /** Returns one line for each item, with the values at {@code pointers}. */
+  List<String> summarize(JsonNode items, String... pointers) {
+    return items
+        .valueStream()
+        .map(
+            item ->
+                Stream.of(pointers)
+                    .map(item::at)
+                    .map(value -> value.isValueNode() ? value.asText() : value.toString())
+                    .collect(Collectors.joining(" "))
+                    .replace('"', '\'')
+                    .replace(topPath, "~")
+                    .replaceAll("\\([0-9a-f]{40}\\)", "(ID)")
+                    .strip())
+        .toList();
+  }
+
+  JsonNode getDescription() {
+    return parse(
+        exchange(HttpRequest.newBuilder(URI.create(url + "/openapi.json")).build()).body());
+  }
+
+  static HttpResponse<String> exchange(HttpRequest request) {
+    try {
+      return HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+    } catch (IOException | InterruptedException e) {
+      throw new NomadtreeException(ErrorCode.UNAVAILABLE, e.toString(), e);
+    }
+  }
+
+  static JsonNode parse(String text) {
+    try {
+      return Json.parse(text.getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private JsonNode send(HttpRequest request, @Nullable String body) {
+    HttpResponse<String> response = exchange(request);
+    JsonNode reply = parse(response.body());
+    if (response.statusCode() != 200) {
+      checkSchema("/components/responses/Error", reply);
+      throw new NomadtreeException(
+          ErrorCode.valueOf(reply.get("code").textValue()),
+          reply.get("code").textValue() + ": " + reply.get("message").textValue());
+    }
+    String operation =
+        "/paths/%s/%s"
+            .formatted(
+                request.uri().getPath().replace("/", "~1"),
+                request.method().toLowerCase(Locale.ROOT));
+    checkSchema(operation + "/responses/200", reply);
+    if (body != null) {
+      checkSchema(operation + "/requestBody", parse(body));
+    }
+    return reply;
+  }
+
+  private void checkSchema(String pointer, JsonNode value) {
+    assertThat(SCHEMAS.computeIfAbsent(pointer, this::loadSchema).validate(value))
+        .as("differences from %s", pointer)
+        .isEmpty();
+  }
+
+  private Schema loadSchema(String pointer) {
+    JsonNode description = getDescription();
+    ObjectNode schema =
+        (ObjectNode) description.requiredAt(pointer + "/content/application~1json/schema");
+    schema = schema.deepCopy().set("$defs", description.requiredAt("/components/schemas"));
+    return SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+        .getSchema(parse(Json.format(schema).replace("#/components/schemas/", "#/$defs/")));
+  }
+}
