@@ -56,9 +56,9 @@ Four failures are the product's or the scenario's, and were open at the end of t
 | Seed | Finding |
 |---|---|
 | `restore` 74000247 | The Java view treats a carried node as a stub, so it queues a false `expect`. `Overlay.markChildrenUnknown` narrows a node before it has loaded the deeper ones, which are then cached as stubs |
-| `conflict` 74001384 | A receipt lists a former node that has never left its position. [Since fixed](bug-receipt-lists-unrelated-nodes.md) |
+| `conflict` 74001384 | A receipt lists a former node that has never left its position. [Since fixed](bugs/receipt-lists-unrelated-nodes.md) |
 | `conflict` 74002204 | The receipt of a forwarded `ensure` lists an ended node, although it took another child. Since fixed with the former |
-| `resend` 74000145 | A resend still waits after the last sync, although its reference's target is back. [Since fixed](bug-resend-waits-for-ended-node.md) |
+| `resend` 74000145 | A resend still waits after the last sync, although its reference's target is back. [Since fixed](bugs/resend-waits-for-ended-node.md) |
 
 ## Changed tests
 
@@ -117,7 +117,7 @@ That model had written none of these commits. Its forgeries are in `ForgedRetryT
 | e114a95d | An unobserved `expectChildren` that commits behind a superseded move | Reported |
 | 6904d81e, 62034fbd | A retry made after the restore that presents an invented pending base, and pins a lost node | **Passed.** Now reported |
 | 05c682fb | A former node that is still in the deleted subtree | **Passed.** Now reported |
-| 2381cbd4 | A forwarded `ensure` whose receipt omits the ended node of its name, or lists that of another name | **The omission passed,** and a test required it. The contract [was wrong](bug-ensure-takes-deleted-namesake.md). Both are now reported |
+| 2381cbd4 | A forwarded `ensure` whose receipt omits the ended node of its name, or lists that of another name | **The omission passed,** and a test required it. The contract [was wrong](bugs/ensure-takes-deleted-namesake.md). Both are now reported |
 | 1ad8f5ed, 5d5d622f | A copied pin of a refused pending insert; a failure for a copied pin | Both reported. The checker trusts `is_copy`, as the server does |
 | 476bc7d1, a8b395c9 | None; they were read against `ResolutionTracker` | No further hole was seen. That of a `Resolution`, above, remains |
 | 79b646ca, 3019945e, db25fc4d | None; they were read | They only add tests, and do not change the checker |
@@ -135,7 +135,7 @@ A model that had written neither rule forged the verdicts in `ForgedRedirectTest
 | a52a4f19 | A `NODE_REDIRECTED` verdict with a missing or invented redirect, or another target | **All three passed.** They are now reported. The list of a verdict with another failure is still ignored |
 | 2aa7d6ee | A write that is applied, superseded or failed behind each kind of later write, also of another store or chain. A superseded addition past its bound. A receipt that omits the index | All reported |
 
-That model then extended both rules, to [waiting dependents](bug-dependent-retry-overtaken.md) and to [retries of SDK 0.1.0](bug-old-sdk-retry-misses-redirect.md).
+That model then extended both rules, to [waiting dependents](bugs/dependent-retry-overtaken.md) and to [retries of SDK 0.1.0](bugs/old-sdk-retry-misses-redirect.md).
 
 A third model, which had written neither extension, forged their verdicts in `ForgedFollowerTest` and `ForgedLegacyRetryTest`.
 
@@ -162,7 +162,7 @@ the fixture and the assertion are the same, and each read of the table fails, no
 | With the former mock | Fails, because that mock also fails a newly written file with the table's name. A bad sector does not |
 
 The table has one page, as before. A larger one that is wholly unreadable still blocks the store, so the known issue was removed too early.
-It is [listed again](bug-bad-sector-blocks-store.md) for that case.
+It is [listed again](bugs/bad-sector-blocks-store.md) for that case.
 
 ## Changed tests of device stores and the app
 
@@ -171,7 +171,7 @@ A model that had written none of these changes read and ran them.
 | Commit | Change | Result |
 |---|---|---|
 | 55a9716c | "keeps a write whose page is unreadable during one open only" is replaced | As strict. It was expected to fail. The new test requires each order on the server once, after a person's retry |
-| 55a9716c | The erasure of `*.unreadable` is required only for a file with a chunk | Weaker: [a cut chunk survives](bug-replaced-file-survives-erasure.md). af334493 restored the assertion |
+| 55a9716c | The erasure of `*.unreadable` is required only for a file with a chunk | Weaker: [a cut chunk survives](bugs/replaced-file-survives-erasure.md). af334493 restored the assertion |
 | 55a9716c | "keeps a replica whose read fails during one open" | Stricter: the same assertion, and the failing open must save |
 | d5623b31 | The order with two deleted stock nodes is sent again twice | Its assertions are the same. It no longer requires that one retry suffices, which is that fix's cost |
 
@@ -203,7 +203,7 @@ A model that had written none of these commits read their changes, and compared 
 | c070d62a | It closes a hole, and follows its change of the contract. It also changes the server, so it is not a commit of its own |
 | 3944c900, 91440227 | Only a recorded view omits the addition, as the contract says. `UndisplayedAdditionTest` requires reports for an overwritten or deleted sum |
 | 4bcdf0e4 | `RestoreScenario` is stricter. The devices' tests assert the new retention, and `BackupHorizonScriptTest` has the 30 days |
-| 122ada75 | **Weaker:** three passing cases became expected failures, because [their fix was undone](bug-import-short-totals.md). They are a known issue |
+| 122ada75 | **Weaker:** three passing cases became expected failures, because [their fix was undone](bugs/import-short-totals.md). They are a known issue |
 | d63f7241 | **Weaker:** after failed runs, the quota test saves 3.5 MiB instead of 4.5 MiB. That still exceeds the documented amount, and the assertion is the same |
 | 76c70686 | **Weaker:** no test of `RestoreScriptTest` had an edit between a failed resend and its automatic retry, and `RestoreTest` ignored the verdicts of one sync. Both are restored, the first as `automaticRetryOverwritesNoEditThatWasMadeWhileItWaited` |
 | 4f2081e0 | More assertions, but **one case less:** the dismissal was always uploaded before the page recovered. Restored as the case "offline rep" |
@@ -249,7 +249,7 @@ That model had written neither commit. Its forgeries are in `ForgedFollowerTest`
 
 | Commit | Forgeries | Result |
 |---|---|---|
-| 501ce40e | An applied, superseded or failed addition without a receipt: from its own chain, the inbox or another store, behind six kinds of later write; behind a base below the lost commit, at it, or in another epoch; redirected to the follower's field | Only the contract's outcome passes. **The contract itself [dropped a redirected addition](bug-follower-drops-redirected-addition.md)** |
+| 501ce40e | An applied, superseded or failed addition without a receipt: from its own chain, the inbox or another store, behind six kinds of later write; behind a base below the lost commit, at it, or in another epoch; redirected to the follower's field | Only the contract's outcome passes. **The contract itself [dropped a redirected addition](bugs/follower-drops-redirected-addition.md)** |
 | 501ce40e | The changed expectation for a dependent | As strict: one outcome passes in each of its four histories |
 | c070d62a | 16 commits and refusals of a first or second retry that also resolves older or newer work, with and without `first_attempt`; a retry without its `resolve` | All nine wrong ones are reported |
 | Earlier | A receipt in the verdict of a failed retry that presented none, or without any restore | **Both passed.** Now reported, so `reportsAnAdditionThatIsSupersededWithoutARestore` passes |
@@ -258,7 +258,7 @@ Another model then reviewed that one's changes, with 38 more histories in `Forge
 
 | Commit | Forgeries | Result |
 |---|---|---|
-| 7c2314d4 | An applied, superseded or failed addition behind a `set` or `max`, with a redirect of that write, of another field, of another node, to another node, or of a node to itself | Only the contract's outcome passes. The contract also exempts a fact [if the retry skips the redirected operation](bug-follower-drops-redirected-addition.md), so the checker accepts that open bug |
+| 7c2314d4 | An applied, superseded or failed addition behind a `set` or `max`, with a redirect of that write, of another field, of another node, to another node, or of a node to itself | Only the contract's outcome passes. The contract also exempts a fact [if the retry skips the redirected operation](bugs/follower-drops-redirected-addition.md), so the checker accepts that open bug |
 | c7ddf572 | A receipt or a superseded addition for an ordinary refusal, before or after an unrelated restore | All six wrong ones are reported |
 
 ## Not done

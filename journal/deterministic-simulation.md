@@ -447,7 +447,7 @@ So a million seeds in a row have not passed yet. Each of the last three millions
 
 ## Open
 
-These failed at `7dbfd1b`; see [K24](bug-k24-failing-seeds.md) and [K22](bug-k22-unrelated-merge.md) for the fixes. In each, the server's verdict follows the contract and the checker is wrong.
+These failed at `7dbfd1b`; see [K24](bugs/k24-failing-seeds.md) and [K22](bugs/k22-unrelated-merge.md) for the fixes. In each, the server's verdict follows the contract and the checker is wrong.
 
 | Seeds | Disagreement |
 |---|---|

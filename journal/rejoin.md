@@ -54,7 +54,7 @@ waits for an operator, so that one bug that corrupts all replicas cannot start a
 
 We considered waiting whenever a majority has empty disks. That would also stop a shard whose
 surviving replica has everything, and waiting recovers no data. The shard continues from the best
-log, and the manual lists this as a limit. That was [a mistake](bug-k3-two-empty-disks.md).
+log, and the manual lists this as a limit. That was [a mistake](bugs/k3-two-empty-disks.md).
 
 ## The override
 

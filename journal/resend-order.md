@@ -41,7 +41,7 @@ None of this was measured.
 ## What remains
 
 An addition behind a later `max` or `min`, and an edit behind a later merge that copied its node, wait in the inbox. `RestoreGapScriptTest` shows them.
-An insert [no longer does](bug-insert-behind-later-resend.md).
+An insert [no longer does](bugs/insert-behind-later-resend.md).
 
 A prototype recomputed the counter in the original order, and wrote the difference as the addition's operand. That was right for one addition.
 With `add -5`, `add 5` and `max 12` on 10 it silently gave 15 for 12, because the first version had lost its real operand. Storage derives
@@ -51,8 +51,8 @@ the value of a relative write from its operand, so a fix needs a version that ho
 deletes and merges that it had followed left 4 and 93. Seeds 900,001 to 906,000 then had 8 and 217. Listing
 the namesakes of a `mergeWithChildren` in its receipt removed 2 of these 12 differences.
 
-With [the redirects in the receipt](bug-later-merge-forwards-resend.md), seeds 1 to 80,000 and 900,001 to 910,000 had 5 silent differences, from
-[a delete](bug-resent-delete-ends-moved-child.md) and [a refused retry](bug-refused-retry-replaces-resend.md). These 5 seeds pass with the fixes; the others were not run again.
+With [the redirects in the receipt](bugs/later-merge-forwards-resend.md), seeds 1 to 80,000 and 900,001 to 910,000 had 5 silent differences, from
+[a delete](bugs/resent-delete-ends-moved-child.md) and [a refused retry](bugs/refused-retry-replaces-resend.md). These 5 seeds pass with the fixes; the others were not run again.
 Of the 90,000, 135 reported a new fallback, and 2,860 needed a person:
 
 | Guard of the earliest work in the inbox | Seeds |

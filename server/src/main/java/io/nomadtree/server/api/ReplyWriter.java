@@ -25,7 +25,7 @@ final class ReplyWriter {
 
   /**
    * Vert.x reports a full queue only after 16 writes, and each slice keeps its whole chunk on the
-   * heap (journal/bug-stalled-downloads-exceed-budget.md).
+   * heap (journal/bugs/stalled-downloads-exceed-budget.md).
    */
   private static final int MAX_UNFINISHED_WRITE_COUNT = 2;
 

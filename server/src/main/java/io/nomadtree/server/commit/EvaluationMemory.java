@@ -23,7 +23,7 @@ public final class EvaluationMemory {
   /** Of the estimates that wait for one pool. Their requests take at most 160 MiB. */
   private static final long MAX_QUEUED_BYTES = 2560L << 20;
 
-  /** Measured in journal/bug-concurrent-evaluations-exhaust-heap.md. */
+  /** Measured in journal/bugs/concurrent-evaluations-exhaust-heap.md. */
   private static final int HEAP_BYTES_PER_OPERATION = 768;
 
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 16;

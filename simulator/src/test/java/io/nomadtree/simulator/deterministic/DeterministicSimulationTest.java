@@ -88,7 +88,7 @@ class DeterministicSimulationTest {
     totals.assertReached(REQUIRED_CONFLICT_EVENTS, CONFLICT_SEED_COUNT);
   }
 
-  /** See journal/bug-conflict-seed-902281.md. */
+  /** See journal/bugs/conflict-seed-902281.md. */
   @Test
   void checksFollowerFromBeforeTheBackup() {
     totals.addRun(ConflictScenario.run(902281));
