@@ -7,10 +7,12 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.proto.ArchiveEntry;
 import io.nomadtree.server.proto.ArchiveHeader;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ArchiveSegment;
+import io.nomadtree.server.proto.ArchivedAccess;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.StorageException;
 import java.io.IOException;
@@ -25,8 +27,8 @@ import java.util.zip.CRC32C;
  * message of archive.proto and a CRC-32C of all that. The message repeats the parts of the object's
  * name, so an object proves its own integrity and identity, and no other object holds its hash.
  *
- * <p>The decoders throw {@code MALFORMED} for a damaged or misplaced object, and {@code
- * UNSUPPORTED_VERSION} for one of a later release.
+ * <p>The decoders throw {@link DamagedObjectException} for a damaged or misplaced object, and
+ * {@code UNSUPPORTED_VERSION} for one of a later release.
  */
 public final class ArchiveFormat {
   public static final int VERSION = 1;
@@ -52,6 +54,14 @@ public final class ArchiveFormat {
         segment.getEpoch(), segment.getShardId(), segment.getFirstPosition());
   }
 
+  public static String getName(ArchivedAccess access) {
+    return ArchiveNames.getAccessName(access.getEpoch(), access.getList().getDigest());
+  }
+
+  public static ByteString encodeAccess(ArchivedAccess access) {
+    return encodeObject(access, List.of());
+  }
+
   public static ByteString encodeHeader(ArchiveHeader header) {
     return encodeObject(header, List.of());
   }
@@ -69,6 +79,10 @@ public final class ArchiveFormat {
     return encodeObject(segment, serializedEntries);
   }
 
+  public static ArchivedAccess decodeAccess(String name, ByteString content) {
+    return decodeObject(name, content, ArchivedAccess.parser(), ArchiveFormat::getName);
+  }
+
   public static ArchiveHeader decodeHeader(String name, ByteString content) {
     return decodeObject(name, content, ArchiveHeader.parser(), ArchiveFormat::getName);
   }
@@ -82,7 +96,7 @@ public final class ArchiveFormat {
     ArchiveSegment segment =
         decodeObject(name, content, ArchiveSegment.parser(), ArchiveFormat::getName);
     if (segment.getEntriesCount() == 0) {
-      throw createDamageError(name, "it has no entry");
+      throw new DamagedObjectException(name, "is damaged: it has no entry");
     }
     for (ArchiveEntry entry : segment.getEntriesList()) {
       if (entry.getKindCase() == ArchiveEntry.KindCase.KIND_NOT_SET) {
@@ -120,7 +134,7 @@ public final class ArchiveFormat {
     if (checksumOffset < PREFIX_BYTES
         || buffer.getInt(0) != MAGIC
         || buffer.getInt(checksumOffset) != computeChecksum(buffer)) {
-      throw createDamageError(name, "its checksum is wrong");
+      throw new DamagedObjectException(name, "is damaged: its checksum is wrong");
     }
     int version = buffer.getInt(Integer.BYTES);
     if (version != VERSION) {
@@ -130,11 +144,11 @@ public final class ArchiveFormat {
     try {
       message = Messages.parse(parser, content.substring(PREFIX_BYTES, checksumOffset));
     } catch (StorageException e) {
-      throw createDamageError(name, "its message cannot be parsed");
+      throw new DamagedObjectException(name, "is damaged: its message cannot be parsed");
     }
     String ownName = getOwnName.apply(message);
     if (!ownName.equals(name)) {
-      throw createDamageError(name, "it has the content of " + ownName);
+      throw new DamagedObjectException(name, "is damaged: it has the content of " + ownName);
     }
     return message;
   }
@@ -145,14 +159,9 @@ public final class ArchiveFormat {
     return (int) checksum.getValue();
   }
 
-  private static NomadtreeException createDamageError(String name, String problem) {
-    return new NomadtreeException(
-        ErrorCode.MALFORMED, "the archive's object %s is damaged: %s".formatted(name, problem));
-  }
-
   private static NomadtreeException createVersionError(String name, String feature) {
     return new NomadtreeException(
         ErrorCode.UNSUPPORTED_VERSION,
-        "the archive's object %s has %s, which needs a later release".formatted(name, feature));
+        "object %s has %s, which needs a later release".formatted(name, feature));
   }
 }

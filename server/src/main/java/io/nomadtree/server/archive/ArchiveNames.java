@@ -1,5 +1,6 @@
 package io.nomadtree.server.archive;
 
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
@@ -11,6 +12,7 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * epoch-EPOCH/header                          ArchiveHeader
+ * epoch-EPOCH/access/DIGEST                   ArchivedAccess
  * epoch-EPOCH/manifests/GROUP/NUMBER          ArchiveManifest
  * epoch-EPOCH/segments/SHARD/GROUP/POSITION   ArchiveSegment, by its first position
  * </pre>
@@ -36,6 +38,14 @@ public final class ArchiveNames {
 
   public static String getHeaderName(int epoch) {
     return getEpochDirectory(epoch) + "header";
+  }
+
+  public static String getAccessDirectory(int epoch) {
+    return getEpochDirectory(epoch) + "access/";
+  }
+
+  public static String getAccessName(int epoch, long digest) {
+    return getAccessDirectory(epoch) + HexFormat.of().toHexDigits(digest);
   }
 
   /** Returns the directory of the epoch's groups of manifests. */
