@@ -17,9 +17,6 @@ public final class Timestamps {
   /** Leaves two years of timestamps above the highest wall-clock reading. */
   private static final long MAX_MILLIS = (1L << 41) - (1L << 36);
 
-  /** A high counter with shard ID 0, which no commit has. */
-  private static final long REJOIN_MARK = 0x3A5L << SHARD_BITS;
-
   private Timestamps() {}
 
   /** Returns the lowest timestamp of a Unix time, if the {@link Timeline} has no correction. */
@@ -41,18 +38,6 @@ public final class Timestamps {
   /** Returns a timestamp above {@code timestamp} that only {@code shardId} can issue. */
   public static long getNext(long timestamp, int shardId) {
     return ((timestamp >>> SHARD_BITS) + 1) << SHARD_BITS | shardId;
-  }
-
-  /**
-   * Rounds down by under a millisecond, to a timestamp that is recognizable as the last one that a
-   * forced rejoin has kept.
-   */
-  public static long roundToRejoinPoint(long timestamp) {
-    return timestamp - Math.floorMod(timestamp - REJOIN_MARK, 1L << MILLIS_SHIFT);
-  }
-
-  public static boolean isRejoinPoint(long timestamp) {
-    return timestamp == roundToRejoinPoint(timestamp);
   }
 
   public static String format(long timestamp) {

@@ -8,8 +8,6 @@ import io.nomadtree.protocol.ChangeClusterResponse;
 import io.nomadtree.protocol.ClusterSettings;
 import io.nomadtree.protocol.DrainNodeRequest;
 import io.nomadtree.protocol.ErrorDetail;
-import io.nomadtree.protocol.ForceRejoinRequest;
-import io.nomadtree.protocol.ForceRejoinResponse;
 import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.protocol.SequenceResponse;
 import io.nomadtree.protocol.SplitShardRequest;
@@ -199,14 +197,6 @@ public final class AdminClient {
   /** Opens a request with the token and the trusted certificates, for any route of a node. */
   public HttpURLConnection openConnection(String url, int readTimeoutMillis) throws IOException {
     return openConnection(url, endpoint.readToken(), readTimeoutMillis);
-  }
-
-  /** Overrides the rejoin rule at one node, and returns whether its replica was waiting. */
-  public boolean forceRejoin(String url, int shardId) throws IOException {
-    ForceRejoinRequest request = ForceRejoinRequest.newBuilder().setShardId(shardId).build();
-    return postRequest(
-            url + "/v1/force-rejoin", endpoint.readToken(), request, ForceRejoinResponse.parser())
-        .getWasWaiting();
   }
 
   /** Returns whether a node of this cluster answers at {@code url}. */

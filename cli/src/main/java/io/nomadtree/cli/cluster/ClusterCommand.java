@@ -17,6 +17,5 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       SplitCommand.class,
       ConfigureCommand.class,
-      ForceRejoinCommand.class,
     })
 public final class ClusterCommand {}

@@ -62,9 +62,6 @@ public final class FeedCommand extends JsonLinesCommand {
       // The acknowledgement below clears lostAfter.
       if (page.has("lostAfter")) {
         ObjectNode notice = Json.createObject().put("lostAfter", page.get("lostAfter").asText());
-        if (page.has("prunedThrough")) {
-          notice.set("prunedThrough", page.get("prunedThrough"));
-        }
         printItems(List.of(notice));
       }
       printItems(page.get("events"));

@@ -116,9 +116,6 @@ class ClusterCommandsTest {
         .contains("certification path");
     assertThat(runOnCluster("status", "--token-file=" + repToken).assertFailure(1, "no node"))
         .contains("administrator");
-    AdminClient rep =
-        new AdminClient(new ClusterEndpoint(List.of(url), repToken, endpoint.caFile()));
-    assertThatThrownBy(() -> rep.forceRejoin(url, 1)).hasMessageContaining("administrator role");
   }
 
   @Test
@@ -176,10 +173,8 @@ class ClusterCommandsTest {
   }
 
   @Test
-  void waitsForLostNodeUntilTheOperatorOverrides() throws Exception {
+  void namesTheNodeThatAnEmptyReplicaWaitsFor() throws Exception {
     runOnCluster("start", "--shards=1", "--base-port=0").assertSuccess();
-    runOnCluster("force-rejoin", "--shard=1", "--accept-data-loss")
-        .assertFailure(1, "has a leader");
     LocalCluster cluster = LocalCluster.open(directory);
     cluster.stop();
     Files.move(cluster.getDataDirectory(2), directory.resolve("lost-disk"));
@@ -191,9 +186,6 @@ class ClusterCommandsTest {
     do {
       status = runOnCluster("status").assertFailure(1, "no leader");
     } while (!status.contains("node 2 waits for a leader or an answer from nodes [3]"));
-    assertThat(runOnCluster("force-rejoin", "--shard=1", "--accept-data-loss").assertSuccess())
-        .contains("Node 2 now votes in shard 1");
-    assertThat(cluster.findLeader(1)).isIn(1, 2);
   }
 
   @Test

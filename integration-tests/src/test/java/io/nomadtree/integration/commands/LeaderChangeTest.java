@@ -63,10 +63,4 @@ class LeaderChangeTest {
     assertThat(runCommand("cluster", "status", urlOption, tokenOption).assertSuccess())
         .containsPattern("(?m)^1 +1 +2 ");
   }
-
-  @Test
-  void forceRejoinOverridesNothing() {
-    runCommand("cluster", "force-rejoin", urlOption, tokenOption, "--shard=1", "--accept-data-loss")
-        .assertFailure(1, "shard 1 has a leader");
-  }
 }

@@ -86,7 +86,6 @@ class SetupCommandsTest {
           cluster status --cluster DIR --url http://a.invalid         | 2 | exclude each other
           cluster init --data-dir DIR --hosts a.invalid:7400          | 1 | no host name
           cluster init --data-dir DIR --hosts a --oidc-issuer b       | 2 | --oidc-jwks-url
-          cluster force-rejoin --cluster DIR --shard 1                | 2 | --accept-data-loss
           server --config DIR/node.json                               | 1 | no such file
           token issue --cluster DIR --subject a                       | 2 | at least one of --read
           token issue --cluster DIR --subject a --admin --lifetime 30 | 2 | with the unit

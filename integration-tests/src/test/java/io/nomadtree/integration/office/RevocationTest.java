@@ -27,8 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(180)
 class RevocationTest {
   private static final List<String> DIAGNOSTIC_ROUTES =
-      List.of(
-          "POST /v1/status", "POST /v1/cluster/overview", "POST /v1/force-rejoin", "GET /metrics");
+      List.of("POST /v1/status", "POST /v1/cluster/overview", "GET /metrics");
 
   @TempDir Path directory;
   private LocalCluster cluster;

@@ -39,7 +39,7 @@ public final class EndedTokens {
       TokenEndingSet endings,
       Set<String> revokedSubjects) {
 
-    /** Keeps the known endings, which a shard can lack after a forced rejoin. */
+    /** Keeps the known endings, also if the answering shard lacks them. */
     Copy withList(long newRequestMillis, TokenEndingList received) {
       if (received.getDigest() == list.getDigest()) {
         return new Copy(

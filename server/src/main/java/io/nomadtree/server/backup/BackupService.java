@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
-import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.download.ClusterClock;
@@ -41,16 +40,12 @@ public final class BackupService {
   private final Restorer restorer;
   private CompletableFuture<Void> lastRecord = CompletableFuture.completedFuture(null);
 
-  /**
-   * {@code isRestoreTarget} is whether the cluster was created for a restore. {@code onRestored}
-   * runs if this leader finishes one.
-   */
-  public BackupService(
-      Leadership leadership, ReadGate gate, boolean isRestoreTarget, Runnable onRestored) {
+  /** {@code isRestoreTarget} is whether the cluster was created for a restore. */
+  public BackupService(Leadership leadership, ReadGate gate, boolean isRestoreTarget) {
     this.leadership = leadership;
     this.gate = gate;
     state = leadership.getState();
-    restorer = new Restorer(leadership, isRestoreTarget, onRestored);
+    restorer = new Restorer(leadership, isRestoreTarget);
   }
 
   /** Returns the same secret in all clusters that have {@code serviceKey}. */
@@ -154,14 +149,6 @@ public final class BackupService {
     return restorer.awaitsRestore();
   }
 
-  /** Returns whether {@code request} is a step of a restore, which changes no restored shard. */
-  public static boolean isRestoreStep(BackupRequest request) {
-    return switch (request.getActionCase()) {
-      case READ_STATE, BEGIN_RESTORE, RESTORE_PAGE, FINISH_RESTORE -> true;
-      default -> false;
-    };
-  }
-
   public CompletableFuture<BackupResponse> handle(BackupRequest request) {
     long ownLastKey = leadership.getRange().lastKey();
     KeyRange range =
@@ -184,18 +171,9 @@ public final class BackupService {
                     .build());
   }
 
-  /** The recovery from an override during a restore begins an epoch as soon as that has ended. */
-  private int selectExpectedEpoch(BackupRequest request) {
-    return state.getEpochs().getState().getOriginsList().reversed().stream()
-        .dropWhile(origin -> request.hasFinishRestore() && origin.getIsForcedRejoin())
-        .mapToInt(EpochOrigin::getEpoch)
-        .findFirst()
-        .orElse(state.getEpochs().getCurrent());
-  }
-
   private CompletableFuture<BackupResponse.Builder> runAction(
       BackupRequest request, KeyRange range) {
-    int epoch = selectExpectedEpoch(request);
+    int epoch = state.getEpochs().getCurrent();
     if (request.getEpoch() != 0 && request.getEpoch() != epoch) {
       throw new NomadtreeException(
           ErrorCode.MALFORMED,

@@ -15,8 +15,6 @@ import io.nomadtree.server.proto.BackupPage;
 import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.BackupSection;
-import io.nomadtree.server.proto.DeferredPositions;
-import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.ReadBackupPage;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -27,7 +25,6 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.TreeBackup;
 import java.nio.ByteBuffer;
@@ -85,11 +82,7 @@ final class PageReader {
 
   private List<Span> listSpans(BackupSection section) {
     return switch (section) {
-      case DEVICES ->
-          List.of(
-              Span.ofPrefix(ShardKeys.getDevicePrefix(), this::copyDevice),
-              Span.ofPrefix(
-                  ShardKeys.getDeferredPositionsKey(), (_, value) -> copyPositions(value)));
+      case DEVICES -> List.of(Span.ofPrefix(ShardKeys.getDevicePrefix(), this::copyDevice));
       case TREE ->
           TreeBackup.getPrefixes().stream()
               .map(
@@ -167,23 +160,6 @@ final class PageReader {
     }
   }
 
-  /**
-   * Each position gets a record, because the restored cluster can have other shards. They are read
-   * before the backup's timestamp is chosen, so the backup has each position or its move.
-   */
-  private void copyPositions(byte[] value) {
-    for (HeaderWrite position :
-        Messages.parse(DeferredPositions.parser(), value).getHeadersList()) {
-      long placementKey = NodeId.of(position.getHeader().getParent()).placementKey();
-      if (range.contains(placementKey)) {
-        byte[] copy = DeferredPositions.newBuilder().addHeaders(position).build().toByteArray();
-        page.addRecords(
-            createRecord(ShardKeys.getRestoredPositionKey(position.getNode()), copy)
-                .setPlacementKey(placementKey));
-      }
-    }
-  }
-
   private void copyTreeRecord(byte[] key, byte[] value) {
     if (TreeBackup.getCommitTimestamp(key, value) <= timestamp) {
       page.addRecords(createRecord(key, value).setPlacementKey(ByteBuffer.wrap(key).getLong(1)));
@@ -221,7 +197,7 @@ final class PageReader {
     page.addRecords(BackupRecord.newBuilder().setPlacementKey(homeKey).setChunk(copy));
   }
 
-  /** Returns whether the backup has a later verdict of the ID, from a resend or a forced rejoin. */
+  /** Returns whether the backup has a later verdict of the ID, which has displaced this one. */
   private boolean isDisplaced(TransactionStore transactions, Verdict verdict, StoredChunk chunk) {
     TransactionLocation location =
         isRestored ? transactions.loadLocation(verdict.getTransaction()) : null;

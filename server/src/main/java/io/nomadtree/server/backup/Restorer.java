@@ -3,7 +3,6 @@ package io.nomadtree.server.backup;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
@@ -22,7 +21,6 @@ import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
@@ -54,15 +52,13 @@ final class Restorer {
   private final Leadership leadership;
   private final ShardState state;
   private final boolean isRestoreTarget;
-  private final Runnable onRestored;
 
   /** The last change of the epoch state that this leader appended. The next action follows it. */
   private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
 
-  Restorer(Leadership leadership, boolean isRestoreTarget, Runnable onRestored) {
+  Restorer(Leadership leadership, boolean isRestoreTarget) {
     this.leadership = leadership;
     this.isRestoreTarget = isRestoreTarget;
-    this.onRestored = onRestored;
     state = leadership.getState();
     EpochState epochState = state.getEpochs().getState();
     if (awaitsRestore() && !epochState.getIsRestoring()) {
@@ -92,40 +88,14 @@ final class Restorer {
             "the cluster already holds another backup, of timestamp "
                 + Timestamps.format(existing.getTimestamp()));
       }
-      return recordBegin();
+      return lastChange;
     }
     if (!awaitsRestore() || hasData()) {
       throw createError("a restore needs a new cluster that was created with --for-restore");
     }
-    var _ =
-        appendChange(
-            proposed.toBuilder().setIsRestoring(true),
-            ShardCounters.newBuilder().setClock(origin.getTimestamp()));
-    return recordBegin();
-  }
-
-  private CompletableFuture<Void> recordBegin() {
-    if (needsNewBegin()) {
-      ShardEntry.Builder entry = ShardEntry.newBuilder();
-      ShardState.addPut(
-          entry.getWritesBuilder(),
-          ShardKeys.getRestoreBeginKey(),
-          Int64Value.of(countOverrides()));
-      lastChange = leadership.append(entry);
-    }
-    return lastChange;
-  }
-
-  /** A restore that has begun before an override does not resend the pages that are lost. */
-  private boolean needsNewBegin() {
-    Int64Value countAtBegin =
-        Messages.load(Int64Value.parser(), state.getStore(), ShardKeys.getRestoreBeginKey());
-    return awaitsRestore()
-        && countOverrides() > (countAtBegin == null ? 0 : countAtBegin.getValue());
-  }
-
-  private long countOverrides() {
-    return leadership.getTerm() / ReplicatedLog.TERMS_PER_OVERRIDE;
+    return appendChange(
+        proposed.toBuilder().setIsRestoring(true),
+        ShardCounters.newBuilder().setClock(origin.getTimestamp()));
   }
 
   /** Has no effect after the restore, because devices may have changed the same records. */
@@ -150,8 +120,7 @@ final class Restorer {
     EpochState.Builder finished = state.getEpochs().getState().toBuilder().setIsRestoring(false);
     finished.getOriginsBuilder(finished.getOriginsCount() - 1).setFirstTimestamp(timestamp);
     return appendChange(
-            finished, ShardCounters.newBuilder().setHorizon(horizon).setClock(timestamp))
-        .thenRun(onRestored);
+        finished, ShardCounters.newBuilder().setHorizon(horizon).setClock(timestamp));
   }
 
   /** Under the backup's timeline, the current time is above all timestamps of the lost history. */
@@ -201,11 +170,6 @@ final class Restorer {
   private void checkBegun() {
     if (!state.getEpochs().isRestored()) {
       throw createError("no restore has begun on shard " + leadership.getShardId());
-    }
-    if (needsNewBegin()) {
-      throw createError(
-          "a forced rejoin of shard %d can have lost pages; run the restore again"
-              .formatted(leadership.getShardId()));
     }
   }
 

@@ -33,7 +33,6 @@ public final class AncestorCache {
 
   public AncestorCache(ShardRouter router) {
     this.router = router;
-    router.getEpochWatcher().addListener(entries::invalidateAll);
   }
 
   @Nullable Entry get(NodeId node) {

@@ -93,7 +93,7 @@ final class Authorizer implements AccessCheck {
     Receipt pending =
         Objects.requireNonNullElse(queued.pendingReceipt(), Receipt.getDefaultInstance());
     boolean hasProof = pending.getPinnedBase() != 0;
-    long transactionBase = hasProof ? pending.getPinnedBase() : selectBase(queued);
+    long transactionBase = hasProof ? pending.getPinnedBase() : queued.base();
     lostBase =
         hasProof
             ? pending.getPendingBase()
@@ -114,17 +114,6 @@ final class Authorizer implements AccessCheck {
               ? null
               : new PathGrants(recorded, this::getPositionAtBase);
     }
-  }
-
-  /** A forced rejoin lowers the base, but can keep a pin and a tree that cover the original one. */
-  private long selectBase(QueuedTransaction queued) {
-    long original = queued.getEnvelope().getBase();
-    return original > queued.base()
-            && upload.epochs().hasForcedRejoin()
-            && original <= upload.request().getKnownPast()
-            && upload.getPinnedGrants(queued.base(), /* isPinProven= */ false).grants() == null
-        ? original
-        : queued.base();
   }
 
   @Override

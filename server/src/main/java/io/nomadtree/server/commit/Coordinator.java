@@ -208,7 +208,7 @@ public final class Coordinator {
 
   /** Completes with whether {@code attempt} can never commit. */
   public CompletableFuture<Boolean> isAborted(AttemptKey attempt) {
-    // If this replica still leads, a forced rejoin has lost that later term.
+    // Only a deposed leader is asked about a later term, and its confirmation fails.
     return attempt.getTerm() > leadership.getTerm()
         ? leadership.confirm().thenApply(_ -> true)
         : CompletableFuture.completedFuture(
@@ -311,11 +311,7 @@ public final class Coordinator {
         attempt.getResult(),
         leadership.getExecutor(),
         proposal -> {
-          if (upload.context().hasStaleEpoch()) {
-            abort(key, attempt);
-            result.completeExceptionally(
-                Futures.createUnavailable("the epoch changed during the upload"));
-          } else if (upload.context().hasStaleReceiptSecret()) {
+          if (upload.context().hasStaleReceiptSecret()) {
             abort(key, attempt);
             loadUpload(request, estimateHeapBytes(request, 0, 0), result);
           } else if (proposal.entry().getSerializedSize() <= MAX_ENTRY_BYTES) {

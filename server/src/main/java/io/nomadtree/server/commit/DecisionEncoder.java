@@ -1,7 +1,6 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
@@ -15,14 +14,12 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
-import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,11 +96,6 @@ final class DecisionEncoder {
     for (EffectWriter.Part part : outcome.effects()) {
       getWrites(part.placementKey()).addPartitionWrites(part.serialized());
     }
-    ResolutionCopies.addCopies(
-        outcome.verdictTimestampsByResolution().keySet(),
-        outcome.effects(),
-        shardMap,
-        this::getWrites);
     outcome
         .verdictTimestampsByResolution()
         .forEach(
@@ -128,7 +120,6 @@ final class DecisionEncoder {
     int grantByteCount = 0;
     for (Evaluator.Outcome outcome : outcomes) {
       transactions.add(outcome.queued().getEnvelope());
-      SurvivingPart survivingPart = outcome.queued().survivingPart();
       if (context.epochs().isRestored()) {
         removeDisplaced(outcome.verdict().getTransaction());
       }
@@ -146,18 +137,6 @@ final class DecisionEncoder {
           && grantByteCount < MAX_GRANT_BYTES) {
         stored.setGrants(grants);
         grantByteCount += grants.size();
-      }
-      for (EffectWriter.Part part : outcome.effects()) {
-        if (new EncodedWrite(part.serialized()).changesTree()) {
-          stored.addWrittenPlacementKeys(part.placementKey());
-        }
-      }
-      if (survivingPart != null && outcome.verdict().getStatus() == VerdictStatus.COMMITTED) {
-        stored.setSurvivingPart(survivingPart.toBuilder().clearWriteHashes());
-      } else if (survivingPart != null) {
-        // The inbox retries no placeholder.
-        Transaction suffix = Transaction.newBuilder().setOmission(Omission.FORCED_REJOIN).build();
-        stored.setTransaction(stored.getTransaction().concat(suffix.toByteString()));
       }
       chunk.addTransactions(stored);
     }

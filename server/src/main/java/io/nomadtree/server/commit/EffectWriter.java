@@ -180,18 +180,6 @@ final class EffectWriter {
     if (!header.isTombstone()) {
       addEdge(node, header, header.writer(), true);
     }
-    if (previous != null && !header.isTombstone()) {
-      addMovedChild(node, previous.parent(), write, header.writer());
-      if (header.parent().placementKey() != previous.parent().placementKey()) {
-        addMovedChild(node, header.parent(), write, header.writer());
-      }
-    }
-  }
-
-  private void addMovedChild(NodeId child, NodeId parent, HeaderWrite write, Writer writer) {
-    if (child.placementKey() != parent.placementKey()) {
-      getPartition(parent, writer).part.addField(PartitionWrite.MOVED_CHILDREN_FIELD_NUMBER, write);
-    }
   }
 
   void addForwarding(NodeId node, Header tombstone) {

@@ -19,9 +19,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
-import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
@@ -100,12 +98,7 @@ final class Evaluator {
         takenNonces.add(node.group());
       }
     }
-    tree =
-        new WorkingTree(
-            facts,
-            needs,
-            nonce -> nonces.contains(nonce) && !isTaken(nonce),
-            upload.epochs().hasForcedRejoin());
+    tree = new WorkingTree(facts, needs, nonce -> nonces.contains(nonce) && !isTaken(nonce));
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
@@ -158,9 +151,7 @@ final class Evaluator {
     guards.beginTransaction();
     tree.begin(writer);
     resolutions.beginTransaction();
-    if (queued.survivingPart() != null) {
-      requireUndismissed(id);
-    }
+
     Failure failure =
         queued.rejection() != null ? queued.rejection() : evaluateOperations(queued, writer);
     List<EffectWriter.Part> effects = failure == null ? tree.commit() : List.of();
@@ -174,15 +165,11 @@ final class Evaluator {
               ErrorCode.LIMIT_EXCEEDED,
               "the transaction writes more than " + MAX_EFFECT_BYTES + " bytes");
     }
-    if (failure != null && queued.survivingPart() != null) {
-      failure = Completions.createFailure(queued.survivingPart(), failure);
-    }
+
     Verdict.Builder verdict =
         failure == null ? createCommittedVerdict(link) : failure.getVerdict().toBuilder();
     verdict.setTransaction(id).setTimestamp(timestamp).setEpoch(upload.epochs().getCurrent());
-    if (failure == null || queued.survivingPart() == null) {
-      addReceipt(queued, verdict.clearReceipt());
-    }
+    addReceipt(queued, verdict.clearReceipt());
     if (failure == null) {
       if (upload.epochs().isRestored()) {
         // Only a resolve from another epoch tells a committed target from a missing one.
@@ -220,18 +207,6 @@ final class Evaluator {
         upload.request().getSubject(),
         false,
         isConflictHidden);
-  }
-
-  /** Aborts the attempt after a concurrent dismissal. The next upload gets the stored verdict. */
-  private void requireUndismissed(TransactionId id) {
-    try {
-      if (tree.getTransaction(id).getResolution().hasResolvedBy()) {
-        throw Futures.createUnavailable(
-            "transaction " + TransactionIds.format(id) + " was dismissed during its upload");
-      }
-    } catch (MissingFact _) {
-      // It causes another round.
-    }
   }
 
   private void addReceipt(QueuedTransaction queued, Verdict.Builder verdict) {
@@ -309,11 +284,8 @@ final class Evaluator {
     }
     authorizer.begin(queued, resend.isSigned());
     boolean isIncomplete = false;
-    SurvivingPart survivingPart = queued.survivingPart();
     for (int index = 0; index < queued.operations().size(); index++) {
-      if (survivingPart != null && survivingPart.containsWriteHashes(index)) {
-        continue;
-      }
+
       DecodedOperation operation = queued.operations().get(index);
       Writer writer = transactionWriter.withOperation(index, operation.kind());
       try {
@@ -324,18 +296,6 @@ final class Evaluator {
       } catch (Failure failure) {
         if (!isIncomplete) {
           return addRenamedFields(failure, queued, writer).atOperation(index);
-        }
-      } catch (IllegalStateException e) {
-        if (!upload.epochs().hasForcedRejoin()) {
-          throw e;
-        }
-        // A move or delete can have lost its part on one shard. No resend would get further.
-        if (!isIncomplete) {
-          return Failure.createInvalid(
-                  ErrorCode.PARTLY_LOST,
-                  "a forced rejoin lost a part of the data that the operation needs: "
-                      + e.getMessage())
-              .atOperation(index);
         }
       }
     }
@@ -362,7 +322,7 @@ final class Evaluator {
             fields, () -> evaluateOperation(operation, writer, /* isIncomplete= */ true));
       } catch (MissingFact | Failure | IllegalStateException _) {
         // The verdict is decided, and a missing fact causes another round. The tree is inconsistent
-        // after a merge that has failed halfway, and can be so after a forced rejoin.
+        // after a merge that has failed halfway.
       }
     } while (!fields.isEmpty()
         && fields.size() < MAX_RENAMED_FIELDS

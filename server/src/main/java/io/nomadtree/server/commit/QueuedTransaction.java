@@ -11,7 +11,6 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.validation.Failure;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param pendingReceipt the verified receipt that an earlier attempt got without a commit, or null
  * @param pendingBase as in {@link Receipt}, or 0 unless the work was pending at a restore
  * @param omitsOptionalFacts whether an attempt that could read optional facts has passed a limit
- * @param survivingPart the writes that it completes, as in {@link Completions}, or null
  */
 record QueuedTransaction(
     DecodedTransaction transaction,
@@ -38,8 +36,7 @@ record QueuedTransaction(
     @Nullable Receipt receipt,
     @Nullable Receipt pendingReceipt,
     long pendingBase,
-    boolean omitsOptionalFacts,
-    @Nullable SurvivingPart survivingPart) {
+    boolean omitsOptionalFacts) {
 
   /** Throws {@code MALFORMED} if {@code serialized} is no transaction. */
   static QueuedTransaction read(
@@ -48,11 +45,7 @@ record QueuedTransaction(
     long base = context.epochs().getBase(transaction.envelope());
     Failure rejection = findRejection(transaction, base, context);
     Transaction envelope = transaction.envelope();
-    // A verdict with a receipt is retried automatically, which could repeat surviving effects.
-    boolean isPartlyLost =
-        rejection != null && rejection.getVerdict().getError().getCode() == ErrorCode.PARTLY_LOST;
-    Receipt presented =
-        isPartlyLost ? null : context.request().getReceiptsMap().get(envelope.getId().getNonce());
+    Receipt presented = context.request().getReceiptsMap().get(envelope.getId().getNonce());
     boolean isOfLostEpoch =
         context.epochs().getSharedThrough(envelope.getEpoch()) != Epochs.UNLIMITED;
     Receipt pending =
@@ -68,8 +61,7 @@ record QueuedTransaction(
         pending,
         Math.max(
             isOfLostEpoch ? envelope.getBase() : 0, pending == null ? 0 : pending.getPendingBase()),
-        /* omitsOptionalFacts= */ false,
-        /* survivingPart= */ null);
+        /* omitsOptionalFacts= */ false);
   }
 
   /** Returns the transaction without its operations. */
@@ -94,34 +86,12 @@ record QueuedTransaction(
         receipt,
         pendingReceipt,
         pendingBase,
-        omitsOptionalFacts,
-        survivingPart);
+        omitsOptionalFacts);
   }
 
   QueuedTransaction withoutOptionalFacts() {
     return new QueuedTransaction(
-        transaction,
-        base,
-        operations,
-        rejection,
-        receipt,
-        pendingReceipt,
-        pendingBase,
-        true,
-        survivingPart);
-  }
-
-  QueuedTransaction withSurvivingPart(SurvivingPart part) {
-    return new QueuedTransaction(
-        transaction,
-        base,
-        operations,
-        rejection,
-        receipt,
-        pendingReceipt,
-        pendingBase,
-        omitsOptionalFacts,
-        part);
+        transaction, base, operations, rejection, receipt, pendingReceipt, pendingBase, true);
   }
 
   /** Its author may have repeated the work since it failed, so it must not commit now. */
@@ -154,7 +124,7 @@ record QueuedTransaction(
           ErrorCode.FUTURE_TIMESTAMP, "base " + Timestamps.format(base) + " is in the future");
     }
     if (transaction.defects().isEmpty()) {
-      return PrunedCommits.findRejection(transaction.envelope(), context);
+      return null;
     }
     Map.Entry<Integer, FormatDefect> first = transaction.defects().firstEntry();
     return Failure.createInvalid(first.getValue().code(), first.getValue().message())

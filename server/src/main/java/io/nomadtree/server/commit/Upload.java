@@ -7,7 +7,6 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
@@ -17,7 +16,6 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.proto.SurvivingPart;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.shard.TransactionStore;
@@ -60,12 +58,6 @@ record Upload(
           displacesStored(context, queued, secretsByHomeKey)
               ? null
               : findVerdict(context, queued.transaction());
-      SurvivingPart survivingPart =
-          stored == null ? null : Completions.findSurvivingPart(context, queued, stored);
-      if (survivingPart != null) {
-        queued = queued.withSurvivingPart(survivingPart);
-        stored = null;
-      }
       long predecessor = transaction.getPredecessorNonce();
       if (chunk.isEmpty() && stored != null) {
         storedVerdicts.add(stored);
@@ -116,11 +108,8 @@ record Upload(
         || !ReceiptSigner.provesGrants(receipt)
         || !context.receipts().isOfCommit(receipt, queued.transaction())) {
       Transaction taker = TransactionStore.parseTransaction(stored);
-      boolean isServerPlaceholder =
-          context.epochs().hasForcedRejoin() && taker.getOmission() == Omission.FORCED_REJOIN;
       return stored.getVerdict().getTimestamp()
               > context.epochs().getSharedThrough(envelope.getEpoch())
-          && !isServerPlaceholder
           && envelope.getStoreSecret() != 0
           && envelope.getStoreSecret() != taker.getStoreSecret()
           && envelope.getStoreSecret()

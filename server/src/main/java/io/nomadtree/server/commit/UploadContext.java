@@ -12,14 +12,12 @@ import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
-import io.nomadtree.server.proto.LossRecord;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.Epochs;
-import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
@@ -87,14 +85,6 @@ record UploadContext(
         currentTimestamp);
   }
 
-  /**
-   * Returns whether a forced rejoin since the load can have lost the bases. Its shard answers a
-   * prepare only once this one has the new epoch.
-   */
-  boolean hasStaleEpoch() {
-    return state.getEpochs().getCurrent() != epochs.getCurrent();
-  }
-
   /** Returns whether the first backup has begun since the load. */
   boolean hasStaleReceiptSecret() {
     return !receipts.canSign() && !state.getEpochs().getState().getReceiptSecret().isEmpty();
@@ -131,10 +121,6 @@ record UploadContext(
     StoredTransaction oldest =
         transactions.loadOldestTransaction(homeKey, epochs.getRestoredTimestamp());
     return oldest == null ? 0 : TransactionStore.parseTransaction(oldest).getStoreSecret();
-  }
-
-  @Nullable LossRecord loadLossRecord() {
-    return Messages.load(LossRecord.parser(), state.getStore(), ShardKeys.getLossKey());
   }
 
   /** Returns null if it is not resolved. Another subject does not learn who resolved it, or how. */

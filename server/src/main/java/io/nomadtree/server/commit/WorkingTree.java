@@ -75,9 +75,6 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private final Needs needs;
   private final LongPredicate isChunkNonce;
 
-  /** Whether a forced rejoin can have lost one end of an edge between two shards. */
-  private final boolean canHaveBrokenEdges;
-
   private final Map<Cell, Slot> slots = new HashMap<>();
 
   private final OverlayIndex overlay = new OverlayIndex(this);
@@ -103,8 +100,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private int initializedNodeCount;
 
   /** Discards the overlay of an earlier evaluation, which the entries of {@code facts} hold. */
-  WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce, boolean canHaveBrokenEdges) {
-    this.canHaveBrokenEdges = canHaveBrokenEdges;
+  WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce) {
     this.facts = facts;
     this.needs = needs;
     this.isChunkNonce = isChunkNonce;
@@ -279,9 +275,6 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   public Slot getSlot(NodeId parent, String name, boolean isTaking) {
     Cell slot = new Cell(parent, name);
     Slot holder = findLockedEdge(slot, isTaking);
-    if (holder != null && isBrokenEdge(slot, holder)) {
-      return Slot.UNUSED;
-    }
     // An edge from an earlier validity interval of an ensured parent has ended with it.
     boolean isStale =
         holder != null
@@ -297,8 +290,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
    */
   boolean confirmPositionByEdge(NodeId child, Header position) {
     // A stored edge of a parent that the overlay has reopened is from an earlier validity interval.
-    return !canHaveBrokenEdges
-        && !isInOverlay(getHeader(position.parent()).creator())
+    return !isInOverlay(getHeader(position.parent()).creator())
         && new Slot(child, true)
             .equals(
                 findLockedEdge(
@@ -330,20 +322,6 @@ final class WorkingTree implements TreeFacts, TreeEffects {
               : require(facts.slots, slot, () -> needs.addQuery(new Query.Slot(slot)));
     }
     return holder;
-  }
-
-  private boolean isBrokenEdge(Cell slot, Slot holder) {
-    NodeId child = holder.child();
-    return child != null && child.placementKey() != slot.node().placementKey() && isLost(child);
-  }
-
-  /** Returns whether {@code child}, which an edge names, was lost in a forced rejoin. */
-  boolean isLost(NodeId child) {
-    if (!canHaveBrokenEdges || !getHistory(child).isEmpty()) {
-      return false;
-    }
-    confirmAbsent(child);
-    return true;
   }
 
   @Override
@@ -392,16 +370,6 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     if (listingCountsByParent.merge(parent, 1, Integer::sum) > UNCOUNTED_LISTING_COUNT) {
       childReadCount += Math.max(live.size(), changed.size());
       CommitLimit.CHILD_READS.checkSize(childReadCount);
-    }
-    if (canHaveBrokenEdges) {
-      for (Set<NodeId> children : List.of(live, changed)) {
-        List<NodeId> linked =
-            children.stream()
-                .filter(child -> child.placementKey() != parent.placementKey())
-                .toList();
-        requireHistories(linked);
-        linked.stream().filter(this::isLost).forEach(children::remove);
-      }
     }
     return new Children(live, changed);
   }

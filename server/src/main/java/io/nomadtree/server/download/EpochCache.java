@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the cluster's epochs, which lasts until a shard reports a later one. Its
- * backup timestamps can be out of date. Thread-safe.
+ * This node's copy of the cluster's epochs, which never change once the cluster serves. Its backup
+ * timestamps can be out of date. Thread-safe.
  */
 final class EpochCache {
   private final ShardRouter router;
@@ -20,11 +20,10 @@ final class EpochCache {
     this.router = router;
   }
 
-  /** Without a current copy, it asks all shards, and needs an answer from only one. */
+  /** Without a copy, it asks all shards, and needs an answer from only one. */
   CompletableFuture<Epochs> getEpochs() {
     Epochs cached = epochs;
-    if (cached != null
-        && cached.getState().getOriginsCount() >= router.getEpochWatcher().getOriginCount()) {
+    if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
     CompletableFuture<Epochs> result = new CompletableFuture<>();

@@ -69,7 +69,6 @@ final class ChangePublisher {
     long after = query.getBatchNumber();
     ChangedPaths.Builder reply =
         ChangedPaths.newBuilder().setBatchNumber(recent.getLastBatchNumber());
-    // The numbers go back after an override of the rejoin rule.
     if (!query.hasBatchNumber()
         || after > recent.getLastBatchNumber()
         || !coverBatches(after, recent)) {

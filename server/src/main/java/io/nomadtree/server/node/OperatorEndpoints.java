@@ -3,8 +3,6 @@ package io.nomadtree.server.node;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.ForceRejoinRequest;
-import io.nomadtree.protocol.ForceRejoinResponse;
 import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.protocol.SequenceResponse;
 import io.nomadtree.protocol.StatusRequest;
@@ -19,13 +17,9 @@ import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.server.topology.ClusterMaps;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The administrative requests that concern nodes and shards rather than the tree. */
 record OperatorEndpoints(NodeCore service, RaftReplication replication) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OperatorEndpoints.class);
-
   List<Endpoint<?>> listEndpoints() {
     return List.of(
         new Endpoint<>("/v1/backup", BackupRequest.getDefaultInstance(), service::runBackupStep),
@@ -33,9 +27,7 @@ record OperatorEndpoints(NodeCore service, RaftReplication replication) {
             "/v1/status",
             StatusRequest.getDefaultInstance(),
             (principal, _) -> service.getStatus(principal)),
-        new Endpoint<>("/v1/sequence", SequenceRequest.getDefaultInstance(), this::issueSequence),
-        new Endpoint<>(
-            "/v1/force-rejoin", ForceRejoinRequest.getDefaultInstance(), this::forceRejoin));
+        new Endpoint<>("/v1/sequence", SequenceRequest.getDefaultInstance(), this::issueSequence));
   }
 
   private CompletableFuture<SequenceResponse> issueSequence(
@@ -57,19 +49,5 @@ record OperatorEndpoints(NodeCore service, RaftReplication replication) {
         };
     return ClientSequences.issueSequence(router, groupIds)
         .thenApply(sequence -> SequenceResponse.newBuilder().setSequence(sequence).build());
-  }
-
-  private CompletableFuture<ForceRejoinResponse> forceRejoin(
-      Principal principal, ForceRejoinRequest request) {
-    if (!principal.isAdministrator()) {
-      throw new NomadtreeException(
-          ErrorCode.NOT_AUTHORIZED, "force-rejoin needs the administrator role");
-    }
-    LOGGER.warn(
-        "{} requests a forced rejoin of shard {}", principal.subject(), request.getShardId());
-    return replication
-        .forceRejoin(request.getShardId(), service.getTime().estimateUnixMillis())
-        .thenApply(
-            wasWaiting -> ForceRejoinResponse.newBuilder().setWasWaiting(wasWaiting).build());
   }
 }

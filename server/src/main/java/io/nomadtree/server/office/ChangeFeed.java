@@ -12,7 +12,6 @@ import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +40,6 @@ final class ChangeFeed {
   /** A consumer can have read past its stored position, and so have events that a restore lost. */
   private final long lostAfter;
 
-  private final long startTimestamp;
   private long position;
   private boolean hasMore;
 
@@ -55,8 +53,7 @@ final class ChangeFeed {
     label = request.hasValue("label") ? request.getText("label") : null;
     maxCount = request.getLimit(DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT);
     FeedCursor start = findStart(cluster, request);
-    startTimestamp = start.findRestartTimestamp(cluster);
-    position = startTimestamp;
+    position = start.limitToBackup(cluster).timestamp();
     lostAfter =
         request.hasValue("consumer")
             ? cluster.getEpochs().getSharedThrough(start.epoch())
@@ -66,7 +63,6 @@ final class ChangeFeed {
   static ObjectNode readPage(ClusterAccess cluster, Arguments request) {
     long waitMillis = Math.min(request.getCount("waitMillis", 0), MAX_WAIT_MILLIS);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
-    int epoch = cluster.getEpoch();
     ChangeFeed feed = new ChangeFeed(cluster, request);
     feed.readEvents();
     while (feed.events.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
@@ -77,14 +73,7 @@ final class ChangeFeed {
     if (feed.lostAfter != Epochs.UNLIMITED) {
       reply.put("lostAfter", Timestamps.format(feed.lostAfter));
     }
-    if (feed.startTimestamp > feed.lostAfter) {
-      reply.put("prunedThrough", Timestamps.format(feed.startTimestamp));
-    }
     reply.put("cursor", feed.formatCursor(feed.position)).put("hasMore", feed.hasMore);
-    // The cursors of the new epoch would hide the loss from the consumer.
-    if (cluster.getEpoch() != epoch) {
-      throw Futures.createUnavailable("a new epoch began during the request; send it again");
-    }
     return reply.set("events", feed.events);
   }
 

@@ -45,11 +45,7 @@ record FeedCursor(int epoch, long timestamp) {
     }
     FeedCursor shared = known.limitToBackup(cluster);
     if (shared.timestamp < cursor.timestamp) {
-      throw createRestartError(
-          cluster.getEpochs(),
-          "cursor " + text,
-          shared.timestamp,
-          known.findRestartTimestamp(cluster));
+      throw createRestartError(cluster.getEpochs(), "cursor " + text, shared.timestamp);
     }
     cluster.checkPast(shared.timestamp);
     return shared;
@@ -71,61 +67,31 @@ record FeedCursor(int epoch, long timestamp) {
   /**
    * A {@code timestamp} at which an epoch has left its parent is the one that {@code
    * CURSOR_INVALID} named in that epoch. Throws that error again if a later epoch has begun below
-   * it. If every shard has lost that epoch, any known forced rejoin can be the later one.
+   * it.
    */
   static FeedCursor createStart(Epochs epochs, long timestamp) {
     List<EpochOrigin> origins = epochs.getState().getOriginsList();
-    boolean isOfLostEpoch =
-        Timestamps.isRejoinPoint(timestamp)
-            && origins.stream().noneMatch(origin -> origin.getTimestamp() == timestamp);
     long sharedThrough = timestamp;
     for (EpochOrigin origin : origins) {
       if (origin.getTimestamp() == timestamp) {
         sharedThrough = Math.min(sharedThrough, epochs.getSharedThrough(origin.getEpoch()));
-      } else if (isOfLostEpoch && origin.getIsForcedRejoin()) {
-        sharedThrough = Math.min(sharedThrough, epochs.getSharedThrough(origin.getParentEpoch()));
       }
     }
     if (sharedThrough < timestamp) {
-      throw createRestartError(
-          epochs, "position " + Timestamps.format(timestamp), sharedThrough, sharedThrough);
+      throw createRestartError(epochs, "position " + Timestamps.format(timestamp), sharedThrough);
     }
     return new FeedCursor(epochs.getCurrent(), timestamp);
   }
 
   private static NomadtreeException createRestartError(
-      Epochs epochs, String position, long lostAfter, long restartTimestamp) {
+      Epochs epochs, String position, long lostAfter) {
     String message =
-        "%s is from before a restore or a forced rejoin; start again with \"from\": \"%s\", preferably as \"cursor\": \"%s\", and replace each record whose \"firstAttempt\" you have"
+        "%s is from before a restore; start again with \"from\": \"%s\", preferably as \"cursor\": \"%s\", and replace each record whose \"firstAttempt\" you have"
             .formatted(
                 position,
                 Timestamps.format(lostAfter),
-                new FeedCursor(epochs.getCurrent(), restartTimestamp).format(epochs));
-    if (restartTimestamp > lostAfter) {
-      message +=
-          "; only that cursor works, because the events up to \"prunedThrough\": \"%s\" cannot be repeated; compare their records with the tree"
-              .formatted(Timestamps.format(restartTimestamp));
-    }
+                new FeedCursor(epochs.getCurrent(), lostAfter).format(epochs));
     return new NomadtreeException(ErrorCode.CURSOR_INVALID, message);
-  }
-
-  /**
-   * Returns where a consumer at this position continues. A forced rejoin can go back to below the
-   * horizon. It adds no events there, so a consumer that had read past the horizon misses none.
-   */
-  long findRestartTimestamp(ClusterAccess cluster) {
-    long sharedTimestamp = limitToBackup(cluster).timestamp;
-    if (sharedTimestamp == timestamp || !isFollowedOnlyByRejoins(cluster.getEpochs())) {
-      return sharedTimestamp;
-    }
-    long horizon = cluster.readFeedHorizon();
-    return horizon <= timestamp ? Math.max(sharedTimestamp, horizon) : sharedTimestamp;
-  }
-
-  private boolean isFollowedOnlyByRejoins(Epochs epochs) {
-    return epochs.getState().getOriginsList().reversed().stream()
-        .takeWhile(EpochOrigin::getIsForcedRejoin)
-        .anyMatch(origin -> origin.getParentEpoch() == epoch);
   }
 
   /** Returns the last position of the current history that is not past this one. */

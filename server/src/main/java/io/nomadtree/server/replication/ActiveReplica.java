@@ -35,7 +35,6 @@ final class ActiveReplica {
   private final Membership membership;
   private final LogApplier applier;
   private final RejoinProtocol rejoin;
-  private final OverrideIds overrideIds;
 
   /** Null until the rejoin protocol lets the replica follow. */
   private @Nullable RaftDriver driver;
@@ -67,11 +66,9 @@ final class ActiveReplica {
     membership = new Membership(placement);
     ControlEntries controlEntries =
         new ControlEntries(context, log, membership, state, stateMachine);
-    overrideIds = new OverrideIds(log, state);
-    rejoin = new RejoinProtocol(context, log, membership, overrideIds);
+    rejoin = new RejoinProtocol(context, log, membership);
     applier =
-        new LogApplier(
-            context.options(), log, state, stateMachine, controlEntries, overrideIds, background);
+        new LogApplier(context.options(), log, state, stateMachine, controlEntries, background);
     applier.replayLog();
     for (long index = state.getAppliedIndex() + 1; index <= log.getLast().getIndex(); index++) {
       membership.observeEntry(index, log.readEntry(index));
@@ -134,7 +131,7 @@ final class ActiveReplica {
   }
 
   boolean hasDiverged(ReplicaMessage message) {
-    return driver != null && !rejoin.needsAdmission(message) && driver.hasDiverged(message);
+    return driver != null && driver.hasDiverged(message);
   }
 
   void handle(int senderNodeId, ReplicaMessage message) {
@@ -157,9 +154,7 @@ final class ActiveReplica {
         }
       }
       default -> {
-        if (rejoin.needsAdmission(message)) {
-          rejoin.requestAdmission(senderNodeId);
-        } else if (driver != null) {
+        if (driver != null) {
           driver.handle(senderNodeId, message);
         }
       }
@@ -265,8 +260,7 @@ final class ActiveReplica {
         return;
       }
       driver =
-          new RaftDriver(
-              context, scheduler, log, membership, rejoin, overrideIds, state.getAppliedPosition());
+          new RaftDriver(context, scheduler, log, membership, rejoin, state.getAppliedPosition());
     }
     RaftDriver raft = driver;
     if (supervisor != null && supervisor.getTerm() != raft.getLeaderTerm()) {
@@ -321,22 +315,6 @@ final class ActiveReplica {
       stateMachine.onLeadershipLost();
       ended.failRequests(createNotLeaderException(context, ended.getTerm()));
     }
-  }
-
-  /** Returns whether the replica was waiting without a leader. It must then be restarted. */
-  boolean overrideRejoin(long unixMillis) {
-    if (rejoin.isCaughtUp() || getLeaderNodeId() != 0) {
-      return false;
-    }
-    rejoin.override(unixMillis);
-    return true;
-  }
-
-  boolean isOverriddenWithoutData() {
-    return log.getTerm() >= ReplicatedLog.TERMS_PER_OVERRIDE
-        && log.getLast().getIndex() == 0
-        && rejoin.isCaughtUp()
-        && getLeaderNodeId() == 0;
   }
 
   /** Stops campaigning, and completes when the attempt to transfer the leadership has ended. */

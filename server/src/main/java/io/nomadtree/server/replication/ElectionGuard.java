@@ -58,7 +58,7 @@ final class ElectionGuard {
           // A leader asks for pre-votes only after it has stepped down.
           suspectLeader(senderNodeId);
         }
-        yield rejoin.canVoteFor(message.getRequestPreVote());
+        yield rejoin.canVoteFor(message.getRequestPreVote().getLast());
       }
       case IS_PRE_VOTE_GRANTED -> {
         // MicroRaft ignores a higher term here, so the member with the best log could stay behind
@@ -68,7 +68,7 @@ final class ElectionGuard {
         }
         yield canCampaign();
       }
-      case REQUEST_VOTE -> rejoin.canVoteFor(message.getRequestVote());
+      case REQUEST_VOTE -> rejoin.canVoteFor(message.getRequestVote().getLast());
       case TIMEOUT_NOW -> canCampaign();
       default -> true;
     };

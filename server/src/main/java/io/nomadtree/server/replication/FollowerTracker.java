@@ -41,7 +41,6 @@ final class FollowerTracker {
   private final Endpoint endpoint;
   private final FollowerState state;
   private final long termStartIndex;
-  private final List<Long> overrideIds;
 
   /** The flow sequence number of the message with entries that awaits a response, or 0. */
   private long unansweredSequence;
@@ -69,17 +68,11 @@ final class FollowerTracker {
   private int lastLogLatencyMillis;
 
   FollowerTracker(
-      ReplicaContext context,
-      ReplicaLog log,
-      RaftNodeImpl node,
-      int nodeId,
-      long termStartIndex,
-      List<Long> overrideIds) {
+      ReplicaContext context, ReplicaLog log, RaftNodeImpl node, int nodeId, long termStartIndex) {
     this.context = context;
     this.log = log;
     this.node = node;
     this.termStartIndex = termStartIndex;
-    this.overrideIds = overrideIds;
     endpoint = new Endpoint(nodeId);
     state = node.state().leaderState().getFollowerState(endpoint);
   }
@@ -282,7 +275,6 @@ final class FollowerTracker {
     // A single voter commits before its flush, and can have a learner.
     sentCommitIndex = Math.min(node.state().commitIndex(), log.getDurableIndex());
     append.setCommitIndex(sentCommitIndex).setTermStartIndex(termStartIndex);
-    overrideIds.forEach(append::addOverrideIds);
     context.send(getNodeId(), ReplicaMessage.newBuilder().setTerm(log.getTerm()).setAppend(append));
   }
 

@@ -24,7 +24,6 @@ final class LogApplier {
   private final StateStore state;
   private final ReplicatedStateMachine stateMachine;
   private final ControlEntries controlEntries;
-  private final OverrideIds overrideIds;
   private final BackgroundQueue background;
 
   /** The last index of each applied segment that the log retains, oldest first. */
@@ -41,14 +40,12 @@ final class LogApplier {
       StateStore state,
       ReplicatedStateMachine stateMachine,
       ControlEntries controlEntries,
-      OverrideIds overrideIds,
       BackgroundQueue background) {
     this.options = options;
     this.log = log;
     this.state = state;
     this.stateMachine = stateMachine;
     this.controlEntries = controlEntries;
-    this.overrideIds = overrideIds;
     this.background = background;
     flushedIndex = state.getAppliedIndex();
     // The sizes of the entries from before a restart are unknown, so divide them by count.
@@ -78,7 +75,6 @@ final class LogApplier {
     if (entry.hasPayload()) {
       stateMachine.apply(entry.getPayload(), batch);
     }
-    overrideIds.observeEntry(entry, batch);
     if (ControlEntries.isControlEntry(entry)) {
       controlEntries.write(entry, batch, position);
     } else {

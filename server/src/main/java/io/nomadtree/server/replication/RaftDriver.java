@@ -54,7 +54,6 @@ final class RaftDriver {
 
   private final ReplicaContext context;
   private final ReplicaLog log;
-  private final OverrideIds overrideIds;
   private final RaftTimers timers;
   private final RaftStorage storage;
   private final RaftNodeImpl node;
@@ -68,7 +67,6 @@ final class RaftDriver {
 
   private int leaderTerm;
   private long termStartIndex;
-  private List<Long> leaderOverrideIds = List.of();
 
   /** The target of a leadership transfer, until it is told to start an election; otherwise 0. */
   private int successorNodeId;
@@ -80,11 +78,9 @@ final class RaftDriver {
       ReplicaLog log,
       Membership membership,
       RejoinProtocol rejoin,
-      OverrideIds overrideIds,
       LogPosition appliedPosition) {
     this.context = context;
     this.log = log;
-    this.overrideIds = overrideIds;
     timers =
         new RaftTimers(context.environment(), scheduler, () -> getElections().abandonElection());
     storage = new RaftStorage(context, log, membership, this::getState);
@@ -217,7 +213,8 @@ final class RaftDriver {
 
   /**
    * Returns whether a current leader's log contradicts entries that this replica has committed.
-   * That happens if the others went on after an override, and MicroRaft would not notice it.
+   * That happens if the others went on after a forced rejoin by a release before 0.4.0, and
+   * MicroRaft would not notice it.
    */
   boolean hasDiverged(ReplicaMessage message) {
     if (!message.hasAppend() || message.getTerm() < state.term()) {
@@ -225,8 +222,7 @@ final class RaftDriver {
     }
     Append append = message.getAppend();
     LogPosition committed = storage.getCachedPosition(state.commitIndex());
-    return overrideIds.isDivergent(append.getOverrideIdsList())
-        || (committed.getIndex() >= append.getTermStartIndex()
+    return (committed.getIndex() >= append.getTermStartIndex()
             && committed.getTerm() != message.getTerm())
         || (committed.getIndex() == append.getPrevious().getIndex()
             && committed.getTerm() != append.getPrevious().getTerm());
@@ -329,12 +325,6 @@ final class RaftDriver {
         // heap, which never happens if FollowerTracker sends it from the disk.
         node.submitLeaderFlushTask(state.leaderState());
         termStartIndex = log.getLast().getIndex();
-        leaderOverrideIds = overrideIds.listIds();
-        // That entry is not durable yet.
-        if (state.log().lastLogOrSnapshotEntry().getOperation() instanceof Entry first
-            && first.getOverrideId() != 0) {
-          leaderOverrideIds.add(first.getOverrideId());
-        }
       }
     }
     if (haveFollowersChanged && leaderTerm != 0) {
@@ -342,9 +332,7 @@ final class RaftDriver {
       followers.keySet().retainAll(nodeIds);
       for (int nodeId : nodeIds) {
         followers.computeIfAbsent(
-            nodeId,
-            _ ->
-                new FollowerTracker(context, log, node, nodeId, termStartIndex, leaderOverrideIds));
+            nodeId, _ -> new FollowerTracker(context, log, node, nodeId, termStartIndex));
       }
       followers.values().forEach(follower -> follower.setStandby(false));
       standbys.setVoters(
@@ -418,10 +406,6 @@ final class RaftDriver {
         () -> {
           if (message.getIsVoteGranted()) {
             elections.postponeCampaign(RaftTimers.ELECTION_TIMEOUT_MILLIS);
-          } else if (message.hasRequestPreVote()) {
-            message.getRequestPreVoteBuilder().addAllOverrideIds(overrideIds.listIds());
-          } else if (message.hasRequestVote()) {
-            message.getRequestVoteBuilder().addAllOverrideIds(overrideIds.listIds());
           }
           context.send(targetNodeId, message);
         });

@@ -77,9 +77,7 @@ public final class RaftReplication implements Replication {
     ReplicaContext context =
         new ReplicaContext(
             groupId, nodeId, options, environment, stamps, snapshotThrottle, this::fork);
-    Replica replica =
-        new Replica(
-            context, placement, scheduler, sharedLog, engine, stateMachine, replicasByGroupId::get);
+    Replica replica = new Replica(context, placement, scheduler, sharedLog, engine, stateMachine);
     if (replicasByGroupId.putIfAbsent(groupId, replica) != null) {
       throw new IllegalArgumentException("groupId=" + groupId + " is already started");
     }
@@ -126,31 +124,13 @@ public final class RaftReplication implements Replication {
   }
 
   private synchronized void fork(StateStore source, int groupId) {
-    Replica running = replicasByGroupId.get(groupId);
-    if (running != null) {
-      running.offerFork(source);
-      return;
-    }
     boolean hasHadReplica =
-        listStoredGroupIds().contains(groupId)
+        replicasByGroupId.containsKey(groupId)
+            || listStoredGroupIds().contains(groupId)
             || new ReplicaLog(groupId, sharedLog, Runnable::run).getTerm() > 0;
     if (!hasHadReplica) {
       new StateStoreFactory(engine, environment, groupId).copyStore(source);
     }
-  }
-
-  /**
-   * Makes this node's replica of a group stop waiting for members that will not return.
-   * Acknowledged entries that only those members hold are lost.
-   *
-   * @param unixMillis the cluster's time, which orders this override after earlier ones
-   * @return whether there was a replica that waited without a leader
-   */
-  public CompletableFuture<Boolean> forceRejoin(int groupId, long unixMillis) {
-    Replica replica = replicasByGroupId.get(groupId);
-    return replica == null
-        ? CompletableFuture.completedFuture(false)
-        : replica.forceRejoin(unixMillis);
   }
 
   @Override

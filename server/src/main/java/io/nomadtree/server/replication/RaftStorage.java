@@ -126,10 +126,7 @@ final class RaftStorage implements RaftStore, StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return Entry.newBuilder()
-        .setTerm(log.getTerm())
-        .setOverrideId(OverrideIds.createId(log, context.environment()))
-        .build();
+    return Entry.newBuilder().setTerm(log.getTerm()).build();
   }
 
   @Override

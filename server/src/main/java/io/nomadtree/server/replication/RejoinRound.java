@@ -126,21 +126,12 @@ final class RejoinRound {
               voters,
               state ->
                   state.getIsIncomplete()
-                      || !LogPositions.isAtLeast(best, state.getLostPosition())
-                      || isDivergent(state));
+                      || !LogPositions.isAtLeast(best, state.getLostPosition()));
       if (nodeIds.size() > voters.size() / 2) {
         return nodeIds;
       }
     }
     return List.of();
-  }
-
-  private boolean isDivergent(MemberState state) {
-    return streamStates()
-        .anyMatch(
-            other ->
-                OverrideIds.areDivergent(
-                    other.getAppliedOverrideIdsList(), state.getOverrideIdsList()));
   }
 
   LogPosition getBestPeerPosition() {

@@ -13,7 +13,6 @@ import io.nomadtree.server.storage.StorageEngine;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,6 @@ final class Replica implements ReplicatedLog {
   private final ReplicaContext context;
   private final Scheduler scheduler;
   private final ReplicatedStateMachine stateMachine;
-  private final IntFunction<@Nullable Replica> replicaLookup;
   private final ReplicaLog log;
   private final StateStoreFactory stores;
   private final BackgroundQueue background;
@@ -45,7 +43,6 @@ final class Replica implements ReplicatedLog {
   private @Nullable ActiveReplica active;
   private volatile GroupPlacement placement;
   private boolean isStopping;
-  private boolean isCopyingSource;
   private volatile boolean isTickPending;
   private volatile @Nullable IdlePeriod idlePeriod;
   private volatile LogStatus status = new LogStatus(0, 0, 0, 0, "the recovery of its store", null);
@@ -56,13 +53,11 @@ final class Replica implements ReplicatedLog {
       Scheduler groupScheduler,
       SharedLog sharedLog,
       StorageEngine engine,
-      ReplicatedStateMachine stateMachine,
-      IntFunction<@Nullable Replica> replicaLookup) {
+      ReplicatedStateMachine stateMachine) {
     this.context = context;
     this.placement = placement;
 
     this.stateMachine = stateMachine;
-    this.replicaLookup = replicaLookup;
     scheduler = new AdvancingScheduler(groupScheduler);
     log = new ReplicaLog(context.groupId(), sharedLog, scheduler);
     stores = new StateStoreFactory(engine, context.environment(), context.groupId());
@@ -125,14 +120,11 @@ final class Replica implements ReplicatedLog {
     scheduler.execute(
         () -> {
           if (state != null) {
-            restart(state);
+            StateStore current = state;
+            deactivate();
+            background.run(current.getStore()::flush, () -> activate(current, () -> {}));
           }
         });
-  }
-
-  private void restart(StateStore current) {
-    deactivate();
-    background.run(current.getStore()::flush, () -> activate(current, () -> {}));
   }
 
   void onMessage(int senderNodeId, ReplicaMessage message) {
@@ -170,20 +162,6 @@ final class Replica implements ReplicatedLog {
             active.handleDisconnect(peerNodeId);
           }
         });
-  }
-
-  CompletableFuture<Boolean> forceRejoin(long unixMillis) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          StateStore current = state;
-          if (current == null || active == null || !active.overrideRejoin(unixMillis)) {
-            return false;
-          }
-          LOGGER.warn("Group {}: an operator has overridden the rejoin rule", context.groupId());
-          restart(current);
-          return true;
-        },
-        scheduler);
   }
 
   /** Completes when the replica no longer uses its stores. */
@@ -262,80 +240,7 @@ final class Replica implements ReplicatedLog {
     } else if (active != null) {
       active.tick();
       snapshotReceiver.tick();
-      requestSourceState();
     }
-  }
-
-  /**
-   * If an override has left the group without data, it continues from the group that it was forked
-   * from, provided that one has lost the fork.
-   */
-  private void requestSourceState() {
-    if (isCopyingSource || placement.getSourceGroupId() == 0 || !isOverriddenWithoutData()) {
-      return;
-    }
-    Replica source = replicaLookup.apply(placement.getSourceGroupId());
-    if (source != null) {
-      isCopyingSource = true;
-      source.scheduler.execute(
-          () -> {
-            StateStore original = source.findStateBeforeLostFork(context.groupId());
-            StateStore copy = original == null ? null : stores.openCopy(original);
-            scheduler.execute(
-                () -> {
-                  isCopyingSource = false;
-                  if (copy != null) {
-                    installSourceState(copy);
-                  }
-                });
-          });
-    }
-  }
-
-  private boolean isOverriddenWithoutData() {
-    return active != null && active.isOverriddenWithoutData();
-  }
-
-  /** A store with an entry of the current term includes every entry that has survived. */
-  private @Nullable StateStore findStateBeforeLostFork(int newGroupId) {
-    return state != null
-            && log.getTerm() >= TERMS_PER_OVERRIDE
-            && state.getAppliedPosition().getTerm() == log.getTerm()
-            && stateMachine.precedesFork(newGroupId)
-        ? state
-        : null;
-  }
-
-  /**
-   * Takes the state of a fork that the source group applies only after an override, when no other
-   * member need have it. Call it while that group applies the fork entry.
-   */
-  void offerFork(StateStore original) {
-    Replica source = replicaLookup.apply(placement.getSourceGroupId());
-    if (source != null
-        && status.appliedIndex() == 0
-        && source.status.term()
-            >= RejoinProtocol.getOverrideTerm(original.getAppliedPosition().getTerm())) {
-      StateStore copy = stores.openCopy(original);
-      scheduler.execute(() -> installSourceState(copy));
-    }
-  }
-
-  private void installSourceState(StateStore copy) {
-    if (active == null && !isStopping) {
-      scheduler.schedule(() -> installSourceState(copy), ACTIVATION_POLL_MILLIS);
-      return;
-    }
-    if (log.getLast().getIndex() > 0 || status.leaderNodeId() != 0) {
-      background.run(copy::delete);
-      return;
-    }
-    // The source's terms can include its own overrides, which would hide that of this group.
-    int term = RejoinProtocol.getOverrideTerm(copy.getAppliedPosition().getTerm());
-    if (isOverriddenWithoutData() && term > log.getTerm()) {
-      log.setTerm(term, context.nodeId());
-    }
-    installSnapshot(copy);
   }
 
   private void installSnapshot(StateStore snapshot) {

@@ -14,12 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ReplicatedLog {
   /**
-   * An override of the rejoin rule continues at the next multiple of this term. So it passes the
-   * terms of the missing members, and each later leader knows that the log can have lost entries.
-   */
-  int TERMS_PER_OVERRIDE = 1 << 20;
-
-  /**
    * Appends {@code entry}, and completes after it is durable on a majority and has been applied
    * here. The entry is applied only if it entered the log in {@code term}, and entries are applied
    * in the order of the calls. After a failure the outcome is unknown.

@@ -34,12 +34,4 @@ public interface ReplicatedStateMachine {
    * it never will and needs a snapshot. The call is repeated after each {@link #load}.
    */
   default void onForked(int newGroupId) {}
-
-  /**
-   * Returns whether the store is an earlier state of {@code newGroupId}, because that group has
-   * been forked from this one at an entry that the store lacks.
-   */
-  default boolean precedesFork(int newGroupId) {
-    return false;
-  }
 }

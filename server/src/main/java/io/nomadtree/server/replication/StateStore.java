@@ -3,12 +3,10 @@ package io.nomadtree.server.replication;
 import io.nomadtree.server.replication.proto.ForkRecord;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.LogPosition;
-import io.nomadtree.server.replication.proto.OverrideRecord;
 import io.nomadtree.server.storage.CorruptionException;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.StorageEngine;
 import io.nomadtree.server.storage.WriteBatch;
-import java.util.List;
 import java.util.Optional;
 
 /** A state machine's store, with the position of the last entry that it includes. */
@@ -17,7 +15,8 @@ final class StateStore {
 
   private static final byte[] CONFIGURATION_KEY = {0, 1};
   private static final byte[] FORK_KEY = {0, 2};
-  private static final byte[] OVERRIDE_KEY = {0, 3};
+
+  // Releases before 0.4.0 have used the key {0, 3}.
 
   /** A snapshot has all keys but the applied position, which its receiver writes last. */
   static final byte[] FIRST_SNAPSHOT_KEY = CONFIGURATION_KEY;
@@ -64,16 +63,6 @@ final class StateStore {
 
   static void addFork(WriteBatch batch, ForkRecord fork) {
     batch.put(FORK_KEY, fork.toByteArray());
-  }
-
-  static void addOverrideIds(WriteBatch batch, List<Long> ids) {
-    batch.put(OVERRIDE_KEY, OverrideRecord.newBuilder().addAllIds(ids).build().toByteArray());
-  }
-
-  List<Long> readOverrideIds() {
-    return Records.read(store::get, OVERRIDE_KEY, OverrideRecord.parser())
-        .map(OverrideRecord::getIdsList)
-        .orElse(List.of());
   }
 
   Optional<GroupConfiguration> readConfiguration() {

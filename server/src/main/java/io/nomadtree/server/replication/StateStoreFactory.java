@@ -51,13 +51,6 @@ final class StateStoreFactory {
     source.copyTo(createName());
   }
 
-  /** As {@link #copyStore}, for a replica that has started. */
-  StateStore openCopy(StateStore source) {
-    String name = createName();
-    source.copyTo(name);
-    return new StateStore(engine, name);
-  }
-
   private String createName() {
     return namePrefix + HexFormat.of().toHexDigits(environment.nextRandomLong());
   }

@@ -13,15 +13,14 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
-import io.nomadtree.server.tree.CommitResolutions;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Removes a shard's history below the horizon: the operations of committed transactions, the copies
- * of their resolutions, and through a {@link TreePruner} that of the tree. Headers, tombstones,
- * each field's last version, verdicts and failed transactions stay. The leader finds the garbage
- * and deletes it through the log, in small entries. Confined to the shard's scheduler.
+ * Removes a shard's history below the horizon: the operations of committed transactions, and
+ * through a {@link TreePruner} that of the tree. Headers, tombstones, each field's last version,
+ * verdicts and failed transactions stay. The leader finds the garbage and deletes it through the
+ * log, in small entries. Confined to the shard's scheduler.
  */
 public final class Pruner {
   private static final int MAX_CHUNK_BYTES_PER_ENTRY = 1 << 20;
@@ -100,7 +99,6 @@ public final class Pruner {
     if (visitedKey != null) {
       ShardState.addPut(writes, ShardKeys.getPrunedChunkKey(), ByteString.copyFrom(visitedKey));
     }
-    CommitResolutions.collectGarbage(state.getStore(), horizon, writes);
     return writes;
   }
 }

@@ -92,7 +92,6 @@ public final class ShardRouter {
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final Map<Integer, Long> lastReplyMillisByNodeId = new HashMap<>();
-  private final EpochWatcher epochWatcher = new EpochWatcher();
   private volatile ShardMap shardMap;
   private long nextCallId;
   private boolean isSweepScheduled;
@@ -165,10 +164,6 @@ public final class ShardRouter {
   }
 
   /** Returns a scheduler for short timers that belong to no shard. */
-  public EpochWatcher getEpochWatcher() {
-    return epochWatcher;
-  }
-
   public Scheduler getScheduler() {
     return scheduler;
   }
@@ -310,7 +305,6 @@ public final class ShardRouter {
       observeRange(reply.getShardId(), reply.getResponse().getActualLastKey());
       call.result.completeExceptionally(new StaleShardMapException(reply.getShardId()));
     } else {
-      epochWatcher.observeOriginCount(reply.getResponse().getEpochOriginCount());
       call.result.complete(reply.getResponse());
     }
   }

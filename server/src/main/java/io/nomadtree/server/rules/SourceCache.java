@@ -65,7 +65,6 @@ public final class SourceCache {
 
   public SourceCache(ShardRouter router) {
     this.router = router;
-    router.getEpochWatcher().addListener(partitions::clear);
   }
 
   RuleTree.@Nullable Source find(NodeId node, String field, long timestamp) {

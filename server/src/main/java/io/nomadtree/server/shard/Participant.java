@@ -54,13 +54,6 @@ public final class Participant {
     return lockTable.getHolders().isEmpty() && leadership.getState().getPreparedAttemptCount() == 0;
   }
 
-  /** Returns whether an attempt of {@code shardId} from another term holds a lock. */
-  public boolean hasAttemptOfOtherTerm(int shardId, long term) {
-    return lockTable.getHolders().stream()
-        .anyMatch(
-            holder -> holder.attempt.getShardId() == shardId && holder.attempt.getTerm() != term);
-  }
-
   LockTable getLockTable() {
     return lockTable;
   }

@@ -39,7 +39,7 @@ final class ReadLeases {
 
   ReadLeases(Leadership leadership, ShardRouter router) {
     this.router = router;
-    // A forced rejoin can have lost an agreement.
+    // A forced rejoin by a release before 0.4.0 can have lost an agreement.
     maxPlannedHorizon = leadership.getState().getCounters().getClock();
     this.leadership = leadership;
     StoredLeases previous =

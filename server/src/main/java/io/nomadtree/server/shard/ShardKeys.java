@@ -1,6 +1,5 @@
 package io.nomadtree.server.shard;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.PreparedRound;
@@ -30,11 +29,9 @@ import java.util.List;
  * 30                            EpochState
  * 32                            SplitRecord
  * 33                            the last SplitRecord whose foreign records are deleted
- * 34                            LossRecord
- * 35                            DeferredPositions
- * 35 node                       DeferredPositions with one header, from a backup
- * 36                            Int64Value: the count of overrides when a restore last began
- * 37 timestamp home nonce      StoredResolutions; see CommitResolutions
+ * 34                            OverrideRecord, only from releases before 0.4.0
+ * 35 [node]                     DeferredPositions, likewise
+ * 36, 37                        no longer read
  * 40 name                       StoredConsumer, on the root's shard
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
@@ -203,21 +200,12 @@ public final class ShardKeys {
     return new byte[] {30};
   }
 
-  public static byte[] getLossKey() {
+  public static byte[] getOverrideKey() {
     return new byte[] {34};
   }
 
   public static byte[] getDeferredPositionsKey() {
     return new byte[] {35};
-  }
-
-  /** {@link #getDeferredPositionsKey} is its prefix. */
-  public static byte[] getRestoredPositionKey(ByteString node) {
-    return new KeyBuilder(getDeferredPositionsKey()).addBytes(node.toByteArray()).build();
-  }
-
-  public static byte[] getRestoreBeginKey() {
-    return new byte[] {36};
   }
 
   public static byte[] getSplitKey() {

@@ -171,14 +171,6 @@ public final class ShardState {
     if (entry.hasCounters()) {
       raiseCounters(entry.getCounters(), batch);
     }
-    if (entry.getEpochOriginsCount() > epochs.getState().getOriginsCount()) {
-      applyEpochState(
-          epochs.getState().toBuilder()
-              .clearOrigins()
-              .addAllOrigins(entry.getEpochOriginsList())
-              .build(),
-          batch);
-    }
     if (entry.hasEpochState()) {
       applyEpochState(entry.getEpochState(), batch);
     }

@@ -38,7 +38,7 @@ public final class VerdictCursor implements AutoCloseable {
   private final long afterTimestamp;
   private final long restoredThrough;
 
-  /** A forced rejoin, or the completion that follows it, can have replaced a verdict above it. */
+  /** A forced rejoin by a release before 0.4.0 can have replaced a verdict above it. */
   private final long completeThrough;
 
   private final RangeCursor cursor;

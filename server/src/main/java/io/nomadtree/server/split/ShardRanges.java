@@ -2,7 +2,6 @@ package io.nomadtree.server.split;
 
 import io.nomadtree.server.proto.SplitRecord;
 import io.nomadtree.server.rpc.KeyRange;
-import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.KeyBuilder;
@@ -20,22 +19,13 @@ public final class ShardRanges {
   /** Returns the range of a leader whose term begins with {@code store}. */
   public static KeyRange readRange(int shardId, KeyValueStore store, ShardRouter router) {
     SplitRecord split = readSplit(shardId, store);
-    // Without a split, every map gives the shard its founding range, or what lost splits have left.
+    // Without a split, every map gives the shard its founding range.
     return split == null
         ? router.getShardMap().getShard(shardId).range()
         : getRange(shardId, split);
   }
 
-  /** Returns whether {@code store} still has the keys that the map gives {@code newShardId}. */
-  public static boolean precedesSplit(
-      int shardId, KeyValueStore store, int newShardId, ShardMap map) {
-    SplitRecord split = readSplit(shardId, store);
-    return map.containsShard(newShardId)
-        && (split == null
-            || getRange(shardId, split).contains(map.getShard(newShardId).range().firstKey()));
-  }
-
-  /** After a forced rejoin, the store can be a copy of an ancestor's, with that one's record. */
+  /** After a forced rejoin by a release before 0.4.0, the record can be an ancestor's. */
   static @Nullable SplitRecord readSplit(int shardId, KeyValueStore store) {
     SplitRecord split = Messages.load(SplitRecord.parser(), store, ShardKeys.getSplitKey());
     return split != null

@@ -5,9 +5,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.SplitRecord;
-import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.rpc.Futures;
-import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
@@ -82,7 +80,6 @@ public final class Splitter {
     this.handler = handler;
     trimmer = new RangeTrimmer(leadership);
     lastSplit = ShardRanges.readSplit(leadership.getShardId(), leadership.getState().getStore());
-    adoptLostSplits();
     trimmer.start();
   }
 
@@ -97,54 +94,12 @@ public final class Splitter {
       return released.thenCompose(_ -> admit(request));
     }
     long lastKey = leadership.getRange().lastKey();
-    // A node of an earlier release states no range.
-    boolean isRoutedRight =
-        request.hasExpectedLastKey() ? request.getExpectedLastKey() == lastKey : lastSplit == null;
-    if (!isRoutedRight || !checkMap()) {
+    if (request.getExpectedLastKey() != lastKey || !checkMap()) {
       return CompletableFuture.completedFuture(
           ShardResponse.newBuilder().setActualLastKey(lastKey).build());
     }
     runningCount.incrementAndGet();
     return handler.apply(request).whenComplete((_, _) -> runningCount.decrementAndGet());
-  }
-
-  /**
-   * Gives up the keys of the splits that the map has and a forced rejoin has lost. Their data stays
-   * until {@link #followMap}.
-   */
-  public void adoptLostSplits() {
-    ShardMap map = router.getShardMap();
-    if (hasBeenOverridden() && !isSplitting && map.containsShard(leadership.getShardId())) {
-      KeyRange mapped = map.getShard(leadership.getShardId()).range();
-      if (Long.compareUnsigned(mapped.lastKey(), leadership.getRange().lastKey()) < 0) {
-        leadership.setRange(mapped);
-        isMapCurrent = false;
-      }
-    }
-  }
-
-  private boolean hasBeenOverridden() {
-    return leadership.getTerm() >= ReplicatedLog.TERMS_PER_OVERRIDE;
-  }
-
-  /** Stores the present range as the lower part of a split, and deletes all other keys. */
-  private void logRange() {
-    KeyRange range = leadership.getRange();
-    SplitRecord record =
-        SplitRecord.newBuilder()
-            .setParentShardId(leadership.getShardId())
-            .setFirstKey(range.firstKey())
-            .setLastKey(range.lastKey())
-            .setSplitKey(range.lastKey() + 1)
-            .build();
-    isSplitting = true;
-    leadership.whenDone(
-        leadership.append(createEntry(record)),
-        () -> {
-          lastSplit = record;
-          isSplitting = false;
-          trimmer.start();
-        });
   }
 
   private static ShardEntry.Builder createEntry(SplitRecord record) {
@@ -156,13 +111,6 @@ public final class Splitter {
   /** Starts the split that the map asks for, if there is one. */
   public void followMap() {
     if (isSplitting || !checkMap()) {
-      return;
-    }
-    if (hasBeenOverridden()
-        && (lastSplit == null
-            || !ShardRanges.getRange(leadership.getShardId(), lastSplit)
-                .equals(leadership.getRange()))) {
-      logRange();
       return;
     }
     ShardMap.PendingSplit split =

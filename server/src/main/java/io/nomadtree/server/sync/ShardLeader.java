@@ -7,7 +7,6 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.backup.BackupService;
-import io.nomadtree.server.backup.LossRecovery;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.commit.DecisionListeners;
@@ -30,6 +29,7 @@ import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ReadGate;
+import io.nomadtree.server.shard.StoredOverride;
 import io.nomadtree.server.split.ShardMeter;
 import io.nomadtree.server.split.Splitter;
 import io.nomadtree.server.storage.StorageException;
@@ -58,14 +58,10 @@ final class ShardLeader {
       StepCache stepCache,
       TreeCaches treeCaches,
       RetentionPolicy retention,
-      boolean isRestoreTarget) {
-    Shared {
-      router.getEpochWatcher().addListener(stepCache::clear);
-    }
-  }
+      boolean isRestoreTarget) {}
 
   private final Leadership leadership;
-  private final LossRecovery lossRecovery;
+  private final boolean hasUnfinishedOverride;
   private final Participant participant;
   private final Coordinator coordinator;
   private final ScanService scans;
@@ -96,14 +92,13 @@ final class ShardLeader {
     devices = new DeviceRegistry(leadership, gate, coordinator);
     pruner = new Pruner(leadership);
     logMaintainer = new LogMaintainer(leadership, gate);
-    lossRecovery = new LossRecovery(leadership, router, coordinator, participant);
-    backups =
-        new BackupService(
-            leadership, gate, shared.isRestoreTarget, lossRecovery::resumeRestoredRepairs);
+    hasUnfinishedOverride =
+        StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());
+    StoredOverride.logDetachedSubtrees(leadership);
+    backups = new BackupService(leadership, gate, shared.isRestoreTarget);
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
-    lossRecovery.start(backups.awaitsRestore() && !leadership.getState().getEpochs().isRestored());
     if (!backups.awaitsRestore()) {
       new LogPreloader(leadership).start();
     }
@@ -163,9 +158,8 @@ final class ShardLeader {
   void followMap() {
     leadership.execute(
         () -> {
-          splitter.adoptLostSplits();
           meter.update();
-          if (!backups.awaitsRestore() && !lossRecovery.isPending()) {
+          if (!backups.awaitsRestore() && !hasUnfinishedOverride) {
             splitter.followMap();
           }
         });
@@ -174,8 +168,8 @@ final class ShardLeader {
   /** Any thread can call it. */
   void describe(ReplicaStatus.Builder status) {
     meter.describe(status);
-    if (lossRecovery.isPending() && !backups.awaitsRestore()) {
-      status.setWaitingFor("a leader of every shard, which must learn of the override");
+    if (hasUnfinishedOverride) {
+      status.setWaitingFor(StoredOverride.REMEDY);
     }
     status.setOldestPin(devices.getOldestPin()).setAwaitsRestore(backups.awaitsRestore());
   }
@@ -214,16 +208,9 @@ final class ShardLeader {
       return CompletableFuture.failedFuture(
           Futures.createUnavailable("the cluster serves once its restore has finished"));
     }
-    // The recovery needs answers from all shards, which give none until the restore has finished.
-    if (lossRecovery.isPending()
-        && !backups.awaitsRestore()
-        && !BackupService.isRestoreStep(request.getBackup())
-        && !request.hasLoss()
-        && !request.hasFinish()
-        && !request.hasResolve()) {
+    if (hasUnfinishedOverride) {
       return CompletableFuture.failedFuture(
-          Futures.createUnavailable(
-              "the shard serves once all others have learned of its override"));
+          Futures.createUnavailable("the shard waits for " + StoredOverride.REMEDY));
     }
     ShardResponse.Builder response = ShardResponse.newBuilder();
     return switch (request.getKindCase()) {
@@ -290,10 +277,6 @@ final class ShardLeader {
           backups
               .handle(request.getBackup())
               .thenApply(backup -> response.setBackup(backup).build());
-      case LOSS ->
-          lossRecovery
-              .handleRequest(request.getLoss())
-              .thenApply(loss -> response.setLoss(loss).build());
       case READ_EPOCH_STATE ->
           CompletableFuture.completedFuture(
               response.setEpochState(leadership.getState().getEpochs().getState()).build());

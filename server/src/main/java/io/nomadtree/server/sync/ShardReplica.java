@@ -38,16 +38,6 @@ final class ShardReplica extends GroupReplica {
   @Override
   public void apply(ByteString entry, WriteBatch batch) {
     Objects.requireNonNull(state).apply(entry, batch);
-    shared.router().getEpochWatcher().observeOriginCount(getEpochOriginCount());
-  }
-
-  @Override
-  public boolean precedesFork(int newGroupId) {
-    return ShardRanges.precedesSplit(
-        getContext().groupId(),
-        Objects.requireNonNull(state).getStore(),
-        newGroupId,
-        shared.router().getShardMap());
   }
 
   @Override
@@ -77,15 +67,7 @@ final class ShardReplica extends GroupReplica {
 
   @Override
   protected CompletableFuture<ShardResponse> serve(ShardRequest request) {
-    CompletableFuture<ShardResponse> response = Objects.requireNonNull(leader).admit(request);
-    int originCount = getEpochOriginCount();
-    return originCount == 0
-        ? response
-        : response.thenApply(result -> result.toBuilder().setEpochOriginCount(originCount).build());
-  }
-
-  private int getEpochOriginCount() {
-    return Objects.requireNonNull(state).getEpochs().getState().getOriginsCount();
+    return Objects.requireNonNull(leader).admit(request);
   }
 
   @Override

@@ -169,7 +169,6 @@ public final class ClusterMaps {
         .addAllTargetNodeIds(shard.getTargetNodeIdsList())
         .setTargetVersion(shard.getTargetVersion())
         .setHasHadLeader(shard.getHasHadLeader())
-        .setSourceGroupId(shard.getSourceShardId())
         .addAllClusterNodeIds(listPossibleHosts(map))
         .setTransferDelayMillis((int) earlierShardCount * TRANSFER_INTERVAL_MILLIS)
         .build();

@@ -11,30 +11,22 @@ import org.junit.jupiter.api.Test;
 
 class FeedCursorTest {
   @Test
-  void rejectsTheRestartPointOfARejoinOnceALaterOneIsLower() {
-    assertThatThrownBy(() -> FeedCursor.createStart(createRejoins(200, 100, 300), 200))
+  void rejectsTheRestartPointOfARestoreOnceALaterOneIsLower() {
+    assertThatThrownBy(() -> FeedCursor.createStart(createRestores(200, 100, 300), 200))
         .hasMessageContaining("\"from\": \"" + Timestamps.format(100) + "\"");
   }
 
   @Test
   void namesTheRestartPointAsACursorWithItsEpochs() {
-    Epochs epochs = createRejoins(200, 100);
+    Epochs epochs = createRestores(200, 100);
 
     assertThatThrownBy(() -> FeedCursor.createStart(epochs, 200))
         .hasMessageContaining("\"cursor\": \"" + new FeedCursor(3, 100).format(epochs) + "\"");
   }
 
   @Test
-  void rejectsTheRestartPointOfARejoinThatEveryShardHasLost() {
-    long restartPoint = Timestamps.roundToRejoinPoint(Timestamps.fromDurationMillis(200));
-
-    assertThatThrownBy(() -> FeedCursor.createStart(createRejoins(100), restartPoint))
-        .hasMessageContaining(Timestamps.format(100));
-  }
-
-  @Test
   void endsACursorWithTheFirstEpochAfterAnyNumberOfEpochs() {
-    Epochs epochs = createRejoins(30, 10, 20, 40, 50, 60, 70, 80, 90, 100);
+    Epochs epochs = createRestores(30, 10, 20, 40, 50, 60, 70, 80, 90, 100);
 
     assertThat(new FeedCursor(11, 110).format(epochs))
         .hasSize(233)
@@ -44,20 +36,19 @@ class FeedCursorTest {
   @Test
   void acceptsCurrentRestartPointsAndOtherTimestamps() {
     for (long timestamp : new long[] {0, 100, 199, 300}) {
-      assertThat(FeedCursor.createStart(createRejoins(200, 100, 300), timestamp))
+      assertThat(FeedCursor.createStart(createRestores(200, 100, 300), timestamp))
           .isEqualTo(new FeedCursor(4, timestamp));
     }
   }
 
-  private static Epochs createRejoins(long... timestamps) {
+  private static Epochs createRestores(long... timestamps) {
     EpochState.Builder state = EpochState.newBuilder();
     for (int index = 0; index < timestamps.length; index++) {
       state.addOrigins(
           EpochOrigin.newBuilder()
               .setEpoch(index + 2)
               .setParentEpoch(index + 1)
-              .setTimestamp(timestamps[index])
-              .setIsForcedRejoin(true));
+              .setTimestamp(timestamps[index]));
     }
     return new Epochs(state.build());
   }

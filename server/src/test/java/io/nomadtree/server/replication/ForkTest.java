@@ -133,7 +133,7 @@ class ForkTest {
   }
 
   @Test
-  void waitsForAnOverrideIfEveryDiskWasRolledBackAfterTheFork() {
+  void waitsForARestoreIfEveryDiskWasRolledBackAfterTheFork() {
     List<MemoryStorageEngine> backups =
         simulation.getNodes().stream().map(SimulatedNode::copyDisk).toList();
     fork();

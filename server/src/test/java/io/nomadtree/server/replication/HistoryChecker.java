@@ -31,16 +31,6 @@ final class HistoryChecker {
     return highestLeaderTerm;
   }
 
-  /** Accepts the loss that an operator's override causes. */
-  synchronized void forgetEntriesAfter(int entryCount) {
-    committedIds.subList(entryCount, committedIds.size()).clear();
-  }
-
-  /** Accepts a second leader in {@code term}, from an override that has missed the first. */
-  synchronized void forgetLeader(long term) {
-    leaderNodeIdsByTerm.remove(term);
-  }
-
   /** A replica has {@code id} as its entry number {@code index}. */
   synchronized void checkEntry(int nodeId, int index, long id) {
     if (index == committedIds.size()) {

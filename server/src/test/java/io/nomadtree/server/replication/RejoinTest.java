@@ -172,13 +172,13 @@ class RejoinTest {
   }
 
   @Test
-  void waitsForAnOverrideIfTheOnlyLogIsErased() {
+  void waitsForARestoreIfTheOnlyLogIsErased() {
     startCluster(1, ReplicationOptions.DEFAULT);
     simulation.getNode(1).cutPower();
     simulation.getNode(1).getDisk().deleteStore("log");
     simulation.getNode(1).start();
 
-    assertNoLeader(1, "override");
+    assertNoLeader(1, "a restore");
   }
 
   /** The stale copy can start more often than the original did, before it meets a peer. */
@@ -547,236 +547,17 @@ class RejoinTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void waitsForAnOperatorIfEveryReplicaIsCorrupt(int nodeCount) {
+  void waitsForARestoreIfEveryReplicaIsCorrupt(int nodeCount) {
     startCluster(nodeCount, TINY_OPTIONS);
     commitAndTruncate(50);
     simulation.getNodes().forEach(node -> node.getDisk().corruptStores("group-"));
-    assertNoLeader(1, "override");
-  }
-
-  @Test
-  void continuesAfterAnOverride() {
-    startCluster(3, TINY_OPTIONS);
-    assertThat(forceRejoin(2)).isFalse();
-    simulation.getNode(1).cutPower();
-    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
-    simulation.getNode(2).start();
-    assertNoLeader(2, "nodes [1]");
-
-    assertThat(forceRejoin(2)).isTrue();
-    cluster.commitEntries(1);
-    simulation.getNode(1).start();
-    assertAllHave(11);
-  }
-
-  @Test
-  void keepsTheEntriesOfASecondOverrideIfAMemberOfTheFirstReturns() {
-    assertSecondOverrideWins(0);
-  }
-
-  @Test
-  void keepsTheEntriesOfASecondOverrideIfTheClocksHaveGoneBack() {
-    assertSecondOverrideWins(-3_600_000);
-  }
-
-  @Test
-  void keepsTheEntriesOfASecondOverrideInTheSameMinute() {
-    assertSecondOverrideWins(
-        -600_000 - OBSERVATION_MILLIS,
-        () -> {
-          List.of(1, 2).forEach(this::forceRejoin);
-          cluster.getChecker(1).forgetLeader(cluster.awaitLeader().getLeaderTerm());
-        });
-  }
-
-  @Test
-  void keepsTheEntriesOfAnOverrideThatHasMissedTwo() {
-    assertSecondOverrideWins(
-        0,
-        () -> {
-          List.of(1, 2).forEach(this::forceRejoin);
-          cluster.awaitLeader();
-          rebootWithDisks(
-              List.of(simulation.getNode(1).copyDisk(), simulation.getNode(2).copyDisk()));
-          assertNoLeader(1, "nodes [3]");
-          List.of(1, 2).forEach(this::forceRejoin);
-        });
-  }
-
-  @Test
-  void keepsTheEntriesOfASecondOverrideWithLowerTermsAfterAPowerLoss() {
-    overrideTwice(-3_600_000, () -> List.of(1, 2).forEach(this::forceRejoin));
-    cluster.commitEntries(50);
-    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).cutPower());
-    simulation.getNetwork().heal();
-    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
-    assertAllHave(65);
-  }
-
-  /** A paused leader of the first override sends such an append when it resumes. */
-  @Test
-  void keepsTheEntriesOfASecondOverrideIfAnAppendOfTheFirstArrives() {
-    List<ReplicaMessage> appends = new ArrayList<>();
-    overrideTwice(
-        -3_600_000,
-        () -> {
-          simulation
-              .getNetwork()
-              .dropMessages(
-                  (_, bytes) -> {
-                    ReplicaMessage message = Messages.parse(ReplicaMessage.parser(), bytes);
-                    if (message.hasAppend()) {
-                      appends.add(message);
-                    }
-                    return false;
-                  });
-          List.of(1, 2).forEach(this::forceRejoin);
-        });
-    simulation.runFor(1000);
-    simulation.getNetwork().heal();
-
-    // The stamps are for one target.
-    ReplicaMessage append = appends.getFirst().toBuilder().clearTargetStamp().build();
-    for (int nodeId : List.of(2, 3)) {
-      simulation.getNode(1).getProcess().send(nodeId, Channel.RAFT, append);
-    }
-
-    assertAllHave(15);
-  }
-
-  @Test
-  void waitsIfOnlyOneLogOfEachOverrideRemains() {
-    overrideTwice(-3_600_000, () -> List.of(1, 2).forEach(this::forceRejoin));
-    simulation.runFor(1000);
-    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
-    simulation.getNetwork().heal();
-    simulation.getNode(2).start();
-    assertNoLeader(2, "override");
-
-    simulation.getNode(1).replaceDisk(new MemoryStorageEngine());
-    simulation.getNode(1).start();
-    assertNoLeader(2, "override");
-    List.of(1, 2).forEach(this::forceRejoin);
-    assertAllHave(15);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void continuesFromTheLaterOverrideIfOnlyOneLogOfEachRemains() {
-    overrideTwice(0, () -> List.of(1, 2).forEach(this::forceRejoin));
-    simulation.runFor(1000);
-    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
-    simulation.getNetwork().heal();
-    simulation.getNode(2).start();
-    simulation.runFor(OBSERVATION_MILLIS);
-
-    assertThat(cluster.getReplica(2).getStatus().waitingFor()).isEmpty();
-    assertAllHave(15);
-  }
-
-  /** The first override has a second election, and the second override is one minute later. */
-  @Test
-  void discardsTheEntriesOfAnOverrideWhoseLastTermTheNextOneReuses() {
-    overrideTwice(
-        -540_000 - OBSERVATION_MILLIS,
-        () -> {
-          List.of(1, 2).forEach(this::forceRejoin);
-          CheckedReplica leader = cluster.awaitLeader();
-          long term = leader.getLeaderTerm();
-          simulation.getNode(leader.getNodeId()).kill();
-          simulation.getNode(leader.getNodeId()).start();
-          cluster.getChecker(1).forgetLeader(cluster.awaitLeaderAfter(term).getLeaderTerm());
-        });
-    cluster.commitEntries(40);
-    assertThat(cluster.getReplica(1).getStatus().term())
-        .isEqualTo(cluster.getReplica(3).getStatus().term());
-    simulation.getNetwork().heal();
-    assertAllHave(55);
-  }
-
-  /** The command calls one node after the other, so the second has heard of the first's term. */
-  @Test
-  void keepsTheEntriesOfASecondOverrideIfTheFirstWasStaggered() {
-    assertSecondOverrideWins(
-        0,
-        () -> {
-          forceRejoin(1);
-          simulation.runFor(1000);
-          forceRejoin(2);
-        });
-  }
-
-  private void assertSecondOverrideWins(long clockOffsetMillis) {
-    assertSecondOverrideWins(clockOffsetMillis, () -> List.of(1, 2).forEach(this::forceRejoin));
-  }
-
-  private void assertSecondOverrideWins(long clockOffsetMillis, Runnable firstOverride) {
-    overrideTwice(clockOffsetMillis, firstOverride);
-
-    // Only one log of each override takes part in the election.
-    simulation.getNode(3).kill();
-    simulation.getNetwork().heal();
-    simulation.runFor(OBSERVATION_MILLIS);
-    simulation.getNode(3).start();
-
-    assertAllHave(15);
-  }
-
-  /** Node 3 misses the first override, and the second loses all that the first had committed. */
-  private void overrideTwice(long clockOffsetMillis, Runnable firstOverride) {
-    startCluster(3, ReplicationOptions.DEFAULT);
-    simulation.getNode(3).kill();
-    simulation.getNodes().forEach(SimulatedNode::cutPower);
-    List.of(1, 2).forEach(nodeId -> simulation.getNode(nodeId).start());
-    assertNoLeader(1, "nodes [3]");
-    firstOverride.run();
-    cluster.commitEntries(20);
-    simulation.runFor(600_000);
-    simulation.getNodes().forEach(node -> node.setClockOffset(clockOffsetMillis));
-    simulation.getNetwork().isolate(1);
-    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
-    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
-    assertNoLeader(2, "nodes [1]");
-    cluster.getChecker(1).forgetEntriesAfter(10);
-    List.of(2, 3).forEach(this::forceRejoin);
-    cluster.commitEntries(5);
-  }
-
-  /** The new leader's log ends either before or after the returning member's commit index. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 40})
-  void discardsTheCommittedEntriesThatAnOverrideGaveUp(int newEntryCount) {
-    startCluster(3, ReplicationOptions.DEFAULT);
-    simulation.getNode(3).kill();
-    cluster.commitEntries(20);
-    simulation.runFor(1000);
-    simulation.getNetwork().isolate(1);
-    simulation.getNode(2).replaceDisk(new MemoryStorageEngine());
-    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
-    assertNoLeader(2, "nodes [1]");
-
-    cluster.getChecker(1).forgetEntriesAfter(10);
-    assertThat(forceRejoin(2)).isTrue();
-    cluster.commitEntries(newEntryCount);
-    CheckedReplica leader = cluster.awaitLeader();
-    long term = leader.getLeaderTerm();
-    simulation.getNode(leader.getNodeId()).kill();
-    simulation.getNode(leader.getNodeId()).start();
-    cluster.awaitLeaderAfter(term);
-    simulation.getNetwork().heal();
-    assertAllHave(10 + newEntryCount);
+    assertNoLeader(1, "a restore");
   }
 
   /** Waits until the leader no longer retains entries for a follower that is down. */
   private void commitAndTruncate(int entryCount) {
     cluster.commitEntries(entryCount);
     simulation.runFor(OBSERVATION_MILLIS);
-  }
-
-  private boolean forceRejoin(int nodeId) {
-    long unixMillis = simulation.getNode(nodeId).getProcess().getWallClockMillis();
-    return simulation.await(
-        cluster.getReplication(nodeId).forceRejoin(1, unixMillis), TIMEOUT_MILLIS);
   }
 
   private void assertNoLeader(int waitingNodeId, String expectedReason) {

@@ -81,10 +81,5 @@ record CountingReplication(Replication delegate, Coverage coverage) implements R
     public void onForked(int newGroupId) {
       stateMachine.onForked(newGroupId);
     }
-
-    @Override
-    public boolean precedesFork(int newGroupId) {
-      return stateMachine.precedesFork(newGroupId);
-    }
   }
 }

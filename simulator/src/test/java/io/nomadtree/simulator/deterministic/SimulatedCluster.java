@@ -174,17 +174,6 @@ final class SimulatedCluster {
     }
   }
 
-  /** Overrides the rejoin rule in each group whose replica on the node waits. */
-  void forceRejoin(int nodeId) {
-    getMap().getShardsList().forEach(shard -> forceRejoin(nodeId, shard.getId()));
-  }
-
-  void forceRejoin(int nodeId, int groupId) {
-    Program program = programsByNodeId.get(nodeId);
-    long unixMillis = program.core.getTime().estimateUnixMillis();
-    simulation.await(program.replication.forceRejoin(groupId, unixMillis), 1000);
-  }
-
   /** Restarts all nodes with another cluster key. */
   void replaceClusterKey() {
     simulation.getNodes().forEach(SimulatedNode::kill);
