@@ -138,7 +138,9 @@ final class ActiveReplica {
     if (!message.hasAppendAck()) {
       endIdlePeriod();
     }
+    rejoin.updateVouchers(senderNodeId, message);
     switch (message.getBodyCase()) {
+      case REQUESTS_VOUCHER, VOUCHER -> {}
       case REJOIN_REQUEST -> {
         rejoin.answerRequest(senderNodeId, message.getRejoinRequest());
         if (supervisor != null
@@ -317,15 +319,24 @@ final class ActiveReplica {
     }
   }
 
-  /** Stops campaigning, and completes when the attempt to transfer the leadership has ended. */
+  /**
+   * Stops campaigning, and completes when the attempts to transfer the leadership and to get
+   * vouchers have ended.
+   */
   CompletableFuture<?> resign() {
     endIdlePeriod();
     if (driver != null) {
       driver.getElections().postponeCampaign(Integer.MAX_VALUE);
     }
+    CompletableFuture<Void> vouchers = rejoin.requestVouchers();
     return supervisor == null
-        ? CompletableFuture.completedFuture(null)
-        : supervisor.transferLeadership();
+        ? vouchers
+        : CompletableFuture.allOf(vouchers, supervisor.transferLeadership());
+  }
+
+  /** Call it after {@link #resign}, in the same task as {@link #close}. */
+  void storeVouchers() {
+    rejoin.storeVouchers();
   }
 
   void close() {

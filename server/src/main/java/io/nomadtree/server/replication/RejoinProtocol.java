@@ -6,8 +6,10 @@ import io.nomadtree.server.replication.proto.MemberState;
 import io.nomadtree.server.replication.proto.RejoinRequest;
 import io.nomadtree.server.replication.proto.RejoinResponse;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
+import io.nomadtree.server.replication.proto.VoucherConfirmation;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A leader admits it, by committing a new entry without it. That proves the leader current,
  *       and defeats every candidate that holds a forgotten vote, since its log lacks the entry. The
  *       replica then follows, and votes once it has that entry.
+ *   <li>Members vouch for its disk, as in {@link VoucherHolder}.
  * </ul>
  *
  * <p>A new replica of an existing group follows the same rule.
@@ -29,6 +32,8 @@ final class RejoinProtocol {
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
+  private final VoucherIssuer voucherIssuer;
+  private final VoucherHolder voucherHolder;
   private RejoinRound round;
   private @Nullable LogPosition admission;
 
@@ -36,6 +41,8 @@ final class RejoinProtocol {
     this.membership = membership;
     this.context = context;
     this.log = log;
+    voucherIssuer = new VoucherIssuer(context, membership);
+    voucherHolder = new VoucherHolder(context, log, membership);
     round = new RejoinRound(context, membership, this::describeState);
   }
 
@@ -88,14 +95,12 @@ final class RejoinProtocol {
    */
   void sendRequests(boolean hasLeader) {
     if (!log.isVerified() || (!hasLeader && !isCaughtUp())) {
-      RejoinRequest request =
-          RejoinRequest.newBuilder()
-              .setNonce(round.getNonce())
-              .setNeedsAdmission(!canFollow())
-              .build();
+      RejoinRequest.Builder request =
+          RejoinRequest.newBuilder().setNonce(round.getNonce()).setNeedsAdmission(!canFollow());
       Set<Integer> nodeIds = round.listPeerNodeIds();
       nodeIds.addAll(round.listMissingNodeIds());
       for (int nodeId : nodeIds) {
+        request.setVoucherId(log.getVoucherIds().getOrDefault(nodeId, 0L));
         context.send(nodeId, ReplicaMessage.newBuilder().setRejoinRequest(request));
       }
       finishRoundIfComplete();
@@ -105,7 +110,33 @@ final class RejoinProtocol {
   void answerRequest(int senderNodeId, RejoinRequest request) {
     RejoinResponse.Builder response =
         RejoinResponse.newBuilder().setNonce(request.getNonce()).setMemberState(describeState());
+    VoucherConfirmation confirmation = voucherIssuer.redeemVoucher(senderNodeId, request);
+    if (confirmation != null) {
+      response.setVoucherConfirmation(confirmation);
+    }
     context.send(senderNodeId, ReplicaMessage.newBuilder().setRejoinResponse(response));
+  }
+
+  /** Call it for each message of the group. */
+  void updateVouchers(int senderNodeId, ReplicaMessage message) {
+    voucherIssuer.observeMessage(senderNodeId, message);
+    if (message.hasRequestsVoucher()) {
+      voucherIssuer.answerRequest(senderNodeId, isCaughtUp() && !voucherHolder.isStopping());
+    } else if (message.hasVoucher()) {
+      voucherHolder.addAnswer(senderNodeId, message.getVoucher());
+    }
+  }
+
+  /** Begins a clean stop. The future need not complete while a member is down. */
+  CompletableFuture<Void> requestVouchers() {
+    return voucherHolder.requestVouchers();
+  }
+
+  /** Ends a clean stop. The replica must be silent from now on. */
+  void storeVouchers() {
+    if (isCaughtUp()) {
+      voucherHolder.storeVouchers();
+    }
   }
 
   private MemberState describeState() {
@@ -131,7 +162,11 @@ final class RejoinProtocol {
     }
     if (response.hasMemberState()) {
       round.addState(senderNodeId, response.getMemberState());
-      finishRoundIfComplete();
+      if (voucherHolder.addResponse(senderNodeId, response)) {
+        finishRound(voucherHolder.getBestIssuerPosition());
+      } else {
+        finishRoundIfComplete();
+      }
     } else if (response.hasPlacement()) {
       round.addPlacement(senderNodeId, response.getPlacement());
       finishRoundIfComplete();
@@ -164,7 +199,11 @@ final class RejoinProtocol {
     // The replica stays rolled back until it has caught up, in case they lose their data first.
     log.limitLostPosition(round.getBestPeerPosition());
 
-    log.markVerified(round.getBestPeerPosition());
+    finishRound(round.getBestPeerPosition());
+  }
+
+  private void finishRound(LogPosition heardPosition) {
+    log.markVerified(heardPosition);
     admission = null;
     round = new RejoinRound(context, membership, this::describeState);
   }

@@ -170,6 +170,9 @@ final class Replica implements ReplicatedLog {
     Runnable finish =
         () -> {
           isStopping = true;
+          if (active != null) {
+            active.storeVouchers();
+          }
           deactivate();
           log.runWhenDurable(() -> background.run(() -> {}, () -> stopped.complete(null)));
         };
@@ -178,7 +181,7 @@ final class Replica implements ReplicatedLog {
           if (active == null) {
             finish.run();
           } else {
-            // The target refuses the transfer if it is stopping too.
+            // The target refuses the transfer if it is stopping too, and a member can be down.
             CompletableFuture<Void> timeout = new CompletableFuture<>();
             scheduler.schedule(() -> timeout.complete(null), RESIGNATION_TIMEOUT_MILLIS);
             var _ =

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,20 @@ final class ReplicaLog {
 
   /** Returns whether the replica has rejoined since its disk was last in doubt. */
   boolean isVerified() {
+    return isVerifiedButForVouchers() && record.getVoucherIdsByNodeIdCount() == 0;
+  }
+
+  boolean isVerifiedButForVouchers() {
     return record.getVerifiedEpoch() == sharedLog.getEpoch();
+  }
+
+  /** Returns the ID of each issuer's voucher, by node ID. */
+  Map<Integer, Long> getVoucherIds() {
+    return record.getVoucherIdsByNodeIdMap();
+  }
+
+  void setVoucherIds(Map<Integer, Long> idsByNodeId) {
+    edit().putAllVoucherIdsByNodeId(idsByNodeId);
   }
 
   /** Returns whether the replica knows that it has lost synced writes. */
@@ -227,6 +241,7 @@ final class ReplicaLog {
     edit()
         .setIsIncomplete(isIncomplete())
         .setVerifiedEpoch(sharedLog.getEpoch())
+        .clearVoucherIdsByNodeId()
         .setHeardPosition(heardPosition);
   }
 

@@ -133,6 +133,7 @@ final class MovingGroup {
     final KeyValueStore store;
     CheckedReplica replica;
     boolean isDeleting;
+    boolean isStopping;
 
     Host(SimulatedProcess process) {
       this.process = process;
@@ -145,6 +146,11 @@ final class MovingGroup {
               process.getStorage(),
               process.getMarker(),
               SimulatedCluster.TINY_OPTIONS);
+      process.setShutdownHook(
+          () -> {
+            isStopping = true;
+            return replication.stop();
+          });
       store = openStore();
       byte[] stored = store.get(VERSION_KEY);
       followMap(stored == null ? 0 : ByteBuffer.wrap(stored).getInt());
@@ -180,7 +186,7 @@ final class MovingGroup {
     }
 
     private void fetchMap() {
-      if (outdatedNodeIds.contains(process.getNodeId())) {
+      if (isStopping || outdatedNodeIds.contains(process.getNodeId())) {
         return;
       }
       WriteBatch batch = new WriteBatch();

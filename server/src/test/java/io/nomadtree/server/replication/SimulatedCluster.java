@@ -64,6 +64,7 @@ final class SimulatedCluster {
             process.getStorage(),
             process.getMarker(),
             options);
+    process.setShutdownHook(replication::stop);
     List<CheckedReplica> replicas = new ArrayList<>();
     for (int groupId = 1; groupId <= checkers.size(); groupId++) {
       List<Integer> members =

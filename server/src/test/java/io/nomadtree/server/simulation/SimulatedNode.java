@@ -58,6 +58,26 @@ public final class SimulatedNode {
     marker = new MemoryMarker();
   }
 
+  /**
+   * Runs the process's shutdown hook, and kills the process once that has completed. Then it runs
+   * {@code onStopped}, unless the process has ended otherwise.
+   */
+  public void stopCleanly(Runnable onStopped) {
+    SimulatedProcess stopping = process;
+    if (stopping != null) {
+      stopping.shutDown(
+          () ->
+              simulation.schedule(
+                  () -> {
+                    if (stopping.isAlive()) {
+                      kill();
+                      onStopped.run();
+                    }
+                  },
+                  0));
+    }
+  }
+
   /** Kills the process inside a task, just before or after one of its next disk writes. */
   public void killDuringDiskWrite() {
     if (process != null) {

@@ -14,8 +14,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * One run of a node's program, and all that it sees of the world. Tasks start after random delays,
@@ -37,6 +39,9 @@ public final class SimulatedProcess implements Environment, Transport {
   private boolean isPaused;
   private int hungTaskMillis;
   private long wakeUpMicros;
+
+  private Supplier<CompletableFuture<?>> shutdownHook =
+      () -> CompletableFuture.completedFuture(null);
 
   SimulatedProcess(Simulation simulation, SimulatedNode node) {
     this.simulation = simulation;
@@ -240,5 +245,21 @@ public final class SimulatedProcess implements Environment, Transport {
         scheduleFirstTask();
       }
     }
+  }
+
+  /** Sets what a clean stop runs and waits for. */
+  public void setShutdownHook(Supplier<CompletableFuture<?>> hook) {
+    shutdownHook = hook;
+  }
+
+  /** Has no effect after the first call. */
+  void shutDown(Runnable onDone) {
+    Supplier<CompletableFuture<?>> hook = shutdownHook;
+    shutdownHook = CompletableFuture::new;
+    createScheduler("shutdown")
+        .execute(
+            () -> {
+              var _ = hook.get().thenRun(onDone);
+            });
   }
 }
