@@ -16,6 +16,32 @@ const GUARD_FAILURES: Record<string, string> = {
   NODE_REDIRECTED: "It names a node that the retry of work which it needs has redirected.",
 };
 
+/** The values of the inbox's filter `reason`. */
+export const REASON_LABELS: Record<string, string> = {
+  BASE_LOST: "Waits after a restore",
+  SUCCESSOR_CONFLICT: "Conflicts with later work",
+  DEPENDS_ON: "Depends on failed work",
+  NODE_ENDED: "Node deleted or merged",
+  NODE_MISSING: "Node missing",
+  NODE_REDIRECTED: "Node redirected",
+  NAME_TAKEN: "Name taken",
+  VALUE_CHANGED: "Value changed",
+  POSITION_CHANGED: "Position changed",
+  CHILDREN_CHANGED: "Children changed",
+  UNSEEN_CHANGE: "Unseen change",
+  BOUND_BROKEN: "Bound broken",
+  PREDICATE_FALSE: "Expectation false",
+  WRONG_TYPE: "Wrong type",
+  CYCLE: "Cycle",
+  NOT_AUTHORIZED: "Not authorized",
+  DEVICE_REVOKED: "Device revoked",
+  RULE_VIOLATED: "Rule violated",
+  HISTORY_PRUNED: "History pruned",
+  FAILED_BEFORE_RESTORE: "Failed before a restore",
+  LIMIT_EXCEEDED: "Limit exceeded",
+  MALFORMED: "Malformed",
+};
+
 /** Returns one sentence that says why a transaction did not commit. */
 export function explainFailure({ dependsOn, error, guardFailure = "" }: Verdict): string {
   if (typeof dependsOn === "string") {

@@ -56,7 +56,7 @@ export interface Notice {
 export function useAction(onFinish: () => void) {
   const [isRunning, setIsRunning] = useState(false);
   const [notice, setNotice] = useState<Notice>();
-  const runAction = (action: () => Promise<Notice>) => {
+  const runAction = (action: () => Promise<Notice | undefined>) => {
     setIsRunning(true);
     setNotice(undefined);
     void action()

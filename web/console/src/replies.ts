@@ -88,6 +88,10 @@ export interface Verdict {
   guardFailure?: string;
   dependsOn?: string | null;
   foundValue?: Value;
+  waiting?: true;
+  conflictingIndexes?: number[];
+  firstCommitTimestamp?: string;
+  newFallbacks?: number[];
   error?: { code: string; message: string };
   conflict?: {
     transaction: string;
@@ -133,6 +137,7 @@ export interface InboxPage {
 export interface RetryConflict {
   transaction: string;
   operationIndex: number;
+  guardFailure: string;
   message: string;
   allowsConsent: boolean;
   value?: Value;
@@ -148,10 +153,24 @@ export interface RetryConflict {
   }[];
 }
 
-export interface BaseLostReply {
-  verdicts: Verdict[];
-  remaining: string[];
+export interface BulkResult {
+  transaction: string;
+  author: string;
+  businessKey: string | null;
+  outcome: "committed" | "dismissed" | "unresolved" | "alreadyResolved";
+  skipped: number[];
+  message: string | null;
+}
+
+export interface BulkPage {
+  through: string;
+  results: BulkResult[];
   nextAfter: string | null;
+}
+
+export interface LaterWrites {
+  writes: (Version & { node: string })[];
+  isComplete: boolean;
 }
 
 export interface ResolutionReply {

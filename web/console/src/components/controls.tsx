@@ -99,12 +99,14 @@ export function FieldValue({ value }: { value: Value }) {
  *
  * @param props.labels the label of each input, by its name
  * @param props.values the initial text of each input, by its name
+ * @param props.children further named controls
  */
 export function SearchForm(props: {
   labels: Record<string, string>;
   values?: AddressQuery;
   buttonText: string;
   onSearch: (values: Record<string, string>) => void;
+  children?: ComponentChildren;
 }) {
   return (
     <form
@@ -125,6 +127,7 @@ export function SearchForm(props: {
           spellcheck={false}
         />
       ))}
+      {props.children}
       <button>{props.buttonText}</button>
     </form>
   );

@@ -1,21 +1,22 @@
 import type { AddressQuery } from "../address.js";
 import { isAdministrator, requestJson } from "../api.js";
-import { explainFailure } from "../explanations.js";
+import { explainFailure, REASON_LABELS } from "../explanations.js";
 import { useAction, type Notice } from "../hooks.js";
 import { useListing } from "../listing.js";
-import type { BaseLostReply, InboxPage as InboxReply, ResolutionReply } from "../replies.js";
+import type { InboxPage as InboxReply, ResolutionReply } from "../replies.js";
+import { BulkActions } from "./bulk-actions.js";
 import { NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
 import { RefusalCard, type Resolver } from "./refusal-card.js";
 
 const PAGE_SIZE = 20;
-const BASE_LOST_PAGE_SIZE = 200;
 
 export function InboxPage({ query }: { query: AddressQuery }) {
+  const filter = { author: query.author, businessKey: query.businessKey, reason: query.reason };
   const { data, error, isLoading, isEmpty, reload, startSearch, paging } = useListing<InboxReply>(
     "/v1/inbox",
     PAGE_SIZE,
     ({ transactions }) => transactions.length,
-    { author: query.author, businessKey: query.businessKey },
+    filter,
   );
   const { runAction, isRunning, notice } = useAction(reload);
   const resolveRefusal: Resolver = (action, request, onReply) =>
@@ -24,7 +25,6 @@ export function InboxPage({ query }: { query: AddressQuery }) {
       onReply?.(reply);
       return describeResolution(reply);
     });
-  const hasLostBase = data?.transactions.some(({ verdict }) => verdict.error?.code === "BASE_LOST");
   return (
     <>
       <div class="page-heading">
@@ -34,16 +34,23 @@ export function InboxPage({ query }: { query: AddressQuery }) {
           values={query}
           buttonText="Search"
           onSearch={startSearch}
-        />
+        >
+          <select key={query.reason} name="reason" aria-label="Reason">
+            <option value="">Any reason</option>
+            {Object.entries(REASON_LABELS).map(([reason, label]) => (
+              <option key={reason} value={reason} selected={reason === query.reason}>
+                {label}
+              </option>
+            ))}
+          </select>
+        </SearchForm>
       </div>
       <NoticeBanner notice={notice} />
       <ReplyState data={data} error={error} />
       {isEmpty && <p class="card empty">No unresolved transaction was found.</p>}
       <fieldset class="stack" disabled={isRunning || isLoading}>
-        {hasLostBase === true && isAdministrator() && (
-          <button onClick={() => runAction(retryBaseLost)}>
-            Retry all work that a restore left waiting
-          </button>
+        {!isEmpty && data && isAdministrator() && (
+          <BulkActions key={JSON.stringify(filter)} filter={filter} runAction={runAction} />
         )}
         {data?.transactions.map((refusal) => (
           <RefusalCard key={refusal.transaction} refusal={refusal} onResolve={resolveRefusal} />
@@ -52,21 +59,6 @@ export function InboxPage({ query }: { query: AddressQuery }) {
       <Pager {...paging} />
     </>
   );
-}
-
-async function retryBaseLost(): Promise<Notice> {
-  let committedCount = 0;
-  let remainingCount = 0;
-  let after: string | null | undefined;
-  while (after !== null) {
-    const request = { after, limit: BASE_LOST_PAGE_SIZE };
-    const page = await requestJson<BaseLostReply>("/v1/inbox/retry-base-lost", request);
-    committedCount += page.verdicts.length;
-    remainingCount += page.remaining.length;
-    after = page.nextAfter;
-  }
-  const text = `Committed: ${committedCount}. Still waiting: ${remainingCount}.`;
-  return { text, isError: remainingCount > 0 };
 }
 
 function describeResolution({ verdicts, resolution, conflicts = [] }: ResolutionReply): Notice {

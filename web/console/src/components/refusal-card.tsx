@@ -4,6 +4,7 @@ import { useEndedNode } from "../ended-node.js";
 import { explainFailure } from "../explanations.js";
 import type { Operation, Refusal, ResolutionReply } from "../replies.js";
 import { Badge, FieldValue, NodeLink, Timestamp } from "./controls.js";
+import { LaterWriteList } from "./later-writes.js";
 import { OperationText } from "./operation-text.js";
 import { RetryConflicts } from "./retry-conflicts.js";
 
@@ -47,13 +48,21 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
   return (
     <article class="card refusal">
       <header>
-        <Badge tone={verdict.status === "refused" ? "warning" : "bad"}>{verdict.status}</Badge>
+        <Badge tone={verdict.status === "refused" || verdict.waiting ? "warning" : "bad"}>
+          {verdict.waiting ? "waiting" : verdict.status}
+        </Badge>
         <h2>
           {metadata.label ?? "Transaction"} {metadata.businessKey}
         </h2>
         <span>{explainFailure(verdict)}</span>
       </header>
       <FailureSides refusal={refusal} />
+      {verdict.conflictingIndexes && (
+        <p>
+          Work that had followed it has written the same data. Skip or allow each of the operations{" "}
+          {verdict.conflictingIndexes.join(", ")}.
+        </p>
+      )}
       {verdict.foundValue !== undefined && (
         <p>
           A retry overwrites <FieldValue value={verdict.foundValue} />
@@ -62,7 +71,9 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
       {operations.length === 0 && (
         <p>The server does not have its operations, so it can only be dismissed.</p>
       )}
-      {operations.length > 1 && <OperationList refusal={refusal} skip={skip} onSkip={changeSkip} />}
+      {operations.length > (verdict.waiting ? 0 : 1) && (
+        <OperationList refusal={refusal} skip={skip} onSkip={changeSkip} />
+      )}
       {conflicts.length > 0 && (
         <RetryConflicts
           conflicts={conflicts}
@@ -71,9 +82,10 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
           onConsent={setConsent}
         />
       )}
+      {operations.length > 0 && <LaterWriteList transaction={transaction} />}
       {isAdministrator() && (
         <footer>
-          {endedNode !== null && (
+          {endedNode !== null && !verdict.waiting && (
             <label>
               Instead of <NodeLink id={endedNode}>the deleted node</NodeLink>, use
               <input
@@ -166,9 +178,10 @@ function OperationList(props: {
 }) {
   const { refusal, skip, onSkip } = props;
   const [visibleCount, setVisibleCount] = useState(OPERATIONS_PER_PAGE);
-  const failedIndex = refusal.verdict.operationIndex;
+  const { operationIndex: failedIndex, conflictingIndexes = [failedIndex] } = refusal.verdict;
   const visible = refusal.operations.filter(
-    ({ operationIndex }) => operationIndex < visibleCount || operationIndex === failedIndex,
+    ({ operationIndex }) =>
+      operationIndex < visibleCount || conflictingIndexes.includes(operationIndex),
   );
   return (
     // The retry of an invalid transaction can run all operations with the administrator's grants.
@@ -178,7 +191,7 @@ function OperationList(props: {
         const index = operation.operationIndex;
         const others = skip.filter((each) => each !== index);
         return (
-          <div key={index} class={index === failedIndex ? "listed failed" : "listed"}>
+          <div key={index} class={conflictingIndexes.includes(index) ? "listed failed" : "listed"}>
             <label>
               <input
                 type="checkbox"

@@ -54,7 +54,8 @@ function CurrentData({ conflict }: { conflict: RetryConflict }) {
     <>
       {current !== undefined && (
         <p>
-          It overwrites <FieldValue value={current} />
+          {conflict.guardFailure === "SUCCESSOR_CONFLICT" ? "It is now" : "It overwrites"}{" "}
+          <FieldValue value={current} />
         </p>
       )}
       {children && <p>The node now has {children.length.toLocaleString("en")} children.</p>}

@@ -55,6 +55,13 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
           {verdict.conflict && <FailureSides refusal={event} />}
         </>
       )}
+      {verdict.firstCommitTimestamp !== undefined && (
+        <p>
+          A restore lost its first commit, at <Timestamp value={verdict.firstCommitTimestamp} />.
+          {verdict.newFallbacks &&
+            ` Unlike then, the operations ${verdict.newFallbacks.join(", ")} ran their fallbacks.`}
+        </p>
+      )}
       {nodeIds.slice(0, MAX_SHOWN_NODE_COUNT).map((id) => (
         <CurrentState key={id} id={id} />
       ))}

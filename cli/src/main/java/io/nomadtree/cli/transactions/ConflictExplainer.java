@@ -72,10 +72,13 @@ final class ConflictExplainer {
     boolean hasOptions =
         Stream.of("skip", "redirects", "consent").anyMatch(key -> !request.get(key).isEmpty());
     return "  To accept this, retry it with%s: --consent %s --base %s"
-        .formatted(
-            hasOptions ? " the same --skip, --redirect and --consent, and with" : "",
-            formatIndexes(conflicts, true),
-            base);
+            .formatted(
+                hasOptions ? " the same --skip, --redirect and --consent, and with" : "",
+                formatIndexes(conflicts, true),
+                base)
+        + (conflicts.stream().anyMatch(ConflictExplainer::hasSuccessor)
+            ? "; to keep the later work instead: --skip " + formatIndexes(conflicts, true)
+            : "");
   }
 
   private static String formatIndexes(List<JsonNode> conflicts, boolean allowsConsent) {
@@ -83,5 +86,9 @@ final class ConflictExplainer {
         .filter(conflict -> conflict.get("allowsConsent").booleanValue() == allowsConsent)
         .map(conflict -> conflict.get("operationIndex").asText())
         .collect(Collectors.joining(","));
+  }
+
+  private static boolean hasSuccessor(JsonNode conflict) {
+    return conflict.get("guardFailure").textValue().equals("SUCCESSOR_CONFLICT");
   }
 }

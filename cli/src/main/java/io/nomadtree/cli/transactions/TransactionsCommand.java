@@ -1,5 +1,6 @@
 package io.nomadtree.cli.transactions;
 
+import io.nomadtree.cli.office.LaterWritesCommand;
 import picocli.CommandLine.Command;
 
 /** {@code nomadtree transactions}: the office's view of verdicts and refusals. */
@@ -10,7 +11,8 @@ import picocli.CommandLine.Command;
       FindCommand.class,
       InboxCommand.class,
       RetryCommand.class,
-      RetryBaseLostCommand.class,
-      DismissCommand.class
+      DismissCommand.class,
+      BulkCommand.class,
+      LaterWritesCommand.class
     })
 public final class TransactionsCommand {}

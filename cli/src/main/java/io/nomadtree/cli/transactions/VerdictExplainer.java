@@ -49,6 +49,11 @@ final class VerdictExplainer {
                   TransactionIds.format(record.getTransaction().getFirstAttempt()),
                   record.getFirstAuthor().isEmpty() ? "" : ", from " + record.getFirstAuthor()));
     }
+    long firstCommitTimestamp = record.getVerdict().getClaim().getTimestamp();
+    if (firstCommitTimestamp != 0) {
+      lines.add(
+          "A restore lost its first commit, at %s.".formatted(formatTime(firstCommitTimestamp)));
+    }
     if (record.getVerdict().getStatus() == VerdictStatus.COMMITTED) {
       explainCommit(record, lines);
     } else {
@@ -88,6 +93,9 @@ final class VerdictExplainer {
   private void explainCommit(TransactionRecord record, List<String> lines) {
     for (int index : record.getVerdict().getFallbackIndexesList()) {
       lines.add(describeOperation(record, index) + " did not hold, so its fallback ran instead.");
+    }
+    for (int index : record.getVerdict().getNewFallbackIndexesList()) {
+      lines.add("The fallback of operation " + index + " had not run at the first commit.");
     }
     for (Redirect redirect : record.getVerdict().getRedirectsList()) {
       lines.add(
@@ -132,6 +140,11 @@ final class VerdictExplainer {
                       ? ""
                       : " of " + describeNode(record, conflict.getNode()),
                   describeCommit(conflict)));
+    }
+    if (verdict.getConflictingIndexesCount() > 0 && !record.hasResolution()) {
+      lines.add(
+          "A retry must skip or apply each of the operations %s."
+              .formatted(verdict.getConflictingIndexesList()));
     }
   }
 

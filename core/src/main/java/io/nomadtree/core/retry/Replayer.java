@@ -1,15 +1,20 @@
 package io.nomadtree.core.retry;
 
+import io.nomadtree.core.Claims;
+import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Hex;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.ViewRules;
 import io.nomadtree.core.view.Observations;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
@@ -94,6 +99,9 @@ public final class Replayer {
   /** An automatic retry can be a resend, which repeats its first outcome and ignores references. */
   private boolean isManual;
 
+  /** Whether the work waits after a restore. It can then only skip or apply its operations. */
+  private boolean isWaiting;
+
   /**
    * Starts the retries of one transaction and its dependents.
    *
@@ -110,7 +118,12 @@ public final class Replayer {
    */
   public List<RetryConflict> replayAmended(
       TransactionRecord refusal, Amendments amendments, Draft draft) {
-    redirects.inheritRedirects(refusal);
+    isWaiting = Claims.isWaiting(refusal.getVerdict());
+    if (!isWaiting) {
+      redirects.inheritRedirects(refusal);
+    } else if (redirects.hasRequestedRedirects()) {
+      throw createAmendmentRefused(refusal.getTransaction());
+    }
     isManual = true;
     return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
   }
@@ -182,6 +195,7 @@ public final class Replayer {
     private final EndedNodeTrial endedNodeTrial;
     private final UnaryOperator<NodeId> mapping;
     private final FieldRenamer renamer;
+    private final Set<Integer> successorConflictIndexes;
     private final List<RetryConflict> conflicts = new ArrayList<>();
 
     /** The node that the current operation of the original created, until the retry creates it. */
@@ -200,6 +214,7 @@ public final class Replayer {
       endedNodeTrial = new EndedNodeTrial(original, verdict, draft);
       mapping = redirects.beginReplay(original);
       renamer = new FieldRenamer(original, verdict, draft.getRules(), mapping);
+      successorConflictIndexes = new HashSet<>(verdict.getConflictingIndexesList());
     }
 
     List<RetryConflict> run() {
@@ -221,7 +236,7 @@ public final class Replayer {
                   && index > 0
                   && operation.hasResolve()
                   && !operation.getIsReplayed();
-          Operation mapped = mapNodes(renamer.renameFields(index));
+          Operation mapped = mapNodes(isWaiting ? operation : renamer.renameFields(index));
           replayOperation(index, mapped.toBuilder().setIsReplayed(!isAddedResolve).build());
         }
         if (formerId != null && substitute != null) {
@@ -255,11 +270,24 @@ public final class Replayer {
                 failure.message(),
                 RetryConflict.Current.NONE,
                 null));
+      } else if (successorConflictIndexes.contains(index)) {
+        String token = writesExistingNode(operation) ? createConsentToken(index, operation) : null;
+        if (amendments.consentTokens.contains(token)) {
+          appendConsented(operation);
+          return;
+        }
+        conflicts.add(
+            new RetryConflict(
+                index,
+                operation,
+                GuardFailure.SUCCESSOR_CONFLICT,
+                describeFailure(GuardFailure.SUCCESSOR_CONFLICT),
+                comparison != null ? comparison.current() : readCurrentValue(operation),
+                token));
       } else if (comparison != null) {
         String token = createConsentToken(index, operation);
         if (amendments.consentTokens.contains(token) || overwritesFoundValue(index, comparison)) {
-          trial.recordOperation(operation, null, draft.isForwarded(operation));
-          draft.appendConsented(operation.toBuilder().clearIsReplayed().build());
+          appendConsented(operation);
           return;
         }
         // A replay that the server has failed depends on more than the view displays.
@@ -280,12 +308,24 @@ public final class Replayer {
           isManual ? Observations.renewPrediction(operation, draft.getView()) : operation);
     }
 
+    private void appendConsented(Operation operation) {
+      trial.recordOperation(operation, null, draft.isForwarded(operation));
+      draft.appendConsented(operation.toBuilder().clearIsReplayed().build());
+    }
+
+    private RetryConflict.Current readCurrentValue(Operation operation) {
+      FieldRules.FieldOperation field = FieldRules.getFieldOperation(operation);
+      Value value =
+          field == null ? null : draft.getView().findValue(NodeId.of(field.node()), field.field());
+      return new RetryConflict.Current(value, null, null, null, null);
+    }
+
     /** Returns whether the verdict says that the operation failed by what its author observed. */
     private boolean isNamed(int index, ReplayTrial.Comparison comparison) {
       return verdict.getOperationIndex() == index
           && verdict.getGuardFailure() == comparison.failure()
           && !verdict.hasDependsOn()
-          && !Resolutions.isBaseLost(verdict);
+          && !isWaiting;
     }
 
     /** Returns whether an edit overwrites what its refusal reported. A redirected one does not. */
@@ -313,6 +353,9 @@ public final class Replayer {
 
     /** The person has chosen its nodes, so no redirect applies. */
     private @Nullable NodeId appendAmendment(Operation operation) {
+      if (isWaiting) {
+        throw createAmendmentRefused(original);
+      }
       return appendOperation(operation.toBuilder().clearIsReplayed().build());
     }
 
@@ -351,8 +394,24 @@ public final class Replayer {
     }
   }
 
+  /** Any other operation conflicts only with the end of its node, which no consent passes. */
+  private static boolean writesExistingNode(Operation operation) {
+    return !operation.hasInsert() && !operation.hasExpect() && !operation.hasExpectChildren();
+  }
+
+  private static NomadtreeException createAmendmentRefused(Transaction original) {
+    return new NomadtreeException(
+        ErrorCode.AMENDMENT_REFUSED,
+        "transaction "
+            + TransactionIds.format(original.getId())
+            + " waits after a restore, so its retry can only skip or apply its operations; to"
+            + " redirect or change it, dismiss it and enter the work again");
+  }
+
   private static String describeFailure(GuardFailure failure) {
     return switch (failure) {
+      case SUCCESSOR_CONFLICT ->
+          "work that had followed it before the restore has already written the same data";
       case VALUE_CHANGED -> "it would overwrite a value that its author did not observe";
       case POSITION_CHANGED ->
           "it would overwrite a parent or name that its author did not observe";

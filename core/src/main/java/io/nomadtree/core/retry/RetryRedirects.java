@@ -36,6 +36,10 @@ final class RetryRedirects {
     this.requested = new HashMap<>(requested);
   }
 
+  boolean hasRequestedRedirects() {
+    return !requested.isEmpty();
+  }
+
   /**
    * Call it before the first replay, which is that of {@code refusal}. The redirects of its attempt
    * and of this request take precedence.

@@ -79,7 +79,7 @@ class OrderLookupTest extends OfficeTestBase {
     Map.of(
             "/v1/inbox/retry", "{'transaction':'" + id + "'}",
             "/v1/inbox/dismiss", "{'transaction':'" + id + "'}",
-            "/v1/inbox/retry-base-lost", "{}",
+            "/v1/inbox/bulk", "{'action':'retry'}",
             "/v1/tokens/end", "{'subject':'" + testName + "west'}",
             "/v1/devices/update", "{'subject':'" + testName + "west','action':'REVOKE'}",
             "/v1/consumers/create", "{'name':'" + testName + "','subject':'erp'}",

@@ -314,6 +314,9 @@ public final class Coordinator {
           if (upload.context().hasStaleReceiptSecret()) {
             abort(key, attempt);
             loadUpload(request, estimateHeapBytes(request, 0, 0), result);
+          } else if (Trials.isDiscarded(request, proposal.outcomes())) {
+            abort(key, attempt);
+            result.complete(upload.createResponse(proposal.outcomes(), null).build());
           } else if (proposal.entry().getSerializedSize() <= MAX_ENTRY_BYTES) {
             commit(upload, proposal, result);
           } else {

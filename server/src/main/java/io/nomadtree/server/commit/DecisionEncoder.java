@@ -20,6 +20,7 @@ import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
+import io.nomadtree.server.shard.WaitingIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -133,14 +134,16 @@ final class DecisionEncoder {
               .setUsedRecordedGrants(outcome.usedRecordedGrants())
               .setConflictHidden(outcome.isConflictHidden());
       if (outcome.verdict().getStatus() != VerdictStatus.COMMITTED
-          && !outcome.queued().getEnvelope().hasFirstAttempt()
+          && (!outcome.queued().getEnvelope().hasFirstAttempt() || outcome.verdict().hasClaim())
           && grantByteCount < MAX_GRANT_BYTES) {
         stored.setGrants(grants);
         grantByteCount += grants.size();
       }
       chunk.addTransactions(stored);
     }
-    TransactionIndexer.addDecided(homeWrites, chunk.build(), transactions);
+    StoredChunk decided = chunk.build();
+    TransactionIndexer.addDecided(homeWrites, decided, transactions);
+    WaitingIndex.addEntries(homeWrites, decided);
   }
 
   /** Takes a failed transaction that loses {@code id} to a resend out of the inbox. */

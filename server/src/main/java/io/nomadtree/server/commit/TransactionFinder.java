@@ -238,6 +238,11 @@ public final class TransactionFinder {
     if (request.getUnresolvedOnly()) {
       addLatestAttempt(store, record);
     }
+    Verdict latestVerdict =
+        (record.hasLatestAttempt() ? record.getLatestAttempt() : record).getVerdict();
+    if (!FailureReasons.matchesReason(latestVerdict, request.getReason())) {
+      return null;
+    }
     if (request.getUnresolvedOnly() && request.getWithDependencyRedirects()) {
       TransactionRecord.Builder latest =
           record.hasLatestAttempt() ? record.getLatestAttemptBuilder() : record;

@@ -163,7 +163,7 @@ record UploadContext(
 
   /** Returns the device record to store once all transactions have verdicts, or null. */
   @Nullable DeviceRecord getUpdatedDevice(boolean hasNewTransactions) {
-    if (isRevoked || (device == null && !request.getNeedsPin())) {
+    if (isRevoked || request.hasTrial() || (device == null && !request.getNeedsPin())) {
       return null;
     }
     long clock = Math.max(state.getCounters().getClock(), request.getMinimumWatermark());

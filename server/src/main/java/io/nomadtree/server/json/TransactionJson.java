@@ -8,6 +8,7 @@ import static io.nomadtree.server.json.ValueJson.formatValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
@@ -93,6 +94,9 @@ public final class TransactionJson {
         Json.createObject()
             .put("transaction", TransactionIds.format(verdict.getTransaction()))
             .put("status", verdict.getStatus().name().toLowerCase(Locale.ROOT));
+    if (verdict.getClaim().getTimestamp() != 0) {
+      json.put("firstCommitTimestamp", formatTimestamp(verdict.getClaim().getTimestamp()));
+    }
     return verdict.getStatus() == VerdictStatus.COMMITTED
         ? addCommit(json, verdict)
         : addFailure(json, verdict);
@@ -103,6 +107,9 @@ public final class TransactionJson {
     verdict
         .getFallbackIndexesList()
         .forEach(index -> json.withArrayProperty("fallbacks").add(index));
+    verdict
+        .getNewFallbackIndexesList()
+        .forEach(index -> json.withArrayProperty("newFallbacks").add(index));
     for (Redirect redirect : verdict.getRedirectsList()) {
       json.withArrayProperty("redirects")
           .addObject()
@@ -122,6 +129,12 @@ public final class TransactionJson {
     if (verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED) {
       json.put("guardFailure", verdict.getGuardFailure().name());
     }
+    if (Claims.isWaiting(verdict)) {
+      json.put("waiting", true);
+    }
+    verdict
+        .getConflictingIndexesList()
+        .forEach(index -> json.withArrayProperty("conflictingIndexes").add(index));
     if (verdict.hasFoundValue()) {
       json.set("foundValue", ValueJson.formatDetailedValue(verdict.getFoundValue()));
     }

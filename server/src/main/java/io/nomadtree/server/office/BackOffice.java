@@ -54,7 +54,8 @@ public final class BackOffice {
         createEndpoint("GET /v1/transactions", TransactionListing::listTransactions),
         createEndpoint("GET /v1/inbox", TransactionListing::listInbox),
         createEndpoint("POST /v1/inbox/retry", InboxActions::retry),
-        createEndpoint("POST /v1/inbox/retry-base-lost", LostBaseRetry::retryPage),
+        createEndpoint("GET /v1/inbox/later-writes", LaterWrites::listWrites),
+        createEndpoint("POST /v1/inbox/bulk", BulkActions::resolvePage),
         createEndpoint("POST /v1/inbox/dismiss", InboxActions::dismiss));
   }
 

@@ -6,7 +6,6 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -14,6 +13,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.commit.Trials;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.inspection.NodePositions;
@@ -27,6 +27,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionIdList;
+import io.nomadtree.server.proto.Trial;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
@@ -327,17 +328,11 @@ record ClusterAccess(
 
   /** Uploads a queue of one store without leaving a pin, and returns its verdicts. */
   List<Verdict> uploadTransactions(List<Transaction> transactions) {
-    return uploadTransactions(transactions, Map.of());
-  }
-
-  /** {@code receipts} is as in {@link SyncRequest}. */
-  List<Verdict> uploadTransactions(List<Transaction> transactions, Map<Long, Receipt> receipts) {
     SyncRequest request =
         SyncRequest.newBuilder()
             .setProtocolVersion(Limits.PROTOCOL_VERSION)
             .setHomeKey(transactions.getFirst().getId().getHomeKey())
             .setSkipDownload(true)
-            .putAllReceipts(receipts)
             .build();
     List<SyncInput.SerializedTransaction> serialized =
         transactions.stream()
@@ -358,6 +353,17 @@ record ClusterAccess(
               return CompletableFuture.completedFuture(null);
             }));
     return List.copyOf(verdicts);
+  }
+
+  /** Returns the verdict of {@code transaction}. A failure is never stored. */
+  Verdict uploadTrial(Transaction transaction, boolean storesCommit) {
+    return await(
+        Trials.uploadTrial(
+            reads.router(),
+            principal.subject(),
+            Grants.toGrantSet(principal).toByteString(),
+            transaction,
+            Trial.newBuilder().setStoresCommit(storesCommit).build()));
   }
 
   void sleep(long millis) {

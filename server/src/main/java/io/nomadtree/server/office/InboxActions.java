@@ -1,17 +1,11 @@
 package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
-import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
@@ -35,10 +29,14 @@ final class InboxActions {
   private InboxActions(ClusterAccess cluster, Arguments request) {
     cluster.checkAdministrator();
     this.cluster = cluster;
-    attempt = loadFailure(TransactionIds.parse(request.getText("transaction")));
+    attempt =
+        TransactionListing.loadFailure(
+            cluster, TransactionIds.parse(request.getText("transaction")));
     Transaction transaction = attempt.getTransaction();
     firstAttempt =
-        transaction.hasFirstAttempt() ? loadFailure(transaction.getFirstAttempt()) : attempt;
+        transaction.hasFirstAttempt()
+            ? TransactionListing.loadFailure(cluster, transaction.getFirstAttempt())
+            : attempt;
   }
 
   static ObjectNode retry(ClusterAccess cluster, Arguments request) {
@@ -50,16 +48,9 @@ final class InboxActions {
 
   static ObjectNode dismiss(ClusterAccess cluster, Arguments request) {
     InboxActions actions = new InboxActions(cluster, request);
-    Transaction original = actions.attempt.getTransaction();
-    RetryQueue queue =
-        new RetryQueue(
-            cluster,
-            new SnapshotTree(cluster, cluster.getLatestTimestamp()),
-            actions.firstAttempt.getTransaction().getId().getHomeKey());
+    RetryQueue queue = RetryQueue.createLatest(cluster, actions.firstAttempt);
     if (!actions.firstAttempt.hasResolution()) {
-      queue.addOperation(
-          Resolutions.createDismissal(original),
-          original.getMetadata().toBuilder().setLabel(Resolutions.DISMISSAL_LABEL).build());
+      queue.addDismissal(actions.attempt.getTransaction());
     }
     return actions.addVerdicts(Json.createObject(), queue.uploadTransactions(cluster));
   }
@@ -72,7 +63,9 @@ final class InboxActions {
       waitForOwnResolution(firstAttempt.getResolution().getResolvedBy());
     }
     TransactionRecord current =
-        verdicts.isEmpty() ? firstAttempt : loadFailure(firstAttempt.getTransaction().getId());
+        verdicts.isEmpty()
+            ? firstAttempt
+            : TransactionListing.loadFailure(cluster, firstAttempt.getTransaction().getId());
     return reply.set("resolution", TransactionJson.formatResolution(current));
   }
 
@@ -85,19 +78,5 @@ final class InboxActions {
     if (stored != null) {
       cluster.waitUntilApplied(stored);
     }
-  }
-
-  private TransactionRecord loadFailure(TransactionId id) {
-    return TransactionListing.findTransactions(
-            cluster, FindTransactionsRequest.newBuilder().setTransaction(id))
-        .getRecordsList()
-        .stream()
-        .filter(record -> record.getVerdict().getStatus() != VerdictStatus.COMMITTED)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new NomadtreeException(
-                    ErrorCode.NOT_FOUND,
-                    "transaction " + TransactionIds.format(id) + " is not refused or invalid"));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
@@ -150,8 +151,7 @@ final class InboxRetry {
     resolveRedirects();
 
     // The listing is that of a retry which consents to nothing, not even to the found value.
-    TransactionRecord refusal =
-        attempt.toBuilder().addAllDependencyRedirects(loadDependencyRedirects()).build();
+    TransactionRecord refusal = loadRefusal();
     TransactionRecord.Builder unconsented = refusal.toBuilder();
     unconsented.getVerdictBuilder().clearFoundValue();
     Amendments amendments = new Amendments(attempt.getTransaction());
@@ -175,11 +175,24 @@ final class InboxRetry {
     }
     ConflictFormatter formatter = new ConflictFormatter(cluster, timestamp);
     listed.addAll(formatter.formatConflicts(attempt.getTransaction(), conflicts));
-    if (conflicts.isEmpty()) {
+    // The server retries the dependents of waiting work by itself.
+    if (conflicts.isEmpty() && !Claims.isWaiting(attempt.getVerdict())) {
       dependentIds.addAll(listDependents());
       queueDependents(formatter, listed);
     }
     return true;
+  }
+
+  /** Returns the attempt with what its retry must know of the work that has been decided since. */
+  private TransactionRecord loadRefusal() {
+    if (!Claims.isWaiting(attempt.getVerdict())) {
+      return attempt.toBuilder().addAllDependencyRedirects(loadDependencyRedirects()).build();
+    }
+    ClusterAccess uploader =
+        Resolutions.reportsProhibition(attempt.getVerdict())
+            ? cluster
+            : RetryAuthority.selectUploader(cluster, firstAttempt, List.of());
+    return WaitingVerdicts.refreshConflicts(uploader, attempt, skippedIndexes);
   }
 
   /** Queues one batch, and adds its conflicts to {@code listed}. */
@@ -254,12 +267,11 @@ final class InboxRetry {
   }
 
   private List<Verdict> uploadQueue(boolean hasAttempt) {
-    if (queue.isEmpty() || firstAttempt.getAuthor().equals(cluster.principal().subject())) {
-      return queue.uploadTransactions(cluster);
+    if (queue.isEmpty()) {
+      return List.of();
     }
     ClusterAccess delegate =
-        cluster.withPrincipal(
-            RetryAuthority.createDelegate(cluster, firstAttempt, redirects.values()));
+        RetryAuthority.selectUploader(cluster, firstAttempt, redirects.values());
     return (hasAttempt && Resolutions.reportsProhibition(attempt.getVerdict()))
         ? queue.uploadTransactions(cluster, delegate)
         : queue.uploadTransactions(delegate);

@@ -26,19 +26,23 @@ final class RetryAuthority {
    *
    * @param chosenNodes the caller's replacements for nodes of the work, which become writable too
    */
-  static Principal createDelegate(
+  static ClusterAccess selectUploader(
       ClusterAccess cluster, TransactionRecord firstAttempt, Collection<NodeId> chosenNodes) {
+    if (firstAttempt.getAuthor().equals(cluster.principal().subject())) {
+      return cluster;
+    }
     GrantSet grants = Messages.parse(GrantSet.parser(), loadGrants(cluster, firstAttempt));
-    return new Principal(
-        cluster.principal().subject(),
-        grants.getAdministrator(),
-        /* isSupport= */ false,
-        grants.getReadPathsList(),
-        grants.getWritePathsList(),
-        grants.getAddPathsList(),
-        grants.getRolesList(),
-        /* isDelegate= */ true,
-        List.copyOf(chosenNodes));
+    return cluster.withPrincipal(
+        new Principal(
+            cluster.principal().subject(),
+            grants.getAdministrator(),
+            /* isSupport= */ false,
+            grants.getReadPathsList(),
+            grants.getWritePathsList(),
+            grants.getAddPathsList(),
+            grants.getRolesList(),
+            /* isDelegate= */ true,
+            List.copyOf(chosenNodes)));
   }
 
   /** Returns the grants of the store's last download, or else those of the upload, or else none. */

@@ -11,16 +11,14 @@ import io.nomadtree.core.retry.Replayer;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.json.TransactionJson;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 
 /** The retries or dismissals of one request, each made on those before it. Not thread-safe. */
@@ -34,7 +32,6 @@ final class RetryQueue {
   private final SnapshotTree snapshot;
   private final long homeKey;
   private final List<Transaction> transactions = new ArrayList<>();
-  private final Map<Long, Receipt> receiptsByNonce = new HashMap<>();
   private DraftTree tree;
   private DraftForwarding forwarding;
 
@@ -44,6 +41,14 @@ final class RetryQueue {
     this.homeKey = homeKey;
     tree = new DraftTree(snapshot);
     forwarding = new DraftForwarding(cluster, tree);
+  }
+
+  /** Returns a queue on the latest snapshot, with the home key of {@code firstAttempt}. */
+  static RetryQueue createLatest(ClusterAccess cluster, TransactionRecord firstAttempt) {
+    return new RetryQueue(
+        cluster,
+        new SnapshotTree(cluster, cluster.getLatestTimestamp()),
+        firstAttempt.getTransaction().getId().getHomeKey());
   }
 
   /** Queues what {@code replay} makes of {@code original}, unless it returns conflicts. */
@@ -91,19 +96,20 @@ final class RetryQueue {
         });
   }
 
-  void addOperation(Operation operation, Metadata metadata) {
+  void addDismissal(Transaction attempt) {
     ServerDraft draft = createDraft();
-    draft.appendOperation(operation);
-    addDraft(draft, metadata);
+    draft.appendOperation(Resolutions.createDismissal(attempt));
+    addDraft(
+        draft, attempt.getMetadata().toBuilder().setLabel(Resolutions.DISMISSAL_LABEL).build());
   }
 
   boolean isEmpty() {
     return transactions.isEmpty();
   }
 
-  /** Has the last queued retry present {@code receipt}. */
-  void addReceipt(Receipt receipt) {
-    receiptsByNonce.put(transactions.getLast().getId().getNonce(), receipt);
+  /** Returns the verdict of the only queued transaction. A failure is never stored. */
+  Verdict uploadTrial(ClusterAccess uploader, boolean storesCommit) {
+    return uploader.uploadTrial(transactions.getFirst(), storesCommit);
   }
 
   List<Verdict> uploadTransactions(ClusterAccess uploader) {
@@ -122,7 +128,7 @@ final class RetryQueue {
   private List<Verdict> uploadBatch(ClusterAccess uploader, List<Transaction> batch) {
     for (int attempt = 1; !batch.isEmpty(); attempt++) {
       try {
-        return uploader.uploadTransactions(batch, receiptsByNonce);
+        return uploader.uploadTransactions(batch);
       } catch (NomadtreeException e) {
         if (!e.isTransient() || attempt == MAX_UPLOAD_ATTEMPTS) {
           throw e;

@@ -4,16 +4,20 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.commit.FailureReasons;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
@@ -44,7 +48,7 @@ final class TransactionListing {
   private TransactionListing() {}
 
   static ObjectNode listTransactions(ClusterAccess cluster, Arguments request) {
-    FindTransactionsRequest.Builder find = FindTransactionsRequest.newBuilder();
+    FindTransactionsRequest.Builder find = parseFilter(request);
     if (request.hasValue("id")) {
       find.setTransaction(TransactionIds.parse(request.getText("id")));
     }
@@ -58,7 +62,7 @@ final class TransactionListing {
   }
 
   static ObjectNode listInbox(ClusterAccess cluster, Arguments request) {
-    return readPage(cluster, request, FindTransactionsRequest.newBuilder().setUnresolvedOnly(true));
+    return readPage(cluster, request, parseFilter(request).setUnresolvedOnly(true));
   }
 
   static FindTransactionsResponse findTransactions(
@@ -67,6 +71,26 @@ final class TransactionListing {
         () ->
             ClusterAccess.await(
                 cluster.service().findTransactions(cluster.principal(), find.build())));
+  }
+
+  static TransactionRecord loadFailure(ClusterAccess cluster, TransactionId id) {
+    return findTransactions(cluster, FindTransactionsRequest.newBuilder().setTransaction(id))
+        .getRecordsList()
+        .stream()
+        .filter(record -> record.getVerdict().getStatus() != VerdictStatus.COMMITTED)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new NomadtreeException(
+                    ErrorCode.NOT_FOUND,
+                    "transaction " + TransactionIds.format(id) + " is not refused or invalid"));
+  }
+
+  static FindTransactionsRequest.Builder parseFilter(Arguments request) {
+    return FindTransactionsRequest.newBuilder()
+        .setAuthor(request.getText("author", ""))
+        .setBusinessKey(request.getText("businessKey", ""))
+        .setReason(FailureReasons.parseReason(request.getText("reason", "")));
   }
 
   private static ObjectNode readPage(
@@ -83,9 +107,7 @@ final class TransactionListing {
     FindTransactionsResponse page =
         findTransactions(
             cluster.withPrincipal(Principal.createAdministrator(cluster.principal().subject())),
-            find.setAuthor(request.getText("author", ""))
-                .setBusinessKey(request.getText("businessKey", ""))
-                .setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
+            find.setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
     cluster.reserveReplyMemory(page.getSerializedSize(), 0);
     List<Conflict> loaded = new ArrayList<>();
     List<TransactionRecord> records =

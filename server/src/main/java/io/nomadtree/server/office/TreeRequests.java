@@ -182,11 +182,11 @@ final class TreeRequests {
     }
   }
 
-  private static TransactionId getId(StoredWriter writer) {
+  static TransactionId getId(StoredWriter writer) {
     return TransactionIds.create(writer.getHomeKey(), writer.getNonce());
   }
 
-  private static ObjectNode formatWriter(
+  static ObjectNode formatWriter(
       ClusterAccess cluster, StoredWriter writer, Map<TransactionId, TransactionId> firstAttempts) {
     TransactionId id = getId(writer);
     return Json.createObject()

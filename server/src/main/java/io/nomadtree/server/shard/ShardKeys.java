@@ -54,7 +54,9 @@ public final class ShardKeys {
     UNRESOLVED(3),
     RECORDED_GRANTS(4),
     /** The term is the ID of the first attempt. */
-    FAILED_RETRIES(5);
+    FAILED_RETRIES(5),
+    /** Ordered by origin instead. See {@link WaitingIndex}. */
+    WAITING(6);
 
     private final int code;
 

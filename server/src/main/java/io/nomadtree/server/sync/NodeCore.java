@@ -27,6 +27,7 @@ import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.EvaluationMemory;
+import io.nomadtree.server.commit.FailureReasons;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.PageCache;
@@ -42,6 +43,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.sync.NodeService.FrameSink;
 import io.nomadtree.server.time.ClockExchange;
 import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.topology.ClusterMaps;
@@ -101,6 +103,7 @@ public final class NodeCore implements NodeService {
         new ShardLeader.Shared(
             router,
             time,
+            services.clock(),
             new AncestorCache(router),
             new SourceCache(router),
             BackupService.deriveGrantKey(clusterKey),
@@ -211,24 +214,29 @@ public final class NodeCore implements NodeService {
         request.getMaxRecordCount() <= 0
             ? DEFAULT_RECORD_COUNT
             : Math.min(request.getMaxRecordCount(), MAX_RECORD_COUNT);
-    ShardRequest.Builder find =
-        ShardRequest.newBuilder().setFind(request.toBuilder().setMaxRecordCount(maxCount));
     return startAsAdministrator(
         principal,
-        () ->
-            (request.hasTransaction()
-                    ? router
-                        .callOwner(request.getTransaction().getHomeKey(), find)
-                        .thenApply(ShardResponse::getFind)
-                    : router
-                        .callAll(find)
-                        .thenApply(
-                            pages ->
-                                TransactionFinder.merge(
-                                    pages.stream().map(ShardResponse::getFind).toList(),
-                                    maxCount,
-                                    request.getNewestFirst())))
-                .thenCompose(page -> RetryResolutions.addResolutions(router, page)));
+        () -> {
+          ShardRequest.Builder find =
+              ShardRequest.newBuilder()
+                  .setFind(
+                      request.toBuilder()
+                          .setMaxRecordCount(maxCount)
+                          .setReason(FailureReasons.parseReason(request.getReason())));
+          return (request.hasTransaction()
+                  ? router
+                      .callOwner(request.getTransaction().getHomeKey(), find)
+                      .thenApply(ShardResponse::getFind)
+                  : router
+                      .callAll(find)
+                      .thenApply(
+                          pages ->
+                              TransactionFinder.merge(
+                                  pages.stream().map(ShardResponse::getFind).toList(),
+                                  maxCount,
+                                  request.getNewestFirst())))
+              .thenCompose(page -> RetryResolutions.addResolutions(router, page));
+        });
   }
 
   @Override

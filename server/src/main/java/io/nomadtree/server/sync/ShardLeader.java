@@ -12,6 +12,7 @@ import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.TransactionFinder;
+import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.inspection.InspectionService;
@@ -23,6 +24,7 @@ import io.nomadtree.server.retention.LogMaintainer;
 import io.nomadtree.server.retention.LogPreloader;
 import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.retry.RetryService;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
@@ -50,6 +52,7 @@ final class ShardLeader {
   record Shared(
       ShardRouter router,
       ClusterTime time,
+      ClusterClock clock,
       AncestorCache ancestors,
       SourceCache sources,
       Hmac grantKey,
@@ -70,6 +73,7 @@ final class ShardLeader {
   private final LogMaintainer logMaintainer;
   private final InspectionService inspection;
   private final BackupService backups;
+  private final RetryService retries;
   private final ShardMeter meter;
   private final Splitter splitter;
 
@@ -98,6 +102,7 @@ final class ShardLeader {
     backups = new BackupService(leadership, gate, shared.isRestoreTarget);
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
+    retries = new RetryService(leadership, router, shared.clock);
     meter = new ShardMeter(leadership);
     if (!backups.awaitsRestore()) {
       new LogPreloader(leadership).start();
@@ -217,7 +222,15 @@ final class ShardLeader {
       case UPLOAD ->
           coordinator
               .upload(request.getUpload())
-              .thenApply(upload -> response.setUpload(upload).build());
+              .thenApply(
+                  upload -> {
+                    retries.observeUpload(request.getUpload(), upload);
+                    return response.setUpload(upload).build();
+                  });
+      case RETRY ->
+          retries
+              .handleRequest(request.getRetry())
+              .thenApply(retry -> response.setRetry(retry).build());
       case PREPARE ->
           participant
               .prepare(request.getPrepare())

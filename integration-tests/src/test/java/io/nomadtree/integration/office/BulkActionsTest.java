@@ -1,0 +1,188 @@
+package io.nomadtree.integration.office;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Device;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.integration.device.ClusterTestBase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BulkActionsTest extends OfficeTestBase {
+  private final String author = testName + "west";
+  private Device rep;
+  private NodeId acme;
+
+  /** Four transactions fail, each for another reason, and the office then restocks. */
+  @BeforeEach
+  void fillInbox() {
+    rep = openDevice(west);
+    acme = NodeId.parse(admin.getId("~/west/acme"));
+    NodeId bolt = NodeId.parse(admin.getId("~/east/bolt"));
+    queueOrder("edit", order -> order.set(acme, "phone", "rep"));
+    queueOrder("sale", order -> order.add(acme, "stock", -8, Bounds.atLeast(0)));
+    queueOrder("namesake", _ -> {});
+    queueOrder("foreign", order -> order.add(bolt, "visitCount", 1));
+    admin.commit(
+        formatSet("~/west/acme", "phone", "'office'"),
+        formatSet("~/west/acme", "stock", 1),
+        formatInsert("~/west/acme", "namesake", "{}"));
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(formatSet("~/west/acme", "stock", 20));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"VALUE_CHANGED,edit", "bound-broken,sale", "NOT_AUTHORIZED,foreign"})
+  void filtersByReason(String reason, String expectedKey) {
+    JsonNode page = admin.get("/v1/inbox?author=%s&reason=%s&limit=1", author, reason);
+
+    assertThat(admin.summarize(page.get("transactions"), "/metadata/businessKey"))
+        .containsExactly(expectedKey);
+    assertThat(page.get("nextAfter").isNull()).isTrue();
+  }
+
+  @Test
+  void retryCommitsOnlyWorkWithoutAConflictAndStoresNoFailure() {
+    JsonNode reply = runBulk("retry", "");
+
+    assertThat(summarizeResults(reply))
+        .containsExactly(
+            "edit unresolved []",
+            "sale committed []",
+            "namesake unresolved []",
+            "foreign unresolved []");
+    assertThat(reply.at("/results/3/message").asText()).contains("NOT_AUTHORIZED");
+    assertThat(readAccountFields()).isEqualTo("{'phone':'office','stock':12}");
+    assertThat(listInboxKeys()).containsExactly("edit", "namesake", "foreign");
+    assertThat(admin.get("/v1/feed?from=%s&path=~&label=order", start).get("events")).hasSize(5);
+  }
+
+  @Test
+  void skipLeavesOutConflictingWritesButNoInsert() {
+    JsonNode reply = runBulk("skip", "");
+
+    assertThat(summarizeResults(reply))
+        .containsExactly(
+            "edit committed [1]",
+            "sale committed []",
+            "namesake unresolved []",
+            "foreign unresolved []");
+    assertThat(readAccountFields()).isEqualTo("{'phone':'office','stock':12}");
+    assertThat(admin.getId("~/west/acme/edit")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retry", "skip", "dismiss"})
+  void dryRunPredictsTheOutcomesAndStoresNothing(String action) {
+    JsonNode dryRun = runBulk(action, ",'dryRun':true");
+
+    String through = dryRun.get("through").asText();
+    assertThat(admin.get("/v1/feed?from=%s&path=~", through).get("events")).isEmpty();
+    assertThat(listInboxKeys()).hasSize(4);
+    assertThat(runBulk(action, "").get("results")).isEqualTo(dryRun.get("results"));
+  }
+
+  @Test
+  void pagedDismissalLeavesWorkThatFailedAfterItsDryRun() {
+    String through = runBulk("dismiss", ",'dryRun':true").get("through").asText();
+    queueOrder("late", _ -> {});
+    admin.commit(formatInsert("~/west/acme", "late", "{}"));
+    rep.sync(SYNC_TIMEOUT);
+
+    JsonNode first = runBulk("dismiss", ",'limit':3,'through':'%s'".formatted(through));
+    JsonNode second =
+        runBulk("dismiss", ",'through':'%s','after':%s".formatted(through, first.get("nextAfter")));
+
+    assertThat(first.get("results")).hasSize(3);
+    assertThat(summarizeResults(second)).containsExactly("foreign dismissed []");
+    assertThat(second.get("nextAfter").isNull()).isTrue();
+    assertThat(listInboxKeys()).containsExactly("late");
+  }
+
+  @Test
+  void rejectsUnknownValuesAndAnUnfilteredDismissal() {
+    assertFails(() -> admin.get("/v1/inbox?reason=LOST"), "MALFORMED", "BASE_LOST");
+    assertFails(() -> runBulk("delete", ""), "MALFORMED");
+    assertFails(() -> admin.post("/v1/inbox/bulk", "{'action':'dismiss'}"), "needs \"reason\"");
+  }
+
+  @Test
+  void commandPrintsEachOutcomeAndFailsIfWorkRemains() {
+    CommandResult dryRun = runTransactionsCommand("bulk", "skip", "--dry-run");
+    CommandResult skip = runTransactionsCommand("bulk", "skip", "--reason", "VALUE_CHANGED");
+
+    assertThat(dryRun.exitCode()).isEqualTo(1);
+    assertThat(dryRun.output())
+        .contains("would be committed without the operations [1]", "Would stay in the inbox: 2.");
+    assertThat(skip.assertSuccess()).contains("Resolved: 1. Still in the inbox: 0.");
+    assertThat(runTransactionsCommand("inbox", "--reason", "name_taken").assertSuccess())
+        .contains("key \"namesake\"")
+        .doesNotContain("key \"sale\"");
+  }
+
+  @Test
+  void listsTheLaterWritesOfTheFieldsThatFailedWorkWrites() {
+    String sale =
+        admin
+            .get("/v1/inbox?author=%s&businessKey=sale", author)
+            .at("/transactions/0/transaction")
+            .asText();
+    admin.commit(formatSet("~/west/acme", "phone", "'unrelated'"));
+
+    JsonNode reply = admin.get("/v1/inbox/later-writes?transaction=%s", sale);
+
+    assertThat(admin.summarize(reply.get("writes"), "/path", "/author", "/fields"))
+        .containsExactly(
+            "~/west/acme admin {'stock':{'before':1,'after':20}}",
+            "~/west/acme admin {'stock':{'before':10,'after':1}}");
+    assertThat(reply.get("isComplete").asBoolean()).isTrue();
+    assertThat(runCommand("transactions", "later-writes", sale)).hasSize(2);
+    assertFails(() -> west.get("/v1/inbox/later-writes?transaction=%s", sale), "NOT_AUTHORIZED");
+  }
+
+  /** The order's node is named {@code key}. */
+  private void queueOrder(String key, Consumer<TransactionBuilder> furtherOperations) {
+    rep.transact(
+        order -> {
+          order.setMetadata("order", key);
+          order.insert(acme, key, Map.of());
+          furtherOperations.accept(order);
+        });
+  }
+
+  private JsonNode runBulk(String action, String furtherKeys) {
+    return admin.post(
+        "/v1/inbox/bulk", "{'action':'%s','author':'%s'%s}", action, author, furtherKeys);
+  }
+
+  private CommandResult runTransactionsCommand(String... arguments) {
+    List<Object> command = new ArrayList<>(List.of("transactions"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--device", author, "--cluster", ClusterTestBase.getSharedDirectory()));
+    return CommandResult.runCommand(command.toArray());
+  }
+
+  private List<String> summarizeResults(JsonNode reply) {
+    return admin.summarize(reply.get("results"), "/businessKey", "/outcome", "/skipped");
+  }
+
+  private List<String> listInboxKeys() {
+    return admin.summarize(
+        admin.get("/v1/inbox?author=%s", author).get("transactions"), "/metadata/businessKey");
+  }
+
+  private String readAccountFields() {
+    return admin.get("/v1/tree?node=~/west/acme").at("/node/fields").toString().replace('"', '\'');
+  }
+}
