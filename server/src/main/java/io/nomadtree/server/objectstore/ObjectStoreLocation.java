@@ -4,6 +4,7 @@ import io.nomadtree.server.auth.ClusterKey;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public record ObjectStoreLocation(
     @Nullable String s3Region,
     @Nullable Path s3CredentialsFile) {
   private static final String S3_SCHEME = "s3://";
+  private static final String DEFAULT_REGION = "us-east-1";
 
   /** Throws {@code IllegalArgumentException} if the values do not fit together. */
   public ObjectStoreLocation {
@@ -28,6 +30,13 @@ public record ObjectStoreLocation(
       if (s3Endpoint == null || s3CredentialsFile == null) {
         throw new IllegalArgumentException(
             "location " + location + " needs an S3 endpoint and an S3 credentials file");
+      }
+      if (s3Endpoint.getHost() == null || !s3Endpoint.toString().matches("https?://.*")) {
+        throw new IllegalArgumentException(
+            "S3 endpoint " + s3Endpoint + " is not a URL with http:// or https://");
+      }
+      if (!location.matches("s3://[^/]+(/[^/]+)*/?")) {
+        throw new IllegalArgumentException("location " + location + " is not s3://BUCKET/PREFIX");
       }
     } else if (location.isBlank() || location.contains("://")) {
       throw new IllegalArgumentException(
@@ -48,6 +57,14 @@ public record ObjectStoreLocation(
 
   /** Sends no request. {@code executor} encrypts and decrypts with {@code key}. */
   public ObjectStore openStore(ClusterKey key, Executor executor) throws IOException {
-    return new EncryptedObjectStore(new DirectoryObjectStore(Path.of(location)), key, executor);
+    ObjectStore store =
+        s3Endpoint != null && s3CredentialsFile != null
+            ? new S3ObjectStore(
+                location.substring(S3_SCHEME.length()),
+                s3Endpoint,
+                Objects.requireNonNullElse(s3Region, DEFAULT_REGION),
+                S3Credentials.read(s3CredentialsFile))
+            : new DirectoryObjectStore(Path.of(location));
+    return new EncryptedObjectStore(store, key, executor);
   }
 }

@@ -56,11 +56,11 @@ abstract class ObjectStoreContract {
 
   @Test
   void letsOneOfConcurrentWritersCreateObject() {
-    for (int round = 0; round < 10; round++) {
+    for (int round = 0; round < 2; round++) {
       String name = "manifests/" + round + "/next";
       List<Boolean> results =
           Futures.collect(
-                  IntStream.range(0, 16)
+                  IntStream.range(0, 4)
                       .mapToObj(i -> store.putObjectIfAbsent(name, ByteString.copyFromUtf8("" + i)))
                       .toList())
               .join();

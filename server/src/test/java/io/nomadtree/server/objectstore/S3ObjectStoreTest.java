@@ -1,0 +1,80 @@
+package io.nomadtree.server.objectstore;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nomadtree.server.auth.ClusterKey;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class S3ObjectStoreTest extends ObjectStoreContract {
+  @TempDir static Path directory;
+  private static S3Server server;
+
+  @BeforeAll
+  static void startServer() throws IOException, InterruptedException {
+    server = new S3Server(directory);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @Override
+  ObjectStore openEmptyStore() {
+    return server.openStore("clusters/" + UUID.randomUUID());
+  }
+
+  @Test
+  void namesMissingBucketAsCause() throws IOException {
+    ObjectStoreLocation valid = server.getLocation("");
+    assertReadFails(
+        new ObjectStoreLocation("s3://other", valid.s3Endpoint(), null, valid.s3CredentialsFile()),
+        "bucket does not exist");
+  }
+
+  @Test
+  void namesWrongSecretAsCause() throws IOException {
+    assertReadFails(
+        createLocation("{\"accessKeyId\": \"test-key\", \"secretAccessKey\": \"wrong\"}"),
+        "signature");
+  }
+
+  @Test
+  void keepsSecretOutOfParseError() throws IOException {
+    ObjectStoreLocation location = createLocation("{\"secretAccessKey\": unquoted}");
+    assertThatThrownBy(() -> location.openStore(ClusterKey.generate(), Runnable::run))
+        .hasMessageContaining("must be a JSON object")
+        .hasMessageNotContaining("unquoted")
+        .hasNoCause();
+  }
+
+  @Test
+  void hasNoDefaultEndpointOrCredentials() {
+    URI endpoint = server.getLocation("").s3Endpoint();
+    assertThatThrownBy(() -> new ObjectStoreLocation("s3://a", null, null, directory))
+        .hasMessageContaining("needs an S3 endpoint");
+    assertThatThrownBy(() -> new ObjectStoreLocation("s3://a", endpoint, null, null))
+        .hasMessageContaining("an S3 credentials file");
+  }
+
+  private static ObjectStoreLocation createLocation(String credentials) throws IOException {
+    ObjectStoreLocation valid = server.getLocation("");
+    Path file = Files.writeString(directory.resolve("other.json"), credentials);
+    return new ObjectStoreLocation(valid.location(), valid.s3Endpoint(), null, file);
+  }
+
+  private static void assertReadFails(ObjectStoreLocation location, String message)
+      throws IOException {
+    try (ObjectStore other = location.openStore(ClusterKey.generate(), Runnable::run)) {
+      assertThatThrownBy(other.getObject("a")::join).hasMessageContaining(message);
+    }
+  }
+}
