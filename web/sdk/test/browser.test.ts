@@ -2,7 +2,7 @@
 import { randomBytes } from "node:crypto";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
-import type { BrowserContext } from "playwright-core";
+import type { BrowserContext, Page } from "playwright-core";
 import { afterAll, beforeAll, expect, inject, onTestFinished, test } from "vitest";
 import { launchChromium, openPageWithModule } from "../../test-support/chromium.js";
 import { createTemporaryDirectory, issueToken, runCommand } from "../../test-support/cluster.js";
@@ -251,7 +251,7 @@ async function limitQuota(nodeIndex: 1 | 2, quotaSize: number, target = context)
 
 test("reports a transaction that exceeds the quota, and saves nothing of it", async () => {
   const tree = await createTree();
-  const { tab, sync } = await openTab(tree, await limitQuota(1, 5_000_000));
+  const { tab, sync } = await openTab(tree, await limitQuota(1, 5_800_000));
   await sync();
 
   const saving = tab.evaluate(
@@ -275,7 +275,7 @@ test("saves orders after a download or other data has filled the quota, also in 
   const tree = await createTree();
   const large = await createTree();
   await commitTransaction(large.office, (tx) => insertRandomNodes(tx, large.top, 70, 100_000));
-  const origin = await limitQuota(2, 6_000_000);
+  const origin = await limitQuota(2, 6_800_000);
   const first = await openTab(tree, origin);
   await first.sync();
   await first.tab.evaluate(({ device }, paths) => device.subscribe(paths), [tree.path, large.path]);
@@ -300,17 +300,18 @@ test("saves orders after a download or other data has filled the quota, also in 
   expect(await tab.evaluate(({ total }) => total)).toBe("201");
 });
 
-/** At the quota, makes `saveCount` saves of 64 KiB, then stores verdicts. Returns their count. */
-async function storeVerdictsAtQuota(batchCount: number, saveCount = 72): Promise<number> {
-  // The other tests have used the quotas of this profile's origins.
+/** Opens a page whose origin has a quota of 8 MB. The other tests have used this profile's quotas. */
+async function openPageWithQuota(): Promise<Page> {
   const ownContext = await launchChromium(await createDirectory());
   onTestFinished(() => ownContext.close());
   const origin = await limitQuota(1, 8_000_000, ownContext);
-  const module = new URL("page-module.ts", import.meta.url);
-  const page = await openPageWithModule(ownContext, origin, module, "sdk");
+  return openPageWithModule(ownContext, origin, new URL("page-module.ts", import.meta.url), "sdk");
+}
 
-  const workload = { batchCount, saveCount };
-  return page.evaluate(async (counts) => {
+test("stores large batches of verdicts after saves have used nearly all of the reserve", async () => {
+  const page = await openPageWithQuota();
+
+  const recordCount = await page.evaluate(async () => {
     const storage = await sdk.IndexedDbStorage.open("verdicts");
     const precondition = { key: "state", value: undefined };
     const writeRecords = (kind: string, length: number, byteCount: number) => {
@@ -323,35 +324,43 @@ async function storeVerdictsAtQuota(batchCount: number, saveCount = 72): Promise
       return storage.write(batch, precondition, { isSave: kind === "entry" });
     };
     await sdk.fillQuota();
-    for (let index = 0; index < counts.saveCount; index++) {
+    for (let index = 0; index < 72; index++) {
       await writeRecords("entry", 1, 1 << 16);
     }
-    for (let index = 0; index < counts.batchCount; index++) {
+    for (let index = 0; index < 3; index++) {
       await writeRecords("verdict", 1600, 8);
     }
     return (await storage.readRange("verdict/", "verdict0")).length;
-  }, workload);
-}
-
-test("stores large batches of verdicts at the quota, although aborted writes take space", async () => {
-  expect(await storeVerdictsAtQuota(3, 56)).toBe(4800);
-});
-
-// This known issue shows only in some runs, so test.fails cannot mark it.
-test("stores large batches of verdicts after saves have used nearly all of the reserve", async (testContext) => {
-  const recordCount = await storeVerdictsAtQuota(3).catch((error: unknown) => {
-    testContext.skip(
-      String(error).includes("QuotaExceededError"),
-      "failed as expected: a known issue",
-    );
-    throw error;
   });
+
   expect(recordCount).toBe(4800);
 });
 
-// Saves leave about 1 MiB, whatever their number, and these records take over 2 MB.
-test.fails("stores the verdicts of many small saves that have used the reserve", async () => {
-  expect(await storeVerdictsAtQuota(12)).toBe(19_200);
+test("stores the verdicts of as many small transactions as fit at the quota", async () => {
+  const { acme, path } = await createTree();
+  const page = await openPageWithQuota();
+
+  const { savedCount, verdictCount } = await page.evaluate(
+    async ([options, account, subscription]) => {
+      const { device } = await sdk.openTab("small", options, account);
+      await device.subscribe([subscription]);
+      await device.sync();
+      await sdk.fillQuota();
+      const saveUntilFull = async () => {
+        for (;;) {
+          await device.transact((tx) => tx.add(account, "total", 1));
+        }
+      };
+      await saveUntilFull().catch(() => undefined);
+      const { length } = device.getPendingTransactions();
+      const { verdicts } = await device.sync({ uploadOnly: true, timeoutMillis: 200_000 });
+      return { savedCount: length, verdictCount: verdicts.length };
+    },
+    [{ urls, token: cluster.token }, acme, path] as const,
+  );
+
+  expect(savedCount).toBeGreaterThan(2500);
+  expect(verdictCount).toBe(savedCount);
 });
 
 test.for(["resetCache", "a revocation"])(

@@ -208,6 +208,8 @@ export class DeviceStore {
       batch.set(this.#getKey("identity"), addChecksum(toBinary(DeviceStateSchema, identity)));
     }
     const isSave = deletedEntries.length === 0 && !entries.every(isDecided);
+    const pendingCount = Number((outboxEnd?.sequence ?? 0n) - device.coveredSequence);
+    const options = { isSave, pendingCount };
     const { firstIndex, endIndex } = this.chunkLog;
     let hasUnusedChunks = true;
     try {
@@ -215,7 +217,7 @@ export class DeviceStore {
         if (records.length > 0) {
           await this.cache?.writeRecords(firstNewIndex, records);
         }
-        await this.#writeRecords(batch, chunkDeletions, records.length === 0, { isSave });
+        await this.#writeRecords(batch, chunkDeletions, records.length === 0, options);
       });
       hasUnusedChunks = chunkLog.firstIndex > firstIndex || chunkLog.endIndex < endIndex;
       this.state = device;

@@ -5,11 +5,18 @@ export const RESERVE_NAME = "reserve";
 
 /** Another program can take the space that is released, so it is released in blocks. */
 const BLOCK_BYTES = 128 << 10;
-const BLOCK_COUNT = 48;
+const BLOCK_COUNT = 54;
 /** The blocks that a download leaves. */
-const OUTBOX_BLOCK_COUNT = 36;
-/** The blocks that saves leave for their verdicts, and for opening the store. */
-const UPLOAD_BLOCK_COUNT = 10;
+const OUTBOX_BLOCK_COUNT = 42;
+/** The fewest blocks that saves leave for their verdicts, and for opening the store. */
+const MIN_UPLOAD_BLOCK_COUNT = 16;
+/**
+ * The blocks that must stay free beside the stored verdicts. Chromium admits a write only if about
+ * 400 bytes for each of its records are free, which is twice what a small record takes.
+ */
+const WRITE_BLOCK_COUNT = 8;
+/** The space of the two records of one verdict. */
+const VERDICT_BYTES = 400;
 /** The blocks that only opening the store can use. */
 const OPEN_BLOCK_COUNT = 2;
 const MAX_RANDOM_BYTES = 1 << 16;
@@ -34,7 +41,7 @@ export function isOutOfSpace(error: unknown): boolean {
 }
 
 /**
- * Holds 6 MiB of a storage's space for the outbox, or 4.5 MiB if a download needs the rest. A write
+ * Holds 6.75 MiB of a storage's space for the outbox, or 5.25 MiB if a download needs the rest. A write
  * of the outbox that finds no space releases a part of it.
  */
 export class SpaceReserve {
@@ -60,7 +67,9 @@ export class SpaceReserve {
 
   /** Runs `write`, and repeats it with more released space while it lacks space. */
   runWrite<T>(write: () => Promise<T>, options?: WriteOptions): Promise<T> {
-    return this.#runReleasing(write, options?.isSave ? UPLOAD_BLOCK_COUNT : OPEN_BLOCK_COUNT);
+    const verdictBlockCount = Math.ceil(((options?.pendingCount ?? 0) * VERDICT_BYTES) / BLOCK_BYTES);
+    const uploadBlockCount = Math.max(MIN_UPLOAD_BLOCK_COUNT, WRITE_BLOCK_COUNT + verdictBlockCount);
+    return this.#runReleasing(write, options?.isSave ? uploadBlockCount : OPEN_BLOCK_COUNT);
   }
 
   /** As `runWrite`, for opening the store, which frees as much space as it needs. */

@@ -15,6 +15,8 @@ export interface StoredRecord {
 export interface WriteOptions {
   /** Whether the write queues transactions. It must then leave space for their verdicts. */
   readonly isSave: boolean;
+  /** With `isSave`: an upper bound of the transactions that have no verdict after the write. */
+  readonly pendingCount?: number;
 }
 
 /** Values that can be downloaded again. Keys consist of digits and lower-case letters. */

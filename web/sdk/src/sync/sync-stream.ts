@@ -9,6 +9,9 @@ import { decodeTransactionId } from "../wire/value-codec.js";
 import { decodeCommitted } from "../wire/verdict-codec.js";
 import { ServerError } from "./connection.js";
 
+/** On a full store, one write of verdicts must fit into `WRITE_BLOCK_COUNT` blocks of the reserve. */
+const MAX_WRITTEN_VERDICT_COUNT = 500;
+
 /**
  * Consumes the reply to one sync request. Verdicts are stored as they arrive. Chunks are buffered
  * until a resume token makes them worth staging, so a short download is a single write.
@@ -71,6 +74,17 @@ export class SyncStream {
   }
 
   async #storeVerdicts({ verdicts, resolutions }: VerdictBatch): Promise<void> {
+    let index = 0;
+    for (; index + MAX_WRITTEN_VERDICT_COUNT < verdicts.length; index += MAX_WRITTEN_VERDICT_COUNT) {
+      await this.#writeVerdicts(verdicts.slice(index, index + MAX_WRITTEN_VERDICT_COUNT), []);
+    }
+    await this.#writeVerdicts(verdicts.slice(index), resolutions);
+  }
+
+  async #writeVerdicts(
+    verdicts: VerdictBatch["verdicts"],
+    resolutions: VerdictBatch["resolutions"],
+  ): Promise<void> {
     if (verdicts.length === 0 && resolutions.length === 0) {
       return;
     }
