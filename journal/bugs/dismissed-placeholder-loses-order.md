@@ -14,3 +14,27 @@
 A second model's testing ran 66 cases on real processes (`dismissal_fuzz`), with both SDKs, dismissals by the rep and the office, lost replies and copied stores.
 In 60, each order committed once. The other six lost an order to the second limit above, which has [its own fix](dismissal-ends-recovered-order.md).
 Another script showed [a double commit](reopened-placeholder-repeats-order.md).
+
+## Replaced by one ID
+
+The derived nonce caused four further bugs: a [reopened placeholder](reopened-placeholder-repeats-order.md), a [dismissal that ended a filled one](dismissal-ends-recovered-order.md), and two double
+commits with [a copy](copied-placeholder-repeats-order.md) of [the store](copied-filled-placeholder-repeats-order.md). All had one cause: the order had two IDs, and the server allows one commit for each.
+
+Now a recovered order keeps its ID, and two rules replace the derived nonces, the mapping of node IDs and `filled_sequences`:
+
+- For the guard of a `resolve`, the server ignores the dismissal of a stored placeholder that has no operations.
+- A device ignores the reported dismissal of a placeholder whose operations it has recovered. Its own dismissal, or any retry, resolves it.
+
+| Option | Why not |
+|---|---|
+| An upload of the operations replaces the stored placeholder, and reopens its entry | It changes a stored transaction, which backups, the archive and the feed take as immutable |
+| No dismissal of any `DAMAGED` placeholder stops a retry | An office that has seen the operations, entered them again and dismissed the entry would get the order twice |
+| A flag in the stored resolution | The dismissals that release 0.3.0 has stored lack it |
+
+What remains:
+
+- If the office dismisses a placeholder whose operations it did see, the device still lists it. A retry is refused as already resolved, and that removes it.
+- A store in which SDK 0.3.0 has appended the order under its derived nonce does not recover it again. A copy from before that can, and a person's retry then commits it a second time.
+  The server cannot link the two IDs. It takes an unreadable page, a dismissal, a recovery before the upgrade, and a copy that recovers the page after it.
+
+Tests: `RestorePlaceholderTest`, which now includes the copy, and three cases of `log-recovery.test.ts` that were expected to fail.

@@ -45,3 +45,10 @@ file. The time of that, and of verifying the replica's rows, was not measured.
 ## Test
 
 `DamagedStoreTest`.
+
+## A change before the upgrade
+
+It cannot be detected: formats 1 and 2 stored nothing to compare with, so the changed store has the bytes of a correct store with another order. The upgrade now clears the cursor, so the replica is downloaded
+once, and `getUnverifiedTransactions` lists the pending work. A store that SDK 0.3.0 has already upgraded cannot be told from one that it created, and downloading all of those again was rejected.
+
+The parser of the old state marks it, and the open acts on the mark. Acting on the format version instead would lose the report if the process died between the upgrade's two writes.

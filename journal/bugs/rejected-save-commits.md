@@ -29,3 +29,12 @@ has thrown. And a kill between the two writes leaves the same bytes, so an ordin
 **Test.** "discards a write whose sync fails" and "discards a failed write after an outage" in `log-recovery.test.ts`.
 
 A second model checked the proof, and found no gap for a save that either returns or throws. It saw the pending order on a real process.
+
+## The report
+
+A third model checked the proof, and agrees: the outcome cannot be known, so both SDKs now say so. If the failed write could not be undone on the disk, the save throws an error of its own with the
+transaction's ID. TypeScript's cut of the log was not synced, so a power loss could have undone it after an ordinary error. It is synced now.
+
+In Java, the first version would have reported each full disk as unknown, because the commit, the checkpoint and the overwrite all fail there. A commit that fails with `SQLITE_FULL` is incomplete in the log, and is an ordinary error.
+
+Tests: `FailingDiskTest.aSaveThatTheDiskCannotUndoReportsItsId`, and "reports the ID of a failed save that the disk refuses to undo".

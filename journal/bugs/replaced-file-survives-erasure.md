@@ -17,3 +17,8 @@ Found by a second model's review of [the recovery of pages](unreadable-page-lose
 
 A second model's testing reran `replaced_erasure`, and failed each page of a log and of a table during `resetCache`, in stores of SDK 0.1.0, 0.2.0 and 0.3.0 (`erasure_sweep`).
 In all 37 cases, each order committed once after the page had recovered, and no log, table or replaced file kept the downloaded text.
+
+## The report
+
+The remaining page cannot be classified without reading it, so the choice belongs to the app. `hasPendingErasure` reports the marker, and `resetCache({ force: true })` extracts the readable orders and deletes the files.
+The test that was expected to fail now checks both.

@@ -28,6 +28,7 @@ import { reportUncaught } from "./state/listeners.js";
 import type { Query } from "./state/live-queries.js";
 import { LocalState, type ChangeCause } from "./state/local-state.js";
 import { TransactionBatch, type SavedTransaction } from "./state/transaction-batch.js";
+import { callStorage } from "./store/storage-errors.js";
 import type { Storage } from "./store/storage.js";
 import { AutoSync, type SyncStatus } from "./sync/auto-sync.js";
 import { createEndpoint, type ClientOptions } from "./sync/failover.js";
@@ -164,6 +165,17 @@ export class Device {
     return this.#local.outbox.pending.map((entry) => entry.transaction);
   }
 
+  /**
+   * Returns the pending transactions that an SDK before 0.3.0 saved. It stored no checksums, so a
+   * changed byte in one would go unnoticed.
+   */
+  getUnverifiedTransactions(): Transaction[] {
+    const { outbox, store } = this.#local;
+    return outbox.pending
+      .filter(({ sequence }) => sequence <= store.state.unverifiedSequence)
+      .map(({ transaction }) => transaction);
+  }
+
   /** Returns undefined if the transaction is pending, unknown, or no longer retained. */
   findVerdict(id: TransactionId): Promise<Verdict | undefined> {
     return this.#local.runExclusive(
@@ -225,9 +237,28 @@ export class Device {
     });
   }
 
-  /** Erases the replica, as for a logout. The outbox, refusals and subscriptions stay. */
-  resetCache(): Promise<void> {
-    return this.#runAsSubject(() => this.#local.eraseReplica());
+  /**
+   * Erases the replica, as for a logout. The outbox, refusals and subscriptions stay.
+   *
+   * @param options.force also deletes the unreadable pages of `hasPendingErasure`. An unsent
+   *   transaction in one of them can then no longer be recovered
+   */
+  resetCache(options: { readonly force?: boolean } = {}): Promise<void> {
+    const { storage } = this.#local;
+    return this.#runAsSubject(async () => {
+      await this.#local.eraseReplica();
+      if (options.force) {
+        await callStorage("erase", async () => storage.eraseDeleted?.(true));
+      }
+    });
+  }
+
+  /**
+   * Returns whether `resetCache` or a revocation has kept unreadable disk pages, which can hold
+   * downloaded data or an unsent transaction. Each open tries to complete the erasure.
+   */
+  async hasPendingErasure(): Promise<boolean> {
+    return (await this.#local.storage.hasPendingErasure?.()) ?? false;
   }
 
   /** Adds a listener for every change, and returns a function that removes it. */
@@ -264,9 +295,7 @@ export class Device {
   }
 
   #saveTransactions(fill: (batch: TransactionBatch) => void): Promise<SavedTransaction[]> {
-    return this.#runAsSubject(() =>
-      TransactionBatch.build(this.#local, fill).save("transactionSaved"),
-    );
+    return this.#runAsSubject(() => TransactionBatch.build(this.#local, fill).save());
   }
 
   #runAsSubject<T>(action: () => Promise<T>): Promise<T> {

@@ -1,7 +1,13 @@
 /** The entry point `@nomadtree/sdk`. The durable storages are in `/browser` and `/node`. */
 export { Device } from "./device.js";
 export { Decimal, type DecimalInput } from "./model/decimal.js";
-export { GuardError, NomadtreeError, type ErrorCode, type GuardFailure } from "./model/errors.js";
+export {
+  GuardError,
+  NomadtreeError,
+  SaveOutcomeUnknownError,
+  type ErrorCode,
+  type GuardFailure,
+} from "./model/errors.js";
 export {
   parseNodeId,
   parseTimestamp,
@@ -38,6 +44,7 @@ export type {
   ResolvedRefusal,
   Transaction,
   Verdict,
+  Waiting,
 } from "./model/transaction.js";
 export {
   createLiveReference,

@@ -16,9 +16,14 @@ import { repairDatabase } from "./store/level-repair.js";
 import { deleteUnfinishedTables } from "./store/level-tables.js";
 import { LocalLocks } from "./store/local-locks.js";
 import { ProcessLock } from "./store/process-lock.js";
-import { eraseReplacedChunks, resumeErasure } from "./store/replaced-file-erasure.js";
+import {
+  eraseReplacedChunks,
+  isErasurePending,
+  resumeErasure,
+} from "./store/replaced-file-erasure.js";
 import { readReplacedRecords } from "./store/replaced-files.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
+import { WriteInDoubtError } from "./store/storage-errors.js";
 import type {
   Batch,
   Cache,
@@ -108,7 +113,9 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   }
 
   write(batch: Batch, _precondition?: Precondition, options?: WriteOptions): Promise<void> {
-    return this.#callDatabase(() => this.#writeBatch(batch), options);
+    return this.#callDatabase(() => this.#writeBatch(batch), options).catch((error: unknown) => {
+      throw this.#failedBatch === batch ? new WriteInDoubtError(error) : error;
+    });
   }
 
   getCache(name: string): Cache {
@@ -132,9 +139,13 @@ export class DirectoryStorage extends LocalLocks implements Storage {
     return readReplacedRecords(this.directory);
   }
 
-  async eraseDeleted(): Promise<void> {
+  async eraseDeleted(isForced = false): Promise<void> {
     await this.#callDatabase(() => this.#database.compactRange("", "~"));
-    await this.#reserve.runWrite(() => eraseReplacedChunks(this.directory));
+    await this.#reserve.runWrite(() => eraseReplacedChunks(this.directory, isForced));
+  }
+
+  hasPendingErasure(): Promise<boolean> {
+    return isErasurePending(this.directory);
   }
 
   async close(): Promise<void> {

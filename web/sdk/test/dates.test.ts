@@ -1,7 +1,11 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
 import { TimeCorrectionsSchema } from "../src/generated/nomadtree/v1/time_pb.js";
-import { toDate, toTimestamp, toTimestampDifference } from "../src/model/ids.js";
+import { toDate, toTimestamp } from "../src/model/ids.js";
+
+function toTimestampDifference(millis: number): bigint {
+  return BigInt(millis) << 22n;
+}
 
 function createUncorrected(instant: string): bigint {
   return toTimestampDifference(Date.parse(instant) - Date.UTC(2025, 0, 1));

@@ -14,7 +14,7 @@ import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { afterEach, expect, inject, test, vi } from "vitest";
 import { issueToken, runCommand } from "../../test-support/cluster.js";
-import type { ClientOptions } from "../src/index.js";
+import { SaveOutcomeUnknownError, type ClientOptions } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
 import { encodeTransactionId } from "../src/wire/value-codec.js";
 import {
@@ -158,18 +158,23 @@ test.each([false, true])(
 );
 
 // The disk then holds the same bytes as after a write that has succeeded.
-test.fails("discards a failed write if the outage outlasts the storage", async () => {
+test("reports the ID of a failed save that the disk refuses to undo", async () => {
+  const { openRep, acme } = await createTree();
   const directory = await createDirectory();
-  const earlier = await createStorage(directory);
+  const earlier = await openRep({}, await DirectoryStorage.open(directory));
+  const addOne = () => earlier.transact((tx) => tx.add(acme, "total", 1)).catch((e: unknown) => e);
+  failNextSync();
+  expect(await addOne()).toMatchObject({ name: "NomadtreeError", code: "STORE_FAILED" });
   failNextSync();
   vi.mocked(truncate).mockRejectedValue(new Error("failed truncation"));
-  await writeValue(earlier, "d", "rejected").catch(() => undefined);
+
+  const error = await addOne();
+
   await earlier.close();
   vi.mocked(truncate).mockReset();
-
-  const storage = await DirectoryStorage.open(directory);
-
-  expect(await storage.read("d").finally(() => storage.close())).toBeUndefined();
+  const rep = await openDevice({}, await DirectoryStorage.open(directory));
+  expect(error).toBeInstanceOf(SaveOutcomeUnknownError);
+  expect(error).toMatchObject({ transactionIds: rep.getPendingTransactions().map(({ id }) => id) });
 });
 
 test("a repeated close keeps the equal write of the next storage", async () => {
@@ -362,16 +367,19 @@ test.for(["log", "table"])(
 );
 
 // Without its first page, the record can be an order.
-test.fails("erases a chunk of format 1 while the page with its key is unreadable", async () => {
+test("reports an erasure that an unreadable page delays, and completes a forced one", async () => {
   const directory = await createDirectory();
   const earlier = await DirectoryStorage.open(directory);
   await writeValue(earlier, "chunk/0000000000000000", "downloaded".repeat(2000));
   await earlier.close();
   await failPages(listLogs(directory)[0] ?? "", (pageIndex) => pageIndex === 0);
-  const storage = await DirectoryStorage.open(directory);
+  const device = await openDevice({}, await DirectoryStorage.open(directory));
+  await device.resetCache();
+  expect(await device.hasPendingErasure()).toBe(true);
 
-  await storage.eraseDeleted().finally(() => storage.close());
+  await device.resetCache({ force: true });
 
+  expect(await device.hasPendingErasure()).toBe(false);
   vi.mocked(readFile).mockReset();
   expect(await listFilesWithText(directory, "downloaded")).toEqual([]);
 });
@@ -567,7 +575,7 @@ test.for(["missing", "empty", "outdated"])(
   },
 );
 
-// The server has resolved the order's ID, and its node IDs derive from that.
+// The dismissal of an empty placeholder only acknowledges the loss.
 test.for(["rep", "offline rep", "office"])(
   "recovers an order whose placeholder the %s has dismissed",
   async (resolver) => {
@@ -665,11 +673,7 @@ test.for(["empty", "filled", "retried"])(
       await rep.close();
     }
     await runCommand("transactions", "dismiss", id, "--cluster", directory);
-    const total = await retryOrdersAndReadTotal();
-    // The dismissal supersedes a pending retry, which is a known issue.
-    if (stage !== "retried") {
-      expect(total).toBe("1");
-    }
+    expect(await retryOrdersAndReadTotal()).toBe("1");
 
     cluster = await startOwnCluster("--nodes", "1", "--for-restore", "--keys-from", directory);
     await runCommand("restore", backup, "--cluster", cluster.directory);
@@ -689,21 +693,18 @@ test("keeps a recovered order if the office dismisses its empty placeholder", as
   expect(refusals.map(({ transaction }) => transaction.operations.length)).toEqual([2]);
 });
 
-test.fails(
-  "keeps a recovered order if the office dismisses before its retry is uploaded",
-  async () => {
-    const { acme, office, id, placeholders, reopenRep } = await uploadPlaceholder();
-    let rep = await reopenRep();
-    await rep.retry(id);
-    await rep.close();
-    await office.dismiss(id, placeholders);
-    await syncDevice(office);
+test("keeps a recovered order if the office dismisses before its retry is uploaded", async () => {
+  const { acme, office, id, placeholders, reopenRep } = await uploadPlaceholder();
+  let rep = await reopenRep();
+  await rep.retry(id);
+  await rep.close();
+  await office.dismiss(id, placeholders);
+  await syncDevice(office);
 
-    rep = await reopenRep();
+  rep = await reopenRep();
 
-    expect(readField(rep, acme, "total") === "1" || rep.getRefusals().length > 0).toBe(true);
-  },
-);
+  expect(readField(rep, acme, "total")).toBe("1");
+});
 
 /** Fills the placeholder of an order that adds 1, on a cluster that the test can restore. */
 async function fillPlaceholder() {
@@ -723,7 +724,7 @@ async function fillPlaceholder() {
   };
 }
 
-test.fails("keeps a recovered order if a restore follows the office's dismissal", async () => {
+test("keeps a recovered order if a restore follows the office's dismissal", async () => {
   const order = await fillPlaceholder();
   await order.dismissInOffice();
   await order.createBackup();
@@ -733,27 +734,24 @@ test.fails("keeps a recovered order if a restore follows the office's dismissal"
   expect(await order.retryOrdersAndReadTotal()).toBe("1");
 });
 
-test.fails(
-  "does not repeat a retry after a restore if a copy has recovered its order",
-  async () => {
-    const order = await fillPlaceholder();
-    const copyDirectory = await createDirectory();
-    cpSync(order.directory, copyDirectory, { recursive: true });
-    await order.createBackup();
-    const rep = await order.reopenRep();
-    await rep.retry(order.id);
-    await rep.close();
-    await order.dismissInOffice();
-    await order.retryOrdersAndReadTotal(copyDirectory);
+test("does not repeat a retry after a restore if a copy has recovered its order", async () => {
+  const order = await fillPlaceholder();
+  const copyDirectory = await createDirectory();
+  cpSync(order.directory, copyDirectory, { recursive: true });
+  await order.createBackup();
+  const rep = await order.reopenRep();
+  await rep.retry(order.id);
+  await rep.close();
+  await order.dismissInOffice();
+  await order.retryOrdersAndReadTotal(copyDirectory);
 
-    await order.restoreBackup();
-    await syncDevice(await order.reopenRep(copyDirectory));
-    const original = await order.reopenRep();
-    await syncDevice(original);
+  await order.restoreBackup();
+  await syncDevice(await order.reopenRep(copyDirectory));
+  const original = await order.reopenRep();
+  await syncDevice(original);
 
-    expect(readField(original, order.acme, "total")).toBe("1");
-  },
-);
+  expect(readField(original, order.acme, "total")).toBe("1");
+});
 
 test("does not recover an order again after the rep has dismissed it", async () => {
   const { id, reopenRep } = await uploadPlaceholder();

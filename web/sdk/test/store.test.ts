@@ -5,6 +5,7 @@ import { expect, test } from "vitest";
 import { createDirectory, listFilesWithText } from "./store-files.js";
 import { MemoryStorage, ROOT_ID, type Batch } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
+import { DeviceStore } from "../src/store/device-store.js";
 import { cutReply, FaultyLink, replyWithFrames } from "./faulty-link.js";
 import {
   commitTransaction,
@@ -269,14 +270,12 @@ test("opens a store of format 2, with the work of each subject", async () => {
   }
 });
 
-async function expectChangeIsNoticed(upgradesFirst: boolean): Promise<void> {
+test("notices a change to a transaction of format 2 after the upgrade", async () => {
   const token = `.${btoa(JSON.stringify({ sub: "ana" }))}.`;
   const storage = new MemoryStorage(
     decodeRecords(((await readFixture(2)) as { records: EncodedRecords }).records),
   );
-  if (upgradesFirst) {
-    await (await openDevice({ token }, storage)).close();
-  }
+  await (await openDevice({ token }, storage)).close();
   const records = new Map([...storage.records].map(([key, value]) => [key, Buffer.from(value)]));
   for (const record of records.values()) {
     if (record.includes("ana-order")) {
@@ -287,15 +286,7 @@ async function expectChangeIsNoticed(upgradesFirst: boolean): Promise<void> {
   const device = await openDevice({ token }, new MemoryStorage(records));
 
   expect(device.getPendingTransactions()).toMatchObject([{ metadata: { label: "damaged" } }]);
-}
-
-test("notices a change to a transaction of format 2 after the upgrade", () =>
-  expectChangeIsNoticed(true));
-
-// Format 2 has no checksum, and would have stored these bytes for the key "Ana-order".
-test.fails("notices a changed byte in a transaction of format 2", () =>
-  expectChangeIsNoticed(false),
-);
+});
 
 test.each(["0.2.0", "0.3.0"])(
   "opens and extends the files that release %s wrote",
@@ -308,11 +299,16 @@ test.each(["0.2.0", "0.3.0"])(
     }
 
     for (const savedCount of [0, 1]) {
-      const device = await openDevice({ token: "" }, await DirectoryStorage.open(directory));
+      const storage = await DirectoryStorage.open(directory);
+      const device = await openDevice({ token: "" }, storage);
       // The replica has 1, an uncovered commit adds 10, and a pending transaction 100.
       expect(readField(device, "/acme", "total")).toBe(String(111 + savedCount));
       expect(device.getPendingTransactions()).toHaveLength(1 + savedCount);
       expect(device.getRefusals()).toMatchObject([{ verdict: { guardFailure: "VALUE_CHANGED" } }]);
+      // Release 0.2.0 stored no checksums, so its replica is downloaded again.
+      expect(device.getUnverifiedTransactions()).toHaveLength(release === "0.2.0" ? 1 : 0);
+      const { cursor } = (await DeviceStore.load(storage, "")).state;
+      expect(cursor.length === 0).toBe(release === "0.2.0");
       await device.transact((tx) => tx.add(tx.resolve("/acme"), "total", 1));
       await device.close();
     }

@@ -1,5 +1,6 @@
 import type { ErrorCode as WireErrorCode } from "../generated/nomadtree/v1/error_pb.js";
 import type { GuardFailure as WireGuardFailure } from "../generated/nomadtree/v1/transaction_pb.js";
+import type { TransactionId } from "./ids.js";
 
 /** The protocol's error codes, and `STORE_FAILED` for the device's own storage. */
 export type ErrorCode = keyof typeof WireErrorCode | "STORE_FAILED";
@@ -34,6 +35,25 @@ export class GuardError extends NomadtreeError {
     message: string,
   ) {
     super("GUARD_FALSE_AT_BASE", message);
+  }
+}
+
+/**
+ * The disk failed during a save, and also refused to undo it. After the next open, each of
+ * `transactionIds` is either pending or unknown to the device. Look it up before saving it again.
+ */
+export class SaveOutcomeUnknownError extends NomadtreeError {
+  override name = "SaveOutcomeUnknownError";
+
+  constructor(
+    readonly transactionIds: readonly TransactionId[],
+    cause: unknown,
+  ) {
+    super(
+      "STORE_FAILED",
+      `transaction ${transactionIds.join(", ")} can be pending after the next open: ${describeError(cause)}`,
+      { cause },
+    );
   }
 }
 

@@ -77,11 +77,6 @@ export function toDate(timestamp: Timestamp, timeCorrections: TimeCorrections | 
   return new Date(Number(millis));
 }
 
-/** Returns the difference between two timestamps that are `millis` apart. */
-export function toTimestampDifference(millis: number): bigint {
-  return BigInt(millis) << MILLIS_SHIFT;
-}
-
 /** Returns a random, non-zero 64-bit integer. */
 export function drawKey(): bigint {
   const [key] = crypto.getRandomValues(new BigUint64Array(1));

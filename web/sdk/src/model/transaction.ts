@@ -47,6 +47,8 @@ export interface CommittedVerdict {
   readonly timestamp: Timestamp;
   /** The operations whose `otherwise` list ran. */
   readonly fallbackIndexes: readonly number[];
+  /** Only after a restore: those of `fallbackIndexes` that had not run at the first commit. */
+  readonly newFallbackIndexes?: readonly number[];
   /** The node IDs that merges forwarded. */
   readonly redirects: readonly { operationIndex: number; from: NodeId; to: NodeId }[];
 }
@@ -60,6 +62,16 @@ interface FailedVerdict {
   readonly guardFailure: GuardFailure;
   /** The failed transaction whose effect this one needed. */
   readonly dependsOn: TransactionId | undefined;
+  /** Set if the work was recovered after a restore, and waits in the inbox. */
+  readonly waiting?: Waiting;
+}
+
+/** Why recovered work cannot commit as in its original order. */
+export interface Waiting {
+  /** The operations whose data later work has written. A person applies or skips each. */
+  readonly conflictingIndexes: readonly number[];
+  /** The write that stopped the work, if one is known. */
+  readonly conflict: CommittedOperation | undefined;
 }
 
 /** An operation that the device had not seen conflicts with the transaction. */
@@ -127,14 +139,14 @@ export function getFirstAttempt(attempt: Transaction): TransactionId {
   return attempt.firstAttempt ?? attempt.id;
 }
 
-/** Returns whether a restore lost the state that the failed transaction was made on. */
-export function isBaseLost(verdict: Verdict): boolean {
-  return verdict.status === "invalid" && verdict.error.code === "BASE_LOST";
+/** Returns whether `verdict` is the failure of work that was recovered after a restore. */
+export function isWaiting(verdict: Verdict): boolean {
+  return verdict.status !== "committed" && verdict.waiting !== undefined;
 }
 
 /**
- * A dismissal holds no work, so a failed one needs no resolution of its own. Its automatic retry is
- * a dismissal too.
+ * A dismissal holds no work, so a failed one needs no resolution of its own. A retry of it, which
+ * the outboxes of SDKs before 0.4.0 can hold, is a dismissal too.
  */
 export function isDismissal({ operations, firstAttempt }: Transaction): boolean {
   const last = operations.at(-1);

@@ -2,7 +2,6 @@
 import { create } from "@bufbuild/protobuf";
 import { ResolvedWorkSchema, type ResolvedWork } from "../generated/nomadtree/client/store_pb.js";
 import type { TransactionId } from "../model/ids.js";
-import { listNodes } from "../model/operation.js";
 import {
   getFirstAttempt,
   type NodeRedirect,
@@ -58,16 +57,6 @@ export class DependencyGraph {
     const redirects = [...redirectsBySource.values()];
     this.#workByAttempt.set(attempt, { redirects });
     return redirects;
-  }
-
-  /** Returns whether `attempt` still names a node that one of its dependencies has redirected. */
-  needsRedirect(attempt: Transaction): boolean {
-    const sources = new Set(this.listRedirects(attempt.id).map(({ from }) => from));
-    attempt.redirects?.forEach(({ from }) => sources.delete(from));
-    return (
-      sources.size > 0 &&
-      attempt.operations.some((operation) => listNodes(operation).some((id) => sources.has(id)))
-    );
   }
 
   /** Returns those of `resolved` on which one of `unresolved` depends. */

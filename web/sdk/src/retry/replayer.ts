@@ -7,7 +7,7 @@ import { checkOperationFormat } from "../model/operation-format.js";
 import { findCreatedNode, listNodes, mapNodes, type Operation } from "../model/operation.js";
 import {
   getFirstAttempt,
-  isBaseLost,
+  isWaiting,
   type Refusal,
   type Transaction,
 } from "../model/transaction.js";
@@ -269,7 +269,7 @@ class Attempt {
       verdict?.operationIndex === index &&
       verdict.guardFailure === failure &&
       !verdict.dependsOn &&
-      !isBaseLost(verdict)
+      !isWaiting(verdict)
     );
   }
 

@@ -3,7 +3,7 @@ import { toTimestamp, type NodeId } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
 import type { SubjectSelection } from "../model/token-subject.js";
 import type { Commit, ResolvedRefusal, Verdict } from "../model/transaction.js";
-import { DeviceStore, ignoreStoreFailure } from "../store/device-store.js";
+import { DeviceStore, ignoreStoreFailure, UNKNOWN_SEQUENCE } from "../store/device-store.js";
 import { LocalLocks } from "../store/local-locks.js";
 import { clearLog, discardStagedChunks, replayChunks } from "../store/replica-log.js";
 import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
@@ -211,6 +211,11 @@ export class LocalState {
     this.storage.hasLostLastWrite &&= false;
     if (!wasLoaded || !isSameSubject) {
       await store.addMissingChecksums(outbox.lastSequence).catch(ignoreStoreFailure);
+    }
+    if (store.state.unverifiedSequence === UNKNOWN_SEQUENCE) {
+      // The replica had no checksums either. It stays readable until a download replaces it.
+      const state = { cursor: EMPTY, resumeToken: EMPTY, unverifiedSequence: outbox.lastSequence };
+      await discardStagedChunks(store, state).catch(ignoreStoreFailure);
     }
     const verdicts = wasLoaded && isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
     const log = store.chunkLog;

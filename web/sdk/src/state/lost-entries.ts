@@ -1,5 +1,5 @@
 /** The placeholders that stand for transactions which the store has lost. */
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { fromBinary } from "@bufbuild/protobuf";
 import type { DeviceState } from "../generated/nomadtree/client/store_pb.js";
 import { Omission, TransactionSchema } from "../generated/nomadtree/v1/transaction_pb.js";
 import type { TransactionId } from "../model/ids.js";
@@ -7,20 +7,24 @@ import type { ResolutionSummary } from "../retry/dependency-graph.js";
 import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
 
-export function isEmptyPlaceholder({ transaction, bytes }: OutboxEntry): boolean {
+export function isEmptyPlaceholder(entry: OutboxEntry): boolean {
+  return entry.transaction.operations.length === 0 && isPlaceholder(entry);
+}
+
+/** Returns whether `entry` has its operations again, and the server has refused none of them. */
+export function isRecoveredPlaceholder(entry: DecidedEntry): boolean {
   return (
-    transaction.operations.length === 0 &&
-    fromBinary(TransactionSchema, bytes).omission === Omission.DAMAGED
+    entry.transaction.operations.length > 0 &&
+    entry.verdict.status === "invalid" &&
+    isPlaceholder(entry)
   );
 }
 
-export function clearOperations(entry: DecidedEntry): DecidedEntry {
-  const message = { ...fromBinary(TransactionSchema, entry.bytes), operations: [] };
-  const transaction = { ...entry.transaction, operations: [] };
-  return { ...entry, transaction, bytes: toBinary(TransactionSchema, message) };
+function isPlaceholder({ bytes }: OutboxEntry): boolean {
+  return fromBinary(TransactionSchema, bytes).omission === Omission.DAMAGED;
 }
 
-/** Returns the empty placeholders in `failed` that `resolutions` dismiss, and whose work was unsent. */
+/** Returns the empty placeholders in `failed` that `resolutions` dismiss, and whose work can be unsent. */
 export function collectLostNonces(
   failed: readonly DecidedEntry[],
   resolutions: ReadonlyMap<TransactionId, ResolutionSummary>,
@@ -31,7 +35,6 @@ export function collectLostNonces(
     if (
       resolutions.get(transaction.id)?.dismissed &&
       verdict.status === "invalid" &&
-      verdict.error.code === "MALFORMED" &&
       isEmptyPlaceholder(entry)
     ) {
       nonces[sequence.toString()] = encodeTransactionId(transaction.id).nonce;

@@ -12,20 +12,14 @@ import {
 } from "../generated/nomadtree/v1/transaction_pb.js";
 import { TransactionIdSchema } from "../generated/nomadtree/v1/transaction_pb.js";
 import { StoredEntrySchema } from "../generated/nomadtree/web/store_pb.js";
-import type { NodeId, TransactionId } from "../model/ids.js";
-import { findCreatedNode, mapNodes } from "../model/operation.js";
 import { getResolvedIds } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
-import { attachVerdict, decodeEntry, type OutboxEntry } from "../store/outbox-entry.js";
-import { encodeTransaction } from "../wire/transaction-codec.js";
+import { attachVerdict, decodeEntry, isDecided, type OutboxEntry } from "../store/outbox-entry.js";
 import { decodeTransactionId, encodeTransactionId } from "../wire/value-codec.js";
 import { isEmptyPlaceholder } from "./lost-entries.js";
 import type { Outbox } from "./outbox.js";
 
-/**
- * The server has resolved the ID of a dismissed placeholder. Multiplying by this odd number gives its
- * transaction another non-zero nonce, which is the same in each copy of the store.
- */
+/** SDK 0.3.0 appended the transaction of a dismissed placeholder under its nonce times this. */
 const NONCE_MULTIPLIER = 0x9e3779b97f4a7c15n;
 
 /**
@@ -45,78 +39,59 @@ export function canRecoverEntries(
 /** Fills each empty placeholder that has the ID of a found transaction, and appends the others. */
 export async function recoverEntries(store: DeviceStore, outbox: Outbox): Promise<void> {
   const { homeKey, lostNonces } = store.state;
-  const newLostNonces = { ...lostNonces };
-  const newNodeIds = new Map<NodeId, NodeId>();
+  const newLostNonces: typeof lostNonces = {};
   const appended = new Map<bigint, OutboxEntry>();
   let last = outbox.last;
   for (const original of await store.readReplacedEntries()) {
-    // The loss of a retry or dismissal has left its refusal unresolved.
-    if (!last || isEmptyPlaceholder(original) || getResolvedIds(original.transaction).length > 0) {
-      continue;
-    }
     const { nonce } = encodeTransactionId(original.transaction.id);
     const lostNonce = lostNonces[original.sequence.toString()] ?? 0n;
-    const derivedNonce = BigInt.asUintN(64, nonce * NONCE_MULTIPLIER);
-    // It has returned, but a restore can reopen the placeholder that has its former ID.
-    if (lostNonce === derivedNonce) {
+    if (
+      !last ||
+      isEmptyPlaceholder(original) ||
+      // The loss of a retry or dismissal has left its refusal unresolved.
+      getResolvedIds(original.transaction).length > 0 ||
+      lostNonce === BigInt.asUintN(64, nonce * NONCE_MULTIPLIER)
+    ) {
       continue;
     }
     // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
-    const id = create(TransactionIdSchema, {
-      homeKey,
-      nonce: nonce === lostNonce ? derivedNonce : nonce,
-    });
-    const textId = decodeTransactionId(id);
-    const placeholder = outbox.unresolved.find(({ transaction }) => transaction.id === textId);
-    if (placeholder && isEmptyPlaceholder(placeholder)) {
-      const { sequence, bytes, verdictMessage } = placeholder;
-      const found = remapNodeIds(original, textId, newNodeIds);
-      const entry = createRecoveredEntry(found, sequence, fromBinary(TransactionSchema, bytes));
-      await outbox.replaceRefusal(attachVerdict(entry, verdictMessage));
+    const id = create(TransactionIdSchema, { homeKey, nonce });
+    const current = await store.findDecidedEntry(decodeTransactionId(id));
+    if (current) {
+      const { sequence, bytes } = current;
+      const isUnresolved = store.state.unresolvedSequences.includes(sequence);
+      if (
+        isDecided(current) &&
+        isEmptyPlaceholder(current) &&
+        (isUnresolved || lostNonce === nonce)
+      ) {
+        const entry = createRecoveredEntry(
+          original,
+          sequence,
+          fromBinary(TransactionSchema, bytes),
+        );
+        await outbox.fillPlaceholder(attachVerdict(entry, current.verdictMessage));
+      }
     } else if (
-      !appended.has(id.nonce) &&
-      !(await store.findDecidedEntry(textId)) &&
+      !appended.has(nonce) &&
       (lostNonce !== 0n || !(await hasExpired(store, original.sequence)))
     ) {
-      const found = remapNodeIds(original, textId, newNodeIds);
-      last = createRecoveredEntry(found, last.sequence + 1n, {
+      last = createRecoveredEntry(original, last.sequence + 1n, {
         id,
         predecessorNonce: encodeTransactionId(last.transaction.id).nonce,
         pendingPredecessorCount: appended.size,
         storeSecret: last.storeSecret,
       });
-      appended.set(id.nonce, last);
-      newLostNonces[found.sequence.toString()] = id.nonce === derivedNonce ? derivedNonce : 0n;
+      appended.set(nonce, last);
+      newLostNonces[original.sequence.toString()] = 0n;
     }
   }
   if (appended.size > 0) {
-    await outbox.append([...appended.values()], homeKey, newLostNonces);
+    await outbox.append([...appended.values()], homeKey, {
+      ...store.state.lostNonces,
+      ...newLostNonces,
+    });
   }
-}
-
-/** Applies `newNodeIds` to the operations of `entry`, and adds the nodes whose IDs `newId` changes. */
-function remapNodeIds(
-  entry: OutboxEntry,
-  newId: TransactionId,
-  newNodeIds: Map<NodeId, NodeId>,
-): OutboxEntry {
-  const operations = entry.transaction.operations.map((operation, index) => {
-    const mapped = mapNodes(operation, (node) => newNodeIds.get(node) ?? node);
-    const formerNode = findCreatedNode(entry.transaction.id, index, operation);
-    const newNode = findCreatedNode(newId, index, mapped);
-    if (formerNode && newNode && formerNode !== newNode) {
-      newNodeIds.set(formerNode, newNode);
-    }
-    return mapped;
-  });
-  const transaction = { ...entry.transaction, operations };
-  return newNodeIds.size === 0
-    ? entry
-    : {
-        ...entry,
-        transaction,
-        bytes: encodeTransaction(transaction, { ...entry, predecessorNonce: 0n }),
-      };
 }
 
 /** Returns whether the entry at `sequence` was resolved and deleted. */

@@ -1,25 +1,23 @@
 import { parseKey, type TransactionId } from "../model/ids.js";
-import { create } from "@bufbuild/protobuf";
-import { ReceiptSchema, type Receipt } from "../generated/nomadtree/v1/transaction_pb.js";
 import {
   DependencyGraph,
   summarizeResolvedWork,
   type ResolutionSummary,
 } from "../retry/dependency-graph.js";
-import { isUnchangedRetry } from "../retry/unchanged-retry.js";
 import {
   getFirstAttempt,
   getResolvedIds,
-  isBaseLost,
   isDismissal,
+  isWaiting,
   type Refusal,
+  type Resolution,
 } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
-import { clearOperations, collectLostNonces } from "./lost-entries.js";
+import { collectLostNonces, isRecoveredPlaceholder } from "./lost-entries.js";
 
 const MAX_UPLOAD_COUNT = 2000;
-const MAX_EXPIRY_BATCH_SIZE = 1024;
+const MAX_SCAN_PAGE_SIZE = 1024;
 
 /**
  * The queue of a store's transactions. In sequence order, entries are covered (decided at or below
@@ -69,19 +67,41 @@ export class Outbox {
     return first ? first.sequence - BigInt(first.pendingPredecessorCount) : this.lastSequence + 1n;
   }
 
-  /** Returns the receipt to upload with `entry`, if its work has committed before. */
-  findReceipt({ transaction, verdict, verdictMessage }: OutboxEntry): Receipt | undefined {
-    if (!verdict || !verdictMessage) {
-      return this.unresolved.findLast(
-        (attempt) =>
-          attempt.verdictMessage.receipt && isUnchangedRetry(attempt.transaction, transaction),
-      )?.verdictMessage.receipt;
+  /**
+   * Returns the `resendSequence` after a restore has lost the history above `cut`: that of the first
+   * entry whose verdict or resolution can be lost, or 0.
+   */
+  async findResendSequence(cut: bigint): Promise<bigint> {
+    const { resendSequence, lastResolutionTimestamp, unresolvedSequences } = this.store.state;
+    const isLost = ({ sequence, verdict, verdictMessage }: DecidedEntry) =>
+      verdictMessage.timestamp > cut ||
+      // The resend after an earlier restore has not reached it.
+      (resendSequence !== 0n && sequence >= resendSequence) ||
+      (lastResolutionTimestamp > cut &&
+        verdict.status !== "committed" &&
+        !unresolvedSequences.includes(sequence));
+    for (let sequence = 1n; ;) {
+      const page = (await this.store.readEntries(sequence, MAX_SCAN_PAGE_SIZE)).filter(isDecided);
+      const lost = page.find(isLost);
+      if (lost) {
+        return lost.sequence;
+      }
+      const last = page.at(-1);
+      if (!last) {
+        return 0n;
+      }
+      sequence = last.sequence + 1n;
     }
-    const { receipt, epoch, timestamp } = verdictMessage;
-    if (verdict.status === "committed") {
-      return receipt ?? create(ReceiptSchema, { epoch, timestamp });
-    }
-    return receipt ?? (isBaseLost(verdict) ? create(ReceiptSchema) : undefined);
+  }
+
+  /**
+   * Returns `resolutions` without the dismissals of recovered placeholders. Whoever made one may
+   * have seen no operations, so it only acknowledges the loss.
+   */
+  selectResolutions(resolutions: ReadonlyMap<TransactionId, Resolution>) {
+    const isIgnored = (id: TransactionId) =>
+      this.unresolved.some((entry) => entry.transaction.id === id && isRecoveredPlaceholder(entry));
+    return new Map([...resolutions].filter(([id, { dismissed }]) => !dismissed || !isIgnored(id)));
   }
 
   /** Returns each attempt of the failed work that has no pending retry or dismissal. */
@@ -102,20 +122,6 @@ export class Outbox {
         ...(dependencyRedirects.length > 0 && { dependencyRedirects }),
       };
     });
-  }
-
-  /** Returns the failed attempts whose unchanged retry would lack the redirect of a dependency. */
-  listAttemptsNeedingRedirects(): Set<TransactionId> {
-    // A failed retry can be repeated automatically, in the same batch as its dependents.
-    const graph = new DependencyGraph(this.store.state.resolvedWork, this.unresolved, [
-      ...this.unresolved.filter(({ transaction }) => transaction.redirects?.length),
-      ...this.pending,
-    ]);
-    return new Set(
-      this.unresolved.flatMap(({ transaction }) =>
-        graph.needsRedirect(transaction) ? transaction.id : [],
-      ),
-    );
   }
 
   /** Returns the decided entries that are in the view, or were in that of a pending transaction. */
@@ -152,11 +158,16 @@ export class Outbox {
     this.last = entries.at(-1) ?? this.last;
   }
 
-  /** Replaces the transaction of the covered refusal that has the sequence number of `entry`. */
-  async replaceRefusal(entry: DecidedEntry): Promise<void> {
-    const filledSequences = [...this.store.state.filledSequences, entry.sequence];
-    await this.store.write({ state: { filledSequences }, entries: [removeVerdict(entry)] });
-    this.unresolved = mergeEntries(this.unresolved, [entry]);
+  /** Replaces the transaction of a covered placeholder, which is unresolved afterwards. */
+  async fillPlaceholder(entry: DecidedEntry): Promise<void> {
+    const unresolved = mergeEntries(this.unresolved, [entry]);
+    const unresolvedSequences = unresolved.map(({ sequence }) => sequence);
+    const lostNonces = Object.fromEntries(
+      Object.entries(this.store.state.lostNonces).filter(([key]) => BigInt(key) !== entry.sequence),
+    );
+    const state = { unresolvedSequences, lostNonces };
+    await this.store.write({ state, entries: [removeVerdict(entry)] });
+    this.unresolved = unresolved;
   }
 
   /** Returns the next consecutive entries to upload: at most `maxBytes`, or a single one. */
@@ -178,13 +189,11 @@ export class Outbox {
   /** Stores the verdicts of consecutive entries, and drops the refusals in `resolutions`. */
   async storeVerdicts(
     decided: readonly DecidedEntry[],
-    resolutions: ReadonlyMap<TransactionId, ResolutionSummary>,
+    resolutions: ReadonlyMap<TransactionId, Resolution>,
   ): Promise<void> {
     const { state } = this.store;
-    const failed = removeFinishedDismissals(
-      mergeEntries(this.unresolved, decided).filter(
-        ({ verdict }) => verdict.status !== "committed",
-      ),
+    const failed = mergeEntries(this.unresolved, decided).filter(
+      ({ transaction, verdict }) => verdict.status !== "committed" && !isDismissal(transaction),
     );
     const unresolved = removeResolved(failed, [
       ...resolutions.keys(),
@@ -192,7 +201,10 @@ export class Outbox {
     ]);
     const lastSequence = decided.at(-1)?.sequence ?? 0n;
     const remaining = this.pending.filter((entry) => entry.sequence > lastSequence);
-    const allResolutions = new Map([...resolutions, ...decided.flatMap(listOwnResolutions)]);
+    const allResolutions = new Map<TransactionId, ResolutionSummary>([
+      ...resolutions,
+      ...decided.flatMap(listOwnResolutions),
+    ]);
     let resolvedWork = [...state.resolvedWork, ...summarizeResolvedWork(failed, allResolutions)];
     // The dependencies of an entry are unknown until its verdict.
     if (remaining.length === 0) {
@@ -203,14 +215,19 @@ export class Outbox {
       resendSequence = lastSequence < this.#lastDecidedSequence ? lastSequence + 1n : 0n;
     }
     const unresolvedSequences = unresolved.map((entry) => entry.sequence);
-    const { cleared, filledSequences } = this.#clearDismissedPlaceholders(decided, resolutions);
-    const lostNonces = {
-      ...collectLostNonces([...failed, ...cleared], allResolutions),
-      ...state.lostNonces,
-    };
+    const lostNonces = { ...collectLostNonces(failed, allResolutions), ...state.lostNonces };
+    const lastResolutionTimestamp = [...resolutions.values()]
+      .map(({ resolvedBy }) => parseKey(resolvedBy.commitTimestamp))
+      .reduce((left, right) => (left > right ? left : right), state.lastResolutionTimestamp);
     await this.store.write({
-      state: { resendSequence, unresolvedSequences, resolvedWork, lostNonces, filledSequences },
-      entries: [...cleared.map(removeVerdict), ...decided],
+      state: {
+        resendSequence,
+        unresolvedSequences,
+        resolvedWork,
+        lostNonces,
+        lastResolutionTimestamp,
+      },
+      entries: decided,
     });
 
     this.unresolved = unresolved;
@@ -219,31 +236,6 @@ export class Outbox {
     this.pending = [];
     this.pendingResolutions = new Set();
     this.#addPending(remaining);
-  }
-
-  /**
-   * Returns the filled placeholders that `resolutions` dismiss while the server has them as empty,
-   * and the new `filledSequences`. They lose their operations, which return under another ID, so
-   * that a restore cannot reopen a second copy.
-   */
-  #clearDismissedPlaceholders(
-    decided: readonly DecidedEntry[],
-    resolutions: ReadonlyMap<TransactionId, ResolutionSummary>,
-  ): { cleared: DecidedEntry[]; filledSequences: bigint[] } {
-    const filled = this.unresolved.filter(
-      ({ sequence, transaction }) =>
-        this.store.state.filledSequences.includes(sequence) &&
-        !decided.some((resent) => resent.sequence === sequence) &&
-        !this.pendingResolutions.has(transaction.id),
-    );
-    return {
-      cleared: filled
-        .filter(({ transaction }) => resolutions.get(transaction.id)?.dismissed)
-        .map(clearOperations),
-      filledSequences: filled
-        .filter(({ transaction }) => !resolutions.has(transaction.id))
-        .map(({ sequence }) => sequence),
-    };
   }
 
   /** Returns the `coveredSequence` that goes with `watermark`. */
@@ -271,7 +263,7 @@ export class Outbox {
     };
     const keptSequences = new Set(unresolvedSequences);
     let firstSequence = resendSequence === 0n ? 1n : undefined;
-    for (let count = 1; firstSequence; count = Math.min(2 * count, MAX_EXPIRY_BATCH_SIZE)) {
+    for (let count = 1; firstSequence; count = Math.min(2 * count, MAX_SCAN_PAGE_SIZE)) {
       const entries: OutboxEntry[] = await this.store.readEntries(firstSequence, count);
       const endIndex = entries.findIndex((entry) => !isExpired(entry));
       const expired = endIndex < 0 ? entries : entries.slice(0, endIndex);
@@ -297,34 +289,17 @@ function listResolvedIds({ transaction, verdict }: DecidedEntry): TransactionId[
   if (verdict.status === "committed") {
     return getResolvedIds(transaction);
   }
-  const isSuperseded = verdict.operationIndex === 0 && verdict.guardFailure === "ALREADY_RESOLVED";
+  // A resent retry that meets a dismissal undoes it, and waits.
+  const isSuperseded =
+    verdict.operationIndex === 0 &&
+    verdict.guardFailure === "ALREADY_RESOLVED" &&
+    !isWaiting(verdict);
   return isSuperseded ? getResolvedIds(transaction).slice(0, 1) : [];
 }
 
 /** Of a decided entry, the store would write only the verdict. */
 function removeVerdict(entry: DecidedEntry): OutboxEntry {
   return { ...entry, verdict: undefined, verdictMessage: undefined };
-}
-
-/** Keeps only the dismissals that a restore has lost, while their refusals are not back. */
-function removeFinishedDismissals(failed: readonly DecidedEntry[]): DecidedEntry[] {
-  const finishedIds = new Set(
-    failed
-      .filter(
-        ({ transaction, verdict, verdictMessage }) =>
-          isDismissal(transaction) &&
-          !(
-            verdictMessage.receipt?.timestamp &&
-            verdict.status === "invalid" &&
-            verdict.error.code === "NOT_FOUND"
-          ),
-      )
-      .map(({ transaction }) => getFirstAttempt(transaction)),
-  );
-  return failed.filter(
-    ({ transaction }) =>
-      !isDismissal(transaction) || !finishedIds.has(getFirstAttempt(transaction)),
-  );
 }
 
 function listOwnResolutions({ transaction, verdict }: DecidedEntry) {

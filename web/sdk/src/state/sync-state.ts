@@ -11,13 +11,7 @@ import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
 import { parseSubject, type SubjectSelection } from "../model/token-subject.js";
-import {
-  getFirstAttempt,
-  isDismissal,
-  type Resolution,
-  type Verdict,
-} from "../model/transaction.js";
-import { addAutomaticRetry, listLostWork } from "../retry/automatic-retries.js";
+import { getFirstAttempt, isDismissal, type Resolution } from "../model/transaction.js";
 import { listLatestAttempts } from "../retry/refusals.js";
 import { ignoreStoreFailure } from "../store/device-store.js";
 import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
@@ -25,9 +19,9 @@ import * as replicaLog from "../store/replica-log.js";
 import { isOutOfSpace } from "../store/space-reserve.js";
 import { writeIndexes } from "../store/stored-indexes.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
+import { findClaim } from "./claims.js";
 import { advanceState, getRequestPosition } from "./epochs.js";
 import type { LocalState } from "./local-state.js";
-import { TransactionBatch } from "./transaction-batch.js";
 
 export interface Upload {
   /** Without its transactions, which are those of `entries`. */
@@ -96,6 +90,7 @@ export class SyncState {
         }
         const { homeKey, subscriptions, cursor, resumeToken } = store.state;
         const entries = await outbox.selectUpload(maxBytes);
+        const position = await getRequestPosition(store.state, outbox);
         const request = create(SyncRequestSchema, {
           protocolVersion: PROTOCOL_VERSION,
           homeKey,
@@ -103,14 +98,14 @@ export class SyncState {
           cursor,
           resumeToken,
           rulesDigest: store.state.rules?.digest ?? 0n,
-          ...(await getRequestPosition(store.state, outbox)),
+          ...position,
           failedNonces: entries
             .filter(({ verdict }) => verdict && verdict.status !== "committed")
             .map(getNonce),
-          receipts: Object.fromEntries(
+          claims: Object.fromEntries(
             entries.flatMap((entry) => {
-              const receipt = outbox.findReceipt(entry);
-              return receipt ? [[getNonce(entry).toString(), receipt]] : [];
+              const claim = findClaim(entry, position.epoch);
+              return claim ? [[getNonce(entry).toString(), claim]] : [];
             }),
           ),
           unresolvedNonces: outbox.unresolved.slice(0, MAX_UNRESOLVED_NONCE_COUNT).map(getNonce),
@@ -130,14 +125,15 @@ export class SyncState {
     homeKey: bigint,
     decided: readonly DecidedEntry[],
     newlyDecided: readonly DecidedEntry[],
-    resolutions: ReadonlyMap<TransactionId, Resolution>,
+    reportedResolutions: ReadonlyMap<TransactionId, Resolution>,
   ): Promise<void> {
-    if (resolutions.size > 0 || newlyDecided.length > 0) {
+    const getResolutions = () => this.local.outbox.selectResolutions(reportedResolutions);
+    if (reportedResolutions.size > 0 || newlyDecided.length > 0) {
       // The listeners run before the write, so that a crash cannot omit their call.
       await this.#runExclusive(() => {
         if (this.local.store.state.homeKey === homeKey) {
           this.#publishCommits(newlyDecided);
-          this.#publishResolutions(resolutions);
+          this.#publishResolutions(getResolutions());
         }
       });
     }
@@ -148,7 +144,7 @@ export class SyncState {
           "the store was cleared, or the subject changed, during the upload",
         );
       }
-      await this.local.outbox.storeVerdicts(decided, resolutions);
+      await this.local.outbox.storeVerdicts(decided, getResolutions());
       this.local.publishRebuild(
         "verdictsReceived",
         [],
@@ -167,30 +163,9 @@ export class SyncState {
     });
   }
 
-  /**
-   * Queues recovered transactions, or else the retries of work that failed with `BASE_LOST`, and
-   * returns whether any is due.
-   *
-   * @param recentVerdicts those that the current sync has received
-   */
-  async queueAutomaticRetries(recentVerdicts: readonly Verdict[]): Promise<boolean> {
-    const { local } = this;
-    const hasRecoveredEntries = await local.queueRecoveredEntries();
-    const listWork = () => listLostWork(local.outbox);
-    // The next sync makes the retries, on a view without the recovered operations.
-    if (hasRecoveredEntries || listWork().length === 0) {
-      return hasRecoveredEntries;
-    }
-    const recentIds = new Set(recentVerdicts.map(({ transaction }) => transaction));
-    const saved = await local.runExclusive(() =>
-      TransactionBatch.build(local, (batch) => {
-        const excludedIds = local.outbox.listAttemptsNeedingRedirects();
-        listWork()
-          .filter(({ latestAttempt }) => !excludedIds.has(latestAttempt.id))
-          .forEach((work) => addAutomaticRetry(batch, work, recentIds));
-      }).save("retryQueued"),
-    );
-    return saved.length > 0;
+  /** Queues the lost transactions that are readable again, and returns whether there are any. */
+  queueRecoveredEntries(): Promise<boolean> {
+    return this.local.queueRecoveredEntries();
   }
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */
@@ -202,15 +177,14 @@ export class SyncState {
     });
   }
 
-  /** Schedules all retained transactions for upload to a restored cluster, and a full download. */
-  enterEpoch(serverEpoch: number): Promise<void> {
-    return this.#runExclusive(() => {
+  /** Continues on a restored cluster, which has lost the history above `cut`. */
+  enterEpoch(serverEpoch: number, cut: bigint): Promise<void> {
+    return this.#runExclusive(async () => {
       const { store, outbox } = this.local;
-      const resendSequence = outbox.fullResendSequence;
-      return replicaLog.discardStagedChunks(store, {
+      await replicaLog.discardStagedChunks(store, {
         serverEpoch,
-        resendSequence,
-        cursor: EMPTY,
+        resendSequence: await outbox.findResendSequence(cut),
+        cursor: store.state.watermark <= cut ? store.state.cursor : EMPTY,
         resumeToken: EMPTY,
       });
     });

@@ -1,7 +1,8 @@
-import { GuardError } from "../model/errors.js";
+import { GuardError, SaveOutcomeUnknownError } from "../model/errors.js";
 import { drawKey } from "../model/ids.js";
 import { getResolvedIds, type Transaction } from "../model/transaction.js";
 import type { OutboxEntry } from "../store/outbox-entry.js";
+import { isWriteInDoubt } from "../store/storage-errors.js";
 import { TransactionDraft } from "../view/transaction-draft.js";
 import { encodeTransaction } from "../wire/transaction-codec.js";
 import { decodeTransactionId, encodeTransactionId } from "../wire/value-codec.js";
@@ -64,14 +65,17 @@ export class TransactionBatch {
   }
 
   /** Queues the transactions. The caller has held the state lock since `build`. */
-  async save(cause: "transactionSaved" | "retryQueued"): Promise<SavedTransaction[]> {
+  async save(): Promise<SavedTransaction[]> {
     const { local } = this;
     if (this.#entries.length > 0) {
       const view = local.getView();
-      await local.outbox.append(this.#entries, this.#homeKey);
+      await local.outbox.append(this.#entries, this.#homeKey).catch((error: unknown) => {
+        const ids = this.#transactions.map(({ id }) => id);
+        throw isWriteInDoubt(error) ? new SaveOutcomeUnknownError(ids, error) : error;
+      });
       this.#entries.forEach(({ transaction }) => view.applyPending(transaction));
       local.liveQueries.update(view.keepChanges());
-      local.changeListeners.publish(cause);
+      local.changeListeners.publish("transactionSaved");
     }
     return this.#transactions;
   }

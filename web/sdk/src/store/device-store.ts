@@ -21,6 +21,8 @@ import { callStorage, ignoreUnreadable, isUnreadable } from "./storage-errors.js
 import type { Batch, Storage, WriteOptions } from "./storage.js";
 
 export const FORMAT_VERSION = 3;
+/** The `unverifiedSequence` of a store without checksums, until its outbox is loaded. */
+export const UNKNOWN_SEQUENCE = 2n ** 64n - 1n;
 const CHECKSUM_BATCH_SIZE = 256;
 
 /** One atomic write. */
@@ -327,6 +329,9 @@ export class DeviceStore {
       );
     }
     this.state = device ?? this.state;
+    if (formatVersion < FORMAT_VERSION) {
+      this.state.unverifiedSequence = UNKNOWN_SEQUENCE;
+    }
     this.chunkLog = chunkLog ?? this.chunkLog;
     this.#firstCachedIndex = formatVersion === 1 ? this.chunkLog.endIndex : firstCachedIndex;
     this.#revision = revision;

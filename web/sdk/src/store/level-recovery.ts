@@ -7,6 +7,7 @@ import { copyFile, link, readdir, rm, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import type { ClassicLevel } from "classic-level";
+import { syncFile } from "./directory-cache.js";
 import { readWholeFile } from "./file-reads.js";
 import { locateRecords, readRecoverableRecords } from "./level-log.js";
 import { readManifest, type Manifest } from "./level-manifest.js";
@@ -55,6 +56,10 @@ export async function discardFailedWrite(database: Database, batch: Batch): Prom
   const last = lastLog && locateRecords(await readWholeFile(lastLog)).at(-1);
   if (last && areEqualBatches(decodeBatch(last.record), batch)) {
     await truncate(lastLog, last.offset);
+  }
+  if (lastLog) {
+    // A power loss could undo the cut, also that of an earlier call whose sync has failed.
+    await syncFile(lastLog);
   }
 }
 

@@ -35,13 +35,14 @@ interface ByteRange {
   readonly end: number;
 }
 
-export async function eraseReplacedChunks(directory: string): Promise<void> {
+/** @param isForced whether to delete the files even if their unreadable pages can hold an order */
+export async function eraseReplacedChunks(directory: string, isForced = false): Promise<void> {
   const paths = await listReplacedFiles(directory);
   if (paths.length > 0) {
     await new DirectoryCache(directory).write(new Map([[MARKER_NAME, new Uint8Array()]]));
   }
   for (const path of paths) {
-    await eraseFile(path);
+    await eraseFile(path, isForced);
   }
   if ((await listReplacedFiles(directory)).length === 0) {
     await rm(join(directory, MARKER_NAME), { force: true });
@@ -50,12 +51,16 @@ export async function eraseReplacedChunks(directory: string): Promise<void> {
 
 /** Repeats an erasure that unreadable pages or a crash have left incomplete. */
 export async function resumeErasure(directory: string): Promise<void> {
-  if (await stat(join(directory, MARKER_NAME)).catch(() => undefined)) {
+  if (await isErasurePending(directory)) {
     await eraseReplacedChunks(directory);
   }
 }
 
-async function eraseFile(path: string): Promise<void> {
+export async function isErasurePending(directory: string): Promise<boolean> {
+  return (await stat(join(directory, MARKER_NAME)).catch(() => undefined)) !== undefined;
+}
+
+async function eraseFile(path: string, isForced: boolean): Promise<void> {
   const pages = await readPages(path);
   const cleared = Buffer.from(pages.content);
   const ranges = isReplacedLog(path) ? clearLogChunks(cleared) : clearTableChunks(cleared);
@@ -63,7 +68,7 @@ async function eraseFile(path: string): Promise<void> {
     !ranges.some(
       ({ start, end }) => start <= offset && Math.min(offset + PAGE_BYTES, cleared.length) <= end,
     );
-  if (![...pages.failedOffsets].some(canHideOrder)) {
+  if (isForced || ![...pages.failedOffsets].some(canHideOrder)) {
     await extractOutboxRecords(path, pages.content);
     await rm(path);
   } else if (!cleared.equals(pages.content) && !(await isLiveFile(path))) {

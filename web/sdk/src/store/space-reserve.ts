@@ -67,8 +67,13 @@ export class SpaceReserve {
 
   /** Runs `write`, and repeats it with more released space while it lacks space. */
   runWrite<T>(write: () => Promise<T>, options?: WriteOptions): Promise<T> {
-    const verdictBlockCount = Math.ceil(((options?.pendingCount ?? 0) * VERDICT_BYTES) / BLOCK_BYTES);
-    const uploadBlockCount = Math.max(MIN_UPLOAD_BLOCK_COUNT, WRITE_BLOCK_COUNT + verdictBlockCount);
+    const verdictBlockCount = Math.ceil(
+      ((options?.pendingCount ?? 0) * VERDICT_BYTES) / BLOCK_BYTES,
+    );
+    const uploadBlockCount = Math.max(
+      MIN_UPLOAD_BLOCK_COUNT,
+      WRITE_BLOCK_COUNT + verdictBlockCount,
+    );
     return this.#runReleasing(write, options?.isSave ? uploadBlockCount : OPEN_BLOCK_COUNT);
   }
 

@@ -6,6 +6,20 @@ export function isUnreadable(error: unknown): boolean {
   return name === "NotReadableError" || code === "EIO" || code === "LEVEL_CORRUPTION";
 }
 
+/** A write has failed, but the next open can find it. */
+export class WriteInDoubtError extends Error {
+  constructor(cause: unknown) {
+    super(describeError(cause), { cause });
+  }
+}
+
+/** Returns whether `error`, or one of its causes, is a `WriteInDoubtError`. */
+export function isWriteInDoubt(error: unknown): boolean {
+  return (
+    error instanceof WriteInDoubtError || (error instanceof Error && isWriteInDoubt(error.cause))
+  );
+}
+
 export async function callStorage<T>(verb: string, action: () => Promise<T>): Promise<T> {
   try {
     return await action();

@@ -85,8 +85,14 @@ export interface Storage {
   /** Returns what is readable now of the files that a repair has replaced, with outdated values. */
   readReplacedRecords?(): Promise<StoredRecord[]>;
 
-  /** Removes the bytes of deleted records from the files, if the storage has a way to. */
-  eraseDeleted?(): Promise<void>;
+  /**
+   * Removes the bytes of deleted records from the files, if the storage has a way to. Unless
+   * `isForced`, it keeps unreadable pages that can hold the only copy of a transaction.
+   */
+  eraseDeleted?(isForced?: boolean): Promise<void>;
+
+  /** Returns whether `eraseDeleted` has kept such pages. */
+  hasPendingErasure?(): Promise<boolean>;
 
   close(): Promise<void>;
 }

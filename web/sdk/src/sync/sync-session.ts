@@ -47,7 +47,7 @@ export class SyncSession {
   #unstoredUpload: UnstoredUpload | undefined;
   /** The transaction whose size was rejected. The session sends a placeholder for it. */
   #oversizedId: TransactionId | undefined;
-  #hasQueuedRetries = false;
+  #hasSearchedLostEntries = false;
 
   constructor(
     private readonly state: SyncState,
@@ -136,16 +136,16 @@ export class SyncSession {
     const isReplicaCurrent =
       !request.skipDownload && request.resumeToken.length === 0 && this.state.areVerdictsCovered;
     const isComplete =
-      isLast && (this.isUploadOnly || (isReplicaCurrent && !(await this.#queueRetriesOnce())));
+      isLast && (this.isUploadOnly || (isReplicaCurrent && !(await this.#recoverEntriesOnce())));
     this.#link.recordReplyEnd(isComplete);
     return isComplete;
   }
 
   /** Returns whether the session has new transactions to upload. */
-  async #queueRetriesOnce(): Promise<boolean> {
-    const isFirstCall = !this.#hasQueuedRetries;
-    this.#hasQueuedRetries = true;
-    return isFirstCall && this.state.queueAutomaticRetries(this.verdicts);
+  async #recoverEntriesOnce(): Promise<boolean> {
+    const isFirstCall = !this.#hasSearchedLostEntries;
+    this.#hasSearchedLostEntries = true;
+    return isFirstCall && this.state.queueRecoveredEntries();
   }
 
   async #registerStore(call: Call, { subscriptions }: api.SyncRequest): Promise<void> {
@@ -297,7 +297,7 @@ export class SyncSession {
       error instanceof ServerError &&
       error.detail.epoch !== request.epoch
     ) {
-      await this.state.enterEpoch(error.detail.epoch);
+      await this.state.enterEpoch(error.detail.epoch, error.detail.sharedThrough);
       return true;
     }
     if (code === "PREDECESSOR_UNKNOWN" && !this.#hasStartedResend) {

@@ -75,7 +75,11 @@ export class SyncStream {
 
   async #storeVerdicts({ verdicts, resolutions }: VerdictBatch): Promise<void> {
     let index = 0;
-    for (; index + MAX_WRITTEN_VERDICT_COUNT < verdicts.length; index += MAX_WRITTEN_VERDICT_COUNT) {
+    for (
+      ;
+      index + MAX_WRITTEN_VERDICT_COUNT < verdicts.length;
+      index += MAX_WRITTEN_VERDICT_COUNT
+    ) {
       await this.#writeVerdicts(verdicts.slice(index, index + MAX_WRITTEN_VERDICT_COUNT), []);
     }
     await this.#writeVerdicts(verdicts.slice(index), resolutions);

@@ -19,11 +19,21 @@ export function decodeVerdict(message: wire.Verdict): Verdict {
     transaction: decodeTransactionId(message.transaction),
     timestamp: toTimestamp(message.timestamp),
   };
+  const isWaiting =
+    message.claim !== undefined ||
+    message.receipt !== undefined ||
+    decodeErrorCode(message.error) === "BASE_LOST";
   const failure = {
     ...common,
     operationIndex: message.operationIndex,
     guardFailure: decodeGuardFailure(message.guardFailure),
     dependsOn: message.dependsOn && decodeTransactionId(message.dependsOn),
+    ...(isWaiting && {
+      waiting: {
+        conflictingIndexes: message.conflictingIndexes,
+        conflict: message.conflict && decodeCommitted(message.conflict),
+      },
+    }),
   };
   switch (message.status) {
     case wire.VerdictStatus.COMMITTED:
@@ -31,6 +41,9 @@ export function decodeVerdict(message: wire.Verdict): Verdict {
         status: "committed",
         ...common,
         fallbackIndexes: message.fallbackIndexes,
+        ...(message.newFallbackIndexes.length > 0 && {
+          newFallbackIndexes: message.newFallbackIndexes,
+        }),
         redirects: message.redirects.map(({ operationIndex, from, to }) => ({
           operationIndex,
           from: decodeNodeId(from),

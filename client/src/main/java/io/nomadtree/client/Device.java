@@ -19,6 +19,7 @@ import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.Timeline;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -102,6 +103,9 @@ public final class Device implements AutoCloseable {
   /**
    * Runs {@code body} once, and returns when its transaction is durable in the outbox and visible
    * in the local view. If {@code body} throws, nothing changes.
+   *
+   * @throws io.nomadtree.client.store.SaveOutcomeUnknownException if the disk fails in a way that
+   *     can leave the transaction pending after the next open
    */
   public SavedTransaction transact(Consumer<TransactionBuilder> body) {
     Predicate<TransactionDraft> draftBody =
@@ -184,6 +188,14 @@ public final class Device implements AutoCloseable {
     return local.getPendingTransactions();
   }
 
+  /**
+   * Returns the pending transactions that an SDK before 0.3.0 saved. It stored no checksums, so a
+   * changed byte in one would go unnoticed.
+   */
+  public List<Transaction> getUnverifiedTransactions() {
+    return local.getUnverifiedTransactions();
+  }
+
   /** Returns null if the transaction is pending, unknown, or settled for more than 30 days. */
   public @Nullable Verdict findVerdict(TransactionId id) {
     return local.findVerdict(id);
@@ -244,6 +256,15 @@ public final class Device implements AutoCloseable {
   /** Adds a listener for each new verdict, and returns an action that removes it. */
   public Runnable addVerdictListener(Consumer<Verdict> listener) {
     return local.verdictListeners.add(listener);
+  }
+
+  /**
+   * Adds a listener for each retry or dismissal of a refusal that the server reports, such as its
+   * own retry of work that waited after a restore. It returns an action that removes the listener.
+   * A restore can repeat a call.
+   */
+  public Runnable addResolutionListener(Consumer<Resolution> listener) {
+    return local.resolutionListeners.add(listener);
   }
 
   /** Returns a client for online reads that shares this device's connection. */

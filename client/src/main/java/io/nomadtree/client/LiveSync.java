@@ -30,7 +30,7 @@ public final class LiveSync implements AutoCloseable {
   /** The wait after a failure that a quick retry cannot fix. A saved transaction ends it. */
   private static final long FAILURE_DELAY_MILLIS = 30_000;
 
-  /** The stream reports neither a dismissal nor that an automatic retry is due. */
+  /** The stream reports no resolution of a refusal. */
   private static final long REFUSAL_POLL_MILLIS = 15_000;
 
   /** A watermark that no device has. */

@@ -10,6 +10,7 @@ public class NomadtreeException extends RuntimeException {
 
   private final ErrorCode code;
   private final int epoch;
+  private final long sharedThrough;
 
   public NomadtreeException(ErrorCode code, String message) {
     this(code, message, null);
@@ -19,12 +20,14 @@ public class NomadtreeException extends RuntimeException {
     super(message, cause);
     this.code = code;
     epoch = 0;
+    sharedThrough = 0;
   }
 
   public NomadtreeException(ErrorDetail detail) {
     super(detail.getMessage());
     code = detail.getCode();
     epoch = detail.getEpoch();
+    sharedThrough = detail.getSharedThrough();
   }
 
   public ErrorCode getCode() {
@@ -43,6 +46,7 @@ public class NomadtreeException extends RuntimeException {
         .setCode(code)
         .setMessage(String.valueOf(getMessage()))
         .setEpoch(epoch)
+        .setSharedThrough(sharedThrough)
         .build();
   }
 }

@@ -12,6 +12,11 @@ public final class Placeholders {
     return transaction.getOmission() != Omission.OMISSION_UNSPECIFIED;
   }
 
+  /** Returns whether {@code transaction} stands for one whose operations its store has lost. */
+  public static boolean isLost(Transaction transaction) {
+    return transaction.getOmission() == Omission.DAMAGED && transaction.getOperationsCount() == 0;
+  }
+
   /** Returns the placeholder of {@code transaction}, whose size a proxy rejects. */
   public static Transaction createTooLarge(Transaction transaction) {
     return transaction.toBuilder().clearOperations().setOmission(Omission.TOO_LARGE).build();

@@ -13,7 +13,7 @@ public enum ChangeCause {
   REPLICA_DAMAGED,
   /** The token has another subject, whose outbox and replica the device now shows. */
   SUBJECT_CHANGED,
-  /** A sync queued retries of work that failed with {@code BASE_LOST}, and uploads them next. */
+  /** A sync found lost transactions in pages that are readable again. They become refusals. */
   RETRY_QUEUED,
   /** The next sync requests other subscriptions. */
   SUBSCRIPTIONS_CHANGED

@@ -2,6 +2,8 @@ package io.nomadtree.client.state;
 
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.core.Claims;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
@@ -9,6 +11,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store's view of cluster epochs. After a restore, the replica, the verdicts and the pending
@@ -64,6 +67,15 @@ final class Epochs {
         .addAllEpochOrigins(state.getEpochOriginsList())
         .setOldestBase(oldestBase)
         .setMinimumWatermark(minimumWatermark);
+  }
+
+  /** Returns the claim of {@code entry} in an upload to {@code serverEpoch}, or null. */
+  static @Nullable Claim findClaim(OutboxEntry entry, int serverEpoch) {
+    if (entry.verdict() != null) {
+      return Claims.findClaim(entry.transaction(), entry.verdict());
+    }
+    int epoch = entry.transaction().getEpoch();
+    return epoch == 0 || epoch == serverEpoch ? null : Claim.getDefaultInstance();
   }
 
   /** Returns the origins that {@code end} adds to those of {@code state}, parents first. */

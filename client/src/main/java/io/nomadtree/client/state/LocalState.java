@@ -14,6 +14,7 @@ import io.nomadtree.core.Scope;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalState implements AutoCloseable {
   public final Listeners<ChangeCause> changeListeners = new Listeners<>();
   public final Listeners<Verdict> verdictListeners = new Listeners<>();
+  public final Listeners<Resolution> resolutionListeners = new Listeners<>();
 
   final ClientOptions options;
   private final SubjectStores stores;
@@ -128,7 +130,7 @@ public final class LocalState implements AutoCloseable {
 
   /** Saves the transactions that {@code body} adds, or none if it throws. */
   public List<SavedTransaction> saveTransactions(Consumer<TransactionBatch> body) {
-    return saveTransactions(selectTokenSubject(), body, ChangeCause.TRANSACTION_SAVED);
+    return saveTransactions(selectTokenSubject(), body);
   }
 
   /**
@@ -145,11 +147,11 @@ public final class LocalState implements AutoCloseable {
           ErrorCode.NOT_FOUND,
           "transaction " + TransactionIds.format(id) + " is a refusal of another subject");
     }
-    return saveTransactions(target, body, ChangeCause.TRANSACTION_SAVED);
+    return saveTransactions(target, body);
   }
 
-  List<SavedTransaction> saveTransactions(
-      SubjectStore target, Consumer<TransactionBatch> body, ChangeCause cause) {
+  private List<SavedTransaction> saveTransactions(
+      SubjectStore target, Consumer<TransactionBatch> body) {
     List<SavedTransaction> saved =
         runBatch(
             target,
@@ -158,7 +160,7 @@ public final class LocalState implements AutoCloseable {
               return batch.save();
             });
     if (!saved.isEmpty()) {
-      changeListeners.publish(cause);
+      changeListeners.publish(ChangeCause.TRANSACTION_SAVED);
     }
     return saved;
   }
@@ -222,6 +224,15 @@ public final class LocalState implements AutoCloseable {
                 .collect(Collectors.toList()));
   }
 
+  public List<Transaction> getUnverifiedTransactions() {
+    return runLocked(
+        () ->
+            getOutbox().getPending().stream()
+                .filter(entry -> entry.sequence() <= getStore().readState().getUnverifiedSequence())
+                .map(OutboxEntry::transaction)
+                .collect(Collectors.toList()));
+  }
+
   public @Nullable Verdict findVerdict(TransactionId id) {
     OutboxEntry entry =
         this.<@Nullable OutboxEntry>runLocked(() -> getStore().findEntry(id.getNonce()));
@@ -234,6 +245,7 @@ public final class LocalState implements AutoCloseable {
           Set<TransactionId> resolvedIds = getOutbox().getPendingResolutions();
           Map<TransactionId, TransactionRecord> latestAttempts = new LinkedHashMap<>();
           for (OutboxEntry entry : getOutbox().getUnresolved()) {
+            // SDK 0.3.0 kept a dismissal that a restore had lost.
             if (Resolutions.isDismissal(entry.transaction())) {
               continue;
             }

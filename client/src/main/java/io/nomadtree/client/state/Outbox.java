@@ -4,13 +4,10 @@ import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.ResolvedWork;
-import io.nomadtree.core.Receipts;
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.core.retry.DependencyRedirects;
-import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -27,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The queue of a store's transactions. In sequence order, entries are <em>covered</em> (decided at
@@ -38,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
 
   private static final int MAX_UPLOAD_COUNT = 2000;
+  private static final int SCAN_PAGE_SIZE = 256;
 
   final OutboxRecovery recovery;
 
@@ -126,25 +123,6 @@ final class Outbox {
     return entries;
   }
 
-  /** Returns the receipt to upload with {@code entry}, or null. */
-  @Nullable Receipt findReceipt(OutboxEntry entry) {
-    if (entry.verdict() != null) {
-      return Receipts.findReceipt(entry.verdict());
-    }
-    Transaction retry = entry.transaction();
-    if (retry.hasFirstAttempt()) {
-      for (OutboxEntry attempt : unresolved.descendingMap().values()) {
-        if (getVerdict(attempt).hasReceipt()
-            && Resolutions.getFirstAttempt(attempt.transaction()).equals(retry.getFirstAttempt())
-            && Receipts.normalizeWork(attempt.transaction())
-                .equals(Receipts.normalizeWork(retry))) {
-          return getVerdict(attempt).getReceipt();
-        }
-      }
-    }
-    return null;
-  }
-
   /** Returns the transactions that a pending retry or dismissal resolves. */
   Set<TransactionId> getPendingResolutions() {
     Set<TransactionId> ids = new HashSet<>();
@@ -166,11 +144,45 @@ final class Outbox {
     }
   }
 
-  /** Replaces the transaction of the covered refusal with the sequence number of {@code entry}. */
-  void replaceRefusal(OutboxEntry entry) {
+  /** Replaces the transaction of a covered placeholder, which is unresolved afterwards. */
+  void fillPlaceholder(OutboxEntry entry) {
+    NavigableMap<Long, OutboxEntry> newUnresolved = new TreeMap<>(unresolved);
+    newUnresolved.put(entry.sequence(), entry);
     store.writeEntries(
-        store.readState().toBuilder().addFilledSequences(entry.sequence()).build(), List.of(entry));
-    unresolved.put(entry.sequence(), entry);
+        store.readState().toBuilder()
+            .removeLostNonces(entry.sequence())
+            .clearUnresolvedSequences()
+            .addAllUnresolvedSequences(newUnresolved.keySet())
+            .build(),
+        List.of(entry));
+    unresolved = newUnresolved;
+  }
+
+  /**
+   * Returns {@code reported} without the dismissals of recovered placeholders. Whoever made one may
+   * have seen no operations, so it only acknowledges the loss.
+   */
+  List<Resolution> selectResolutions(List<Resolution> reported) {
+    Set<TransactionId> recoveredIds = new HashSet<>();
+    for (OutboxEntry entry : unresolved.values()) {
+      if (OutboxRecovery.isRecoveredPlaceholder(entry)) {
+        recoveredIds.add(entry.transaction().getId());
+      }
+    }
+    List<Resolution> selected = new ArrayList<>(reported);
+    selected.removeIf(each -> each.getDismissed() && recoveredIds.contains(each.getTransaction()));
+    return selected;
+  }
+
+  /** Returns those of {@code resolutions} whose work is unresolved here, once each. */
+  Collection<Resolution> selectListed(List<Resolution> resolutions) {
+    Set<TransactionId> listedIds = new HashSet<>();
+    unresolved
+        .values()
+        .forEach(entry -> listedIds.add(Resolutions.getFirstAttempt(entry.transaction())));
+    List<Resolution> selected = new ArrayList<>(resolutions);
+    selected.removeIf(resolution -> !listedIds.remove(resolution.getTransaction()));
+    return selected;
   }
 
   /** Returns the next consecutive entries to upload: at most {@code maxBytes}, or a single one. */
@@ -201,10 +213,11 @@ final class Outbox {
     resolutions.forEach(each -> resolutionsByWork.put(each.getTransaction(), each));
     Set<TransactionId> resolvedIds = new HashSet<>(resolutionsByWork.keySet());
     DeviceState.Builder state = store.readState().toBuilder();
-    List<OutboxEntry> written =
-        recovery.clearDismissedPlaceholders(state, decided, resolutionsByWork);
-    written.forEach(entry -> newUnresolved.put(entry.sequence(), entry));
-    written.addAll(decided);
+    for (Resolution resolution : resolutions) {
+      state.setLastResolutionTimestamp(
+          Math.max(
+              state.getLastResolutionTimestamp(), resolution.getResolvedBy().getCommitTimestamp()));
+    }
     for (OutboxEntry entry : decided) {
       if (getVerdict(entry).getStatus() == VerdictStatus.COMMITTED) {
         newUnresolved.remove(entry.sequence());
@@ -224,7 +237,7 @@ final class Outbox {
             entry.sequence() < getLastDecidedSequence() ? entry.sequence() + 1 : 0);
       }
     }
-    removeFinishedDismissals(newUnresolved.values());
+    newUnresolved.values().removeIf(entry -> Resolutions.isDismissal(entry.transaction()));
     List<ResolvedWork> resolvedWork = new ArrayList<>(state.getResolvedWorkList());
     if (!resolutionsByWork.isEmpty()) {
       resolvedWork.addAll(
@@ -239,7 +252,7 @@ final class Outbox {
     }
     state.clearResolvedWork().addAllResolvedWork(resolvedWork);
     state.clearUnresolvedSequences().addAllUnresolvedSequences(newUnresolved.keySet());
-    store.writeEntries(state.build(), written);
+    store.writeEntries(state.build(), decided);
     unresolved = newUnresolved;
     for (OutboxEntry entry : decided) {
       pending.remove(entry.sequence());
@@ -247,23 +260,6 @@ final class Outbox {
         uncovered.put(entry.sequence(), entry);
       }
     }
-  }
-
-  /** Keeps only the dismissals that a restore has lost, while their refusals are not back. */
-  private static void removeFinishedDismissals(Collection<OutboxEntry> failed) {
-    Set<TransactionId> finishedIds = new HashSet<>();
-    for (OutboxEntry entry : failed) {
-      Verdict verdict = getVerdict(entry);
-      if (Resolutions.isDismissal(entry.transaction())
-          && (verdict.getReceipt().getTimestamp() == 0
-              || verdict.getError().getCode() != ErrorCode.NOT_FOUND)) {
-        finishedIds.add(Resolutions.getFirstAttempt(entry.transaction()));
-      }
-    }
-    failed.removeIf(
-        entry ->
-            Resolutions.isDismissal(entry.transaction())
-                && finishedIds.contains(Resolutions.getFirstAttempt(entry.transaction())));
   }
 
   private static Resolution summarizeResolution(Transaction committed) {
@@ -278,29 +274,15 @@ final class Outbox {
         store.readState().getResolvedWorkList(), getUnresolved(), getPending());
   }
 
-  /** Returns the failed attempts whose unchanged retry would lack the redirect of a dependency. */
-  Set<TransactionId> listAttemptsNeedingRedirects() {
-    // A failed retry can be repeated automatically, in the same batch as its dependents.
-    List<OutboxEntry> retries = new ArrayList<>(getUnresolved());
-    retries.removeIf(entry -> entry.transaction().getRedirectsCount() == 0);
-    retries.addAll(getPending());
-    DependencyGraph graph =
-        new DependencyGraph(store.readState().getResolvedWorkList(), getUnresolved(), retries);
-    Set<TransactionId> ids = new HashSet<>();
-    for (OutboxEntry entry : getUnresolved()) {
-      Transaction attempt = entry.transaction();
-      if (DependencyRedirects.needsRedirect(attempt, graph.listRedirects(attempt.getId()))) {
-        ids.add(attempt.getId());
-      }
-    }
-    return ids;
-  }
-
-  /** Returns whether a retry or dismissal failed because someone else had resolved the work. */
+  /**
+   * Returns whether a retry or dismissal failed because someone else had resolved the work. A
+   * resent retry that meets a dismissal undoes it instead, and waits.
+   */
   private static boolean isSuperseded(OutboxEntry entry) {
     return !getResolvedIds(entry.transaction()).isEmpty()
         && getVerdict(entry).getOperationIndex() == 0
-        && getVerdict(entry).getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
+        && getVerdict(entry).getGuardFailure() == GuardFailure.ALREADY_RESOLVED
+        && !Claims.isWaiting(getVerdict(entry));
   }
 
   /** Removes all attempts of the work that one of {@code resolvedIds} is an attempt of. */
@@ -318,6 +300,40 @@ final class Outbox {
   /** Returns the {@code resend_sequence} that uploads every retained entry again, or 0 if none. */
   long getFullResendSequence() {
     return getLastDecidedSequence() == 0 ? 0 : 1;
+  }
+
+  /**
+   * Returns the {@code resend_sequence} after a restore has lost the history above {@code cut}:
+   * that of the first entry whose verdict or resolution can be lost, or 0.
+   */
+  long findResendSequence(long cut) {
+    for (long sequence = 1; ; ) {
+      List<OutboxEntry> page = store.readEntries(sequence, SCAN_PAGE_SIZE);
+      for (OutboxEntry entry : page) {
+        if (entry.verdict() == null) {
+          return 0;
+        }
+        if (canBeLost(entry, cut)) {
+          return entry.sequence();
+        }
+        sequence = entry.sequence() + 1;
+      }
+      if (page.isEmpty()) {
+        return 0;
+      }
+    }
+  }
+
+  private boolean canBeLost(OutboxEntry entry, long cut) {
+    DeviceState state = store.readState();
+    boolean awaitsEarlierResend =
+        state.getResendSequence() != 0 && entry.sequence() >= state.getResendSequence();
+    boolean isResolvedFailure =
+        getVerdict(entry).getStatus() != VerdictStatus.COMMITTED
+            && !unresolved.containsKey(entry.sequence());
+    return getVerdict(entry).getTimestamp() > cut
+        || awaitsEarlierResend
+        || (isResolvedFailure && state.getLastResolutionTimestamp() > cut);
   }
 
   /** Returns the {@code covered_sequence} that goes with {@code watermark}. */

@@ -4,21 +4,17 @@ import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.StoreException;
-import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Operations;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
-import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -28,10 +24,7 @@ import java.util.Map;
  * it.
  */
 final class OutboxRecovery {
-  /**
-   * The server has resolved the ID of a dismissed placeholder. Multiplying by this odd number gives
-   * its transaction another non-zero nonce, which is the same in each copy of the store.
-   */
+  /** SDK 0.3.0 appended the transaction of a dismissed placeholder under its nonce times this. */
   private static final long NONCE_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final DeviceStore store;
@@ -45,40 +38,16 @@ final class OutboxRecovery {
     this.outbox = outbox;
   }
 
-  /**
-   * Returns the filled placeholders that {@code resolutions} dismiss while the server has them as
-   * empty, and updates {@code filled_sequences}. They lose their operations, which return under
-   * another ID, so that a restore cannot reopen a second copy.
-   */
-  List<OutboxEntry> clearDismissedPlaceholders(
-      DeviceState.Builder state,
-      List<OutboxEntry> decided,
-      Map<TransactionId, Resolution> resolutions) {
-    List<OutboxEntry> cleared = new ArrayList<>();
-    List<Long> filledSequences = List.copyOf(state.getFilledSequencesList());
-    state.clearFilledSequences();
-    for (OutboxEntry entry : outbox.getUnresolved()) {
-      TransactionId id = entry.transaction().getId();
-      if (!filledSequences.contains(entry.sequence())
-          || decided.stream().anyMatch(resent -> resent.sequence() == entry.sequence())
-          || outbox.getPending().stream()
-              .anyMatch(own -> Outbox.getResolvedIds(own.transaction()).contains(id))) {
-        continue;
-      }
-      Resolution resolution = resolutions.get(id);
-      if (resolution == null) {
-        state.addFilledSequences(entry.sequence());
-      } else if (resolution.getDismissed()) {
-        Transaction empty = entry.transaction().toBuilder().clearOperations().build();
-        cleared.add(new OutboxEntry(entry.sequence(), empty, entry.verdict()));
-      }
-    }
-    return cleared;
+  /** Returns whether {@code entry} has its operations again, and the server has refused none. */
+  static boolean isRecoveredPlaceholder(OutboxEntry entry) {
+    return Placeholders.isPlaceholder(entry.transaction())
+        && entry.transaction().getOperationsCount() > 0
+        && Outbox.getVerdict(entry).getStatus() == VerdictStatus.INVALID;
   }
 
   /**
    * Adds the empty placeholders in {@code failed} that {@code resolutions} dismiss, and whose work
-   * was unsent.
+   * can be unsent.
    */
   static void recordLostNonces(
       DeviceState.Builder state,
@@ -88,7 +57,7 @@ final class OutboxRecovery {
       TransactionId id = entry.transaction().getId();
       if (isEmptyPlaceholder(entry)
           && resolutions.getOrDefault(id, Resolution.getDefaultInstance()).getDismissed()
-          && Outbox.getVerdict(entry).getError().getCode() == ErrorCode.MALFORMED
+          && Outbox.getVerdict(entry).getStatus() == VerdictStatus.INVALID
           && !state.containsLostNonces(entry.sequence())) {
         state.putLostNonces(entry.sequence(), id.getNonce());
       }
@@ -126,29 +95,26 @@ final class OutboxRecovery {
     long lastNonce = outbox.getLastNonce();
     DeviceState state = store.readState();
     Map<Long, Long> newLostNonces = new HashMap<>();
-    Map<NodeId, NodeId> newNodeIds = new HashMap<>();
     for (OutboxEntry original : store.readReplacedEntries()) {
       // The loss of a retry or dismissal has left its refusal unresolved.
       if (isEmptyPlaceholder(original)
           || !Outbox.getResolvedIds(original.transaction()).isEmpty()) {
         continue;
       }
-      long formerNonce = original.transaction().getId().getNonce();
+      long nonce = original.transaction().getId().getNonce();
       long lostNonce = state.getLostNoncesOrDefault(original.sequence(), 0);
-      long derivedNonce = formerNonce * NONCE_MULTIPLIER;
-      // It has returned, but a restore can reopen the placeholder that has its former ID.
-      if (lostNonce == derivedNonce) {
+      if (lostNonce == nonce * NONCE_MULTIPLIER) {
         continue;
       }
-      long nonce = formerNonce == lostNonce ? derivedNonce : formerNonce;
       // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.
       TransactionId id = TransactionIds.create(state.getHomeKey(), nonce);
       OutboxEntry current = store.findEntry(nonce);
       if (current != null) {
-        if (isEmptyPlaceholder(current) && outbox.getUnresolved().contains(current)) {
-          Transaction found = remapNodeIds(original.transaction(), id, newNodeIds);
-          Transaction recovered = createRecoveredTransaction(found, current.transaction());
-          outbox.replaceRefusal(new OutboxEntry(current.sequence(), recovered, current.verdict()));
+        if (isEmptyPlaceholder(current)
+            && (outbox.getUnresolved().contains(current) || lostNonce == nonce)) {
+          Transaction recovered =
+              createRecoveredTransaction(original.transaction(), current.transaction());
+          outbox.fillPlaceholder(new OutboxEntry(current.sequence(), recovered, current.verdict()));
         }
       } else if (!appended.containsKey(nonce)
           && (lostNonce != 0 || !hasExpired(original.sequence()))) {
@@ -159,10 +125,9 @@ final class OutboxRecovery {
                 .setPendingPredecessorCount(appended.size())
                 .setStoreSecret(outbox.getStoreSecret())
                 .build();
-        Transaction found = remapNodeIds(original.transaction(), id, newNodeIds);
-        appended.put(nonce, createRecoveredTransaction(found, position));
+        appended.put(nonce, createRecoveredTransaction(original.transaction(), position));
         lastNonce = nonce;
-        newLostNonces.put(original.sequence(), nonce == derivedNonce ? nonce : 0);
+        newLostNonces.put(original.sequence(), 0L);
       }
     }
     if (!appended.isEmpty()) {
@@ -172,34 +137,12 @@ final class OutboxRecovery {
   }
 
   private static boolean isEmptyPlaceholder(OutboxEntry entry) {
-    return Placeholders.isPlaceholder(entry.transaction())
-        && entry.transaction().getOperationsCount() == 0;
+    return Placeholders.isLost(entry.transaction());
   }
 
   /** Returns whether the entry at {@code sequence} was resolved and deleted. */
   private boolean hasExpired(long sequence) {
     return store.readEntries(sequence, 1).stream().anyMatch(next -> next.sequence() > sequence);
-  }
-
-  /**
-   * Applies {@code newNodeIds} to {@code transaction}, and adds the nodes whose IDs {@code newId}
-   * changes.
-   */
-  private static Transaction remapNodeIds(
-      Transaction transaction, TransactionId newId, Map<NodeId, NodeId> newNodeIds) {
-    Transaction.Builder result = transaction.toBuilder();
-    for (int index = 0; index < transaction.getOperationsCount(); index++) {
-      Operation operation = transaction.getOperations(index);
-      Operation mapped =
-          Operations.mapNodes(operation, node -> newNodeIds.getOrDefault(node, node));
-      NodeId formerNode = Operations.findCreatedNode(transaction.getId(), index, operation);
-      NodeId newNode = Operations.findCreatedNode(newId, index, mapped);
-      if (formerNode != null && newNode != null && !formerNode.equals(newNode)) {
-        newNodeIds.put(formerNode, newNode);
-      }
-      result.setOperations(index, mapped);
-    }
-    return result.build();
   }
 
   private static Transaction createRecoveredTransaction(Transaction found, Transaction position) {

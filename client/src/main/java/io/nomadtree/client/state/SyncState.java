@@ -9,20 +9,18 @@ import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -123,9 +121,9 @@ public final class SyncState {
           SyncRequest.Builder request = createRequest();
           for (OutboxEntry entry : entries) {
             request.addTransactions(entry.transaction());
-            Receipt receipt = outbox.findReceipt(entry);
-            if (receipt != null) {
-              request.putReceipts(entry.transaction().getId().getNonce(), receipt);
+            Claim claim = Epochs.findClaim(entry, request.getEpoch());
+            if (claim != null) {
+              request.putClaims(entry.transaction().getId().getNonce(), claim);
             }
             if (entry.verdict() != null && entry.verdict().getStatus() != VerdictStatus.COMMITTED) {
               request.addFailedNonces(entry.transaction().getId().getNonce());
@@ -166,51 +164,23 @@ public final class SyncState {
         newVerdicts.add(verdicts.get(i));
       }
     }
-    local.runExclusive(
-        () -> {
-          outbox.storeVerdicts(decided, resolutions);
-          local.invalidateView();
-        });
+    Collection<Resolution> newResolutions =
+        local.runExclusive(
+            () -> {
+              List<Resolution> selected = outbox.selectResolutions(resolutions);
+              Collection<Resolution> listed = outbox.selectListed(selected);
+              outbox.storeVerdicts(decided, selected);
+              local.invalidateView();
+              return listed;
+            });
     newVerdicts.forEach(local.verdictListeners::publish);
+    newResolutions.forEach(local.resolutionListeners::publish);
     local.changeListeners.publish(ChangeCause.VERDICTS_RECEIVED);
     return newVerdicts;
   }
 
-  /**
-   * Queues recovered transactions, or else the retries of work that failed with {@code BASE_LOST},
-   * and returns whether any is due.
-   *
-   * @param recentVerdicts those that the current sync has received
-   */
-  public boolean queueAutomaticRetries(List<Verdict> recentVerdicts) {
-    if (queueRecoveredEntries()) {
-      // The next sync makes the retries, on a view without the recovered operations.
-      return true;
-    }
-    Set<TransactionId> recentIds = new HashSet<>();
-    recentVerdicts.forEach(verdict -> recentIds.add(verdict.getTransaction()));
-    AutomaticRetries retries =
-        new AutomaticRetries(getState().getWatermark(), recentIds, local.options.random());
-    if (local.runLocked(() -> retries.listCandidates(outbox)).isEmpty()) {
-      return false;
-    }
-    return !local
-        .saveTransactions(
-            selected,
-            batch -> {
-              Set<TransactionId> excludedIds = outbox.listAttemptsNeedingRedirects();
-              for (List<OutboxEntry> attempts : retries.listCandidates(outbox)) {
-                OutboxEntry latest = attempts.get(attempts.size() - 1);
-                if (!excludedIds.contains(latest.transaction().getId())) {
-                  retries.addRetry(attempts, batch);
-                }
-              }
-            },
-            ChangeCause.RETRY_QUEUED)
-        .isEmpty();
-  }
-
-  private boolean queueRecoveredEntries() {
+  /** Queues the lost transactions that are readable again, and returns whether there are any. */
+  public boolean queueRecoveredEntries() {
     boolean wasDue =
         local.runExclusive(
             () -> {
@@ -233,17 +203,18 @@ public final class SyncState {
     return getState().getResendSequence() != 0;
   }
 
-  /** Schedules all retained transactions for upload to a restored cluster, and a full download. */
-  public void enterEpoch(int epoch) {
+  /** Continues on a restored cluster, which has lost the history above {@code cut}. */
+  public void enterEpoch(int epoch, long cut) {
     local.runExclusive(
-        () ->
-            store.discardStagedChunks(
-                store.readState().toBuilder()
-                    .setServerEpoch(epoch)
-                    .setResendSequence(outbox.getFullResendSequence())
-                    .clearCursor()
-                    .clearResumeToken()
-                    .build()));
+        () -> {
+          DeviceState.Builder state =
+              store.readState().toBuilder()
+                  .setServerEpoch(epoch)
+                  .setResendSequence(outbox.findResendSequence(cut))
+                  .clearResumeToken();
+          store.discardStagedChunks(
+              (state.getWatermark() <= cut ? state : state.clearCursor()).build());
+        });
   }
 
   /**

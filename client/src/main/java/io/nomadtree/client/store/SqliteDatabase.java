@@ -38,6 +38,9 @@ final class SqliteDatabase implements AutoCloseable {
   /** Whether the log could not be trimmed. It takes many times the space of the rows in it. */
   private boolean isTrimDue;
 
+  /** Whether the log on the disk can end with a commit that has failed. */
+  private boolean hasCommitInDoubt;
+
   private Runnable readCheck = () -> {};
 
   SqliteDatabase(Path file) {
@@ -86,6 +89,11 @@ final class SqliteDatabase implements AutoCloseable {
   void trimLog() {
     setPragma("wal_checkpoint(TRUNCATE)");
     isTrimDue = false;
+    hasCommitInDoubt = false;
+  }
+
+  boolean hasCommitInDoubt() {
+    return hasCommitInDoubt;
   }
 
   void setPragma(String assignment) {
@@ -103,7 +111,7 @@ final class SqliteDatabase implements AutoCloseable {
     update("BEGIN IMMEDIATE");
     try {
       body.run();
-      update("COMMIT");
+      commitTransaction();
     } catch (RuntimeException | Error e) {
       try {
         update("ROLLBACK");
@@ -123,6 +131,19 @@ final class SqliteDatabase implements AutoCloseable {
     }
   }
 
+  private void commitTransaction() {
+    try {
+      update("COMMIT");
+      hasCommitInDoubt = false;
+    } catch (StoreException e) {
+      // SQLITE_FULL reports a write that has left the commit incomplete.
+      hasCommitInDoubt |=
+          !(e.getCause() instanceof SQLiteException cause
+              && cause.getResultCode() == SQLiteErrorCode.SQLITE_FULL);
+      throw e;
+    }
+  }
+
   /**
    * A commit whose sync has failed is in the log, and the next open would apply it. A write that
    * changes nothing takes its place there, even if its own sync fails.
@@ -130,6 +151,7 @@ final class SqliteDatabase implements AutoCloseable {
   private void tryOverwriteFailedCommit(Throwable failure) {
     try {
       setPragma("user_version = " + query("PRAGMA user_version", row -> row.getInt(1)).get(0));
+      hasCommitInDoubt = false;
     } catch (StoreException e) {
       failure.addSuppressed(e);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.client.query.ChildIndex;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.nio.file.Path;
@@ -94,6 +95,16 @@ public final class SqliteStore implements DeviceStore {
     if (mainRow == null) {
       boolean needsCopy = identity == null && !isDatabaseLost;
       current = current.withState(recoverState(needsCopy ? schema.findIdentityCopy() : identity));
+    }
+    if (readState().getUnverifiedSequence() == StateRow.UNKNOWN_SEQUENCE) {
+      // The replica had no checksums either. It stays readable until a download replaces it.
+      deleteStagedChunks();
+      current =
+          current.withState(
+              readState().toBuilder()
+                  .clearCursor()
+                  .setUnverifiedSequence(current.outboxEnd().getSequence())
+                  .build());
     }
     OutboxRepair repair =
         OutboxRepair.find(
@@ -285,8 +296,17 @@ public final class SqliteStore implements DeviceStore {
     Runnable write = () -> commitMain(next, () -> outbox.writeEntries(entries));
     if (next.outboxEnd().equals(current.outboxEnd())) {
       reserve.runWrite(write);
-    } else {
+      return;
+    }
+    try {
       reserve.runSave(write);
+    } catch (StoreException e) {
+      if (!main.hasCommitInDoubt()) {
+        throw e;
+      }
+      List<TransactionId> ids = new ArrayList<>();
+      entries.forEach(entry -> ids.add(entry.transaction().getId()));
+      throw new SaveOutcomeUnknownException(ids, e);
     }
   }
 

@@ -13,6 +13,9 @@ record StateRow(long revision, DeviceState state, OutboxEnd outboxEnd) {
   static final StateRow INITIAL =
       new StateRow(0, DeviceState.getDefaultInstance(), OutboxEnd.getDefaultInstance());
 
+  /** The {@code unverified_sequence} of a store without checksums, until its outbox is loaded. */
+  static final long UNKNOWN_SEQUENCE = -1;
+
   /** Returns null if the row is missing or damaged. */
   static @Nullable StateRow find(SqliteDatabase database) {
     return TABLE.exists(database)
@@ -56,7 +59,11 @@ record StateRow(long revision, DeviceState state, OutboxEnd outboxEnd) {
   static StateRow parseValue(long revision, byte[] value) throws IOException {
     byte[] content = Checksums.decodeValue(revision, value);
     if (!Checksums.hasChecksum(value)) {
-      return new StateRow(revision, DeviceState.parseFrom(content), INITIAL.outboxEnd);
+      DeviceState state =
+          DeviceState.parseFrom(content).toBuilder()
+              .setUnverifiedSequence(UNKNOWN_SEQUENCE)
+              .build();
+      return new StateRow(revision, state, INITIAL.outboxEnd);
     }
     StoredState stored = StoredState.parseFrom(content);
     return new StateRow(revision, stored.getDevice(), stored.getOutboxEnd());

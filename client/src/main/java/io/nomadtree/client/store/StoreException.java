@@ -2,8 +2,11 @@ package io.nomadtree.client.store;
 
 import org.jspecify.annotations.Nullable;
 
-/** The device store cannot be opened, read or written. A write that throws has no effect. */
-public final class StoreException extends RuntimeException {
+/**
+ * The device store cannot be opened, read or written. A save that throws has no effect, unless this
+ * is a {@link SaveOutcomeUnknownException}.
+ */
+public class StoreException extends RuntimeException {
   /** What the SDK does about the failure depends on it. */
   public enum Kind {
     /** A file could not be created or written, as on a full disk. */

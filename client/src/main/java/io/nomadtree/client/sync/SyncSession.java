@@ -70,7 +70,7 @@ public final class SyncSession {
 
   private boolean isLastUpload;
   private boolean hasStartedResend;
-  private boolean hasQueuedRetries;
+  private boolean hasSearchedLostEntries;
   private boolean isComplete;
 
   public SyncSession(SyncState state, Failover failover, Mode mode) {
@@ -159,9 +159,9 @@ public final class SyncSession {
         current.hasEnded()
             && isLastUpload
             && (mode == Mode.UPLOAD_ONLY || isReplicaCurrent(current.request));
-    if (isComplete && mode == Mode.UPLOAD_AND_DOWNLOAD && !hasQueuedRetries) {
-      hasQueuedRetries = true;
-      if (state.queueAutomaticRetries(verdicts)) {
+    if (isComplete && mode == Mode.UPLOAD_AND_DOWNLOAD && !hasSearchedLostEntries) {
+      hasSearchedLostEntries = true;
+      if (state.queueRecoveredEntries()) {
         requiredSequence = state.getLastSequence();
         isComplete = false;
       }
@@ -291,7 +291,7 @@ public final class SyncSession {
   private boolean tryRecover(NomadtreeException error, SyncRequest request) {
     int epoch = error.toDetail().getEpoch();
     if (error.getCode() == ErrorCode.EPOCH_CHANGED && epoch != request.getEpoch()) {
-      state.enterEpoch(epoch);
+      state.enterEpoch(epoch, error.toDetail().getSharedThrough());
       return true;
     }
     if (error.getCode() == ErrorCode.PREDECESSOR_UNKNOWN && !hasStartedResend) {

@@ -44,6 +44,8 @@ class FailingDiskTest {
           store.writeEntries(STATE, List.of(createEntry(ENTRY_COUNT + index)));
           System.out.println("saved");
         }
+      } catch (SaveOutcomeUnknownException e) {
+        System.out.println("failed\nunknown " + e.getTransactionIds().get(0).getNonce());
       } catch (StoreException e) {
         System.out.println("failed");
       }
@@ -194,6 +196,27 @@ class FailingDiskTest {
       assertThat(store.readEntries(ENTRY_COUNT + 1, Integer.MAX_VALUE))
           .hasSize((int) output.stream().filter(line -> line.equals("saved")).count());
     }
+  }
+
+  @Test
+  void aSaveThatTheDiskCannotUndoReportsItsId() throws Exception {
+    saveEntries();
+
+    List<String> output =
+        runSaver(10, SqliteStore.FILE_NAME + "-wal", "--inject=fsync,fdatasync:error=EIO:when=6+");
+
+    long savedCount = output.stream().filter(line -> line.equals("saved")).count();
+    assertThat(output).contains("unknown " + (ENTRY_COUNT + savedCount + 1));
+  }
+
+  @Test
+  void aSaveOnAFullDiskIsAnOrdinaryFailure() throws Exception {
+    saveEntries();
+
+    List<String> output =
+        runSaver(10, SqliteStore.FILE_NAME + "-wal", "--inject=pwrite64:error=ENOSPC:when=30+");
+
+    assertThat(output).contains("saved").endsWith("failed");
   }
 
   private Path backdateOutageMarker() throws IOException {

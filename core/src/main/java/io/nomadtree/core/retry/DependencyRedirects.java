@@ -1,10 +1,8 @@
 package io.nomadtree.core.retry;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Operations;
 import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.Redirect;
-import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,16 +75,5 @@ public final class DependencyRedirects {
     List<Redirect> redirects = new ArrayList<>(redirectsBySource.values());
     cache.put(attempt, Work.ofCommitted(redirects));
     return redirects;
-  }
-
-  /** Returns whether {@code attempt} names a node to which it has not applied {@code redirects}. */
-  public static boolean needsRedirect(Transaction attempt, List<Redirect> redirects) {
-    Set<ByteString> sources = new HashSet<>();
-    redirects.forEach(redirect -> sources.add(redirect.getFrom()));
-    attempt.getRedirectsList().forEach(redirect -> sources.remove(redirect.getFrom()));
-    return !sources.isEmpty()
-        && attempt.getOperationsList().stream()
-            .flatMap(operation -> Operations.listNodes(operation).stream())
-            .anyMatch(node -> sources.contains(node.toBytes()));
   }
 }

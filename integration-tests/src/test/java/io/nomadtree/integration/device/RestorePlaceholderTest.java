@@ -11,10 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restore reopens a placeholder whose order has returned under another ID. */
+/** The office dismisses the placeholders of orders that a store and its copy recover later. */
 class RestorePlaceholderTest extends RestoreTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -38,6 +39,14 @@ class RestorePlaceholderTest extends RestoreTestBase {
       placeholders = rep.device().getRefusals();
     }
     assertThat(placeholders).isNotEmpty();
+    Path store = directory.resolve("rep");
+    try (Stream<Path> paths = Files.walk(store)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve("copy").resolve(store.relativize(path)));
+      }
+    }
+    DamagedStoreTest.restoreDamagedBytes(
+        directory.resolve("copy/device.sqlite"), original, damaged);
     if (isFilled) {
       DamagedStoreTest.restoreDamagedBytes(file, original, damaged);
     }
@@ -56,6 +65,9 @@ class RestorePlaceholderTest extends RestoreTestBase {
 
     restoreCluster(backup, createLayout(1, 1));
 
+    assertThat(retryOrdersAndReadTotal()).isEqualTo("30");
+    Files.move(store, directory.resolve("original"));
+    Files.move(directory.resolve("copy"), store);
     assertThat(retryOrdersAndReadTotal()).isEqualTo("30");
   }
 

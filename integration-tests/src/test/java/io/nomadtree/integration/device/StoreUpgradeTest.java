@@ -3,6 +3,7 @@ package io.nomadtree.integration.device;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.store.SqliteStore;
@@ -13,11 +14,11 @@ import io.nomadtree.protocol.Transaction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreUpgradeTest {
   @ParameterizedTest
@@ -53,9 +54,23 @@ class StoreUpgradeTest {
 
   /** Release 0.2.0 stored nothing to compare a transaction with. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void noticesAChangeToATransactionBeforeTheUpgrade(@TempDir Path directory) throws IOException {
-    assertChangedTransactionIsOmitted(FormatFixtures.extract("device-store-0.2.0", directory));
+  void reportsEarlierTransactionsAsUnverifiedAndRequestsOneWholeDownload(@TempDir Path directory)
+      throws IOException {
+    Path store = FormatFixtures.extract("device-store-0.2.0", directory);
+    try (SqliteStore opened = SqliteStore.open(store)) {
+      assertThat(opened.readState().getCursor()).isEmpty();
+      ByteString cursor = ByteString.copyFromUtf8("next");
+      opened.writeEntries(opened.readState().toBuilder().setCursor(cursor).build(), List.of());
+    }
+
+    SqliteStore reopened = SqliteStore.open(store);
+    try (Device device = Device.open(reopened, ClientOptions.of(List.of(), "none"))) {
+      List<Transaction> earlier = device.getPendingTransactions();
+      device.transact(tx -> tx.insert(NodeId.ROOT, "", Map.of()));
+
+      assertThat(device.getUnverifiedTransactions()).hasSize(1).isEqualTo(earlier);
+      assertThat(reopened.readState().getCursor()).isNotEmpty();
+    }
   }
 
   @Test

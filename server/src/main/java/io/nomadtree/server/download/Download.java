@@ -120,11 +120,17 @@ public final class Download {
 
   /** Returns null if {@code request} has no cursor. Throws if this cluster did not issue it. */
   public static @Nullable CursorState verifyCursor(ReadServices services, SyncRequest request) {
-    return request.getCursor().isEmpty()
-        ? null
-        : services
+    if (request.getCursor().isEmpty()) {
+      return null;
+    }
+    CursorState cursor =
+        services
             .signer()
             .verify(TokenSigner.Purpose.CURSOR, request.getCursor(), CursorState.parser());
+    // A restored cluster can have other shards, and can have lost the record of the pin.
+    return request.getEpoch() == 0 || request.getEpoch() == cursor.getEpoch()
+        ? cursor
+        : cursor.toBuilder().clearShardIds().clearRegistration().build();
   }
 
   /** Sets the device's pin, which the next cursor records. */

@@ -169,15 +169,16 @@ public final class Epochs {
       throw new NomadtreeException(
           ErrorDetail.newBuilder()
               .setCode(ErrorCode.EPOCH_CHANGED)
-              .setMessage(formatMismatch("the sync", epoch) + "; resend the retained transactions")
+              .setMessage(formatMismatch("the sync", epoch) + "; resend the lost transactions")
               .setEpoch(getCurrent())
+              .setSharedThrough(getSharedThrough(epoch))
               .build());
     }
   }
 
-  /** Throws {@code CURSOR_INVALID} unless a cursor or token is of the current epoch. */
+  /** Throws {@code CURSOR_INVALID} if a restore has lost the snapshot of a cursor or token. */
   public void checkCursor(CursorState cursor) {
-    if (cursor.getEpoch() != getCurrent()) {
+    if (cursor.getWatermark() > getSharedThrough(cursor.getEpoch())) {
       throw new NomadtreeException(
           ErrorCode.CURSOR_INVALID, formatMismatch("the cursor", cursor.getEpoch()));
     }

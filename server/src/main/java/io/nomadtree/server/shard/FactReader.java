@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Resolution;
@@ -360,6 +361,10 @@ final class FactReader {
           stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
               && transaction.getOperationsList().stream()
                   .anyMatch(operation -> operation.getMerge().getWithChildren()));
+      // Such a dismissal only acknowledges the loss. The device can recover the operations later.
+      if (resolution != null && resolution.getDismissed() && Placeholders.isLost(transaction)) {
+        resolution = null;
+      }
     }
     if (resolution != null) {
       fact.setResolution(resolution);

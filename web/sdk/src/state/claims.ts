@@ -1,0 +1,37 @@
+/** What an upload says about work that a restore can have affected, as the Java SDK's `Claims`. */
+import { create } from "@bufbuild/protobuf";
+import { ClaimSchema, type Claim } from "../generated/nomadtree/v1/transaction_pb.js";
+import { isWaiting } from "../model/transaction.js";
+import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
+
+/** Returns the claim of `entry` in an upload to `serverEpoch`, or undefined if it has none. */
+export function findClaim(entry: OutboxEntry, serverEpoch: number): Claim | undefined {
+  if (!isDecided(entry)) {
+    return entry.epoch === 0 || entry.epoch === serverEpoch ? undefined : create(ClaimSchema);
+  }
+  const first = convertReceipt(entry) ?? entry.verdictMessage.claim ?? create(ClaimSchema);
+  if (first.timestamp !== 0n || isWaiting(entry.verdict)) {
+    return first;
+  }
+  const { timestamp, fallbackIndexes } = entry.verdictMessage;
+  return entry.verdict.status === "committed"
+    ? create(ClaimSchema, { timestamp, fallbackIndexes })
+    : undefined;
+}
+
+/** Returns the first commit in the receipt of a verdict from a release before 0.4.0. */
+function convertReceipt({ transaction, verdict, verdictMessage }: DecidedEntry): Claim | undefined {
+  const { receipt } = verdictMessage;
+  // The indexes of a receipt do not count the resolve that begins a retry.
+  const offset = transaction.firstAttempt ? 1 : 0;
+  return (
+    receipt &&
+    create(ClaimSchema, {
+      timestamp: receipt.timestamp,
+      fallbackIndexes:
+        verdict.status === "committed"
+          ? verdictMessage.fallbackIndexes
+          : receipt.fallbackIndexes.map((index) => index + offset),
+    })
+  );
+}
