@@ -97,6 +97,23 @@ groups:
         expr: max(nomadtree_clock_corrections) > max(max_over_time(nomadtree_clock_corrections[1h] offset 1h))
         labels: {severity: warning}
         annotations: {summary: "Timestamps had run ahead of the clocks, and their dates were corrected"}
+      - alert: ArchiveLagging
+        expr: nomadtree_shard_archive_lag_seconds > 10 or nomadtree_shard_archive_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} has commits that the archive lacks, or cannot reach it"}
+      - alert: UnarchivedReplies
+        expr: increase(nomadtree_unarchived_replies_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has answered without the archive"}
+      - alert: ArchiveIncomplete
+        expr: nomadtree_shard_archive_needs_base == 1
+        labels: {severity: warning}
+        annotations: {summary: "The archive lacks commits until the next base backup has finished"}
+      - alert: ClusterStopped
+        expr: max(nomadtree_shard_archive_stopped) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The archive shows that this cluster is replaced or out of date"}
       - alert: BackupOverdue
         expr: >-
           time() - min(nomadtree_shard_last_backup_timestamp_seconds) > 2 * 86400

@@ -19,6 +19,9 @@ export const HISTORY_SECONDS = 900;
 
 const POLL_INTERVAL_MILLIS = 1000;
 
+/** As in the alert ArchiveLagging. */
+const MAX_ARCHIVE_LAG_MILLIS = 10_000n;
+
 /** A node waits 2 seconds for its peers. A poll continues after this time, but is reported. */
 const OVERDUE_MILLIS = 4000;
 
@@ -34,11 +37,20 @@ export interface Shard {
   readonly commitIndex: bigint;
 }
 
+export interface Archive {
+  /** Undefined if no node that answered has an archive. */
+  readonly location?: string;
+  /** The highest of all shards. */
+  readonly lagMillis: bigint;
+  readonly queuedBytes: bigint;
+}
+
 export interface Overview {
   readonly nodes: readonly { readonly member: ClusterNode; readonly isUp: boolean }[];
   /** The first is the metadata group. */
   readonly shards: readonly Shard[];
   readonly samples: readonly TrafficSample[];
+  readonly archive: Archive;
 }
 
 /** Returns the last overview, and the error if the last poll failed or this one is overdue. */
@@ -73,7 +85,8 @@ export function useOverview(): { overview?: Overview; error?: unknown } {
 }
 
 /** Returns one phrase for each reason why the cluster is not healthy. */
-export function listProblems({ nodes, shards }: Overview): string[] {
+export function listProblems(overview: Overview): string[] {
+  const { nodes, shards } = overview;
   const silentNodes = nodes.filter(({ isUp }) => !isUp);
   return [
     ...silentNodes.map(({ member }) => `Node ${member.id} does not answer`),
@@ -87,7 +100,36 @@ export function listProblems({ nodes, shards }: Overview): string[] {
           .map(([nodeId, replica]) => `${name} on node ${nodeId} waits for ${replica.waitingFor}`),
       ];
     }),
+    ...listArchiveProblems(overview),
   ];
+}
+
+function listArchiveProblems({ shards, archive }: Overview): string[] {
+  const statuses = shards.flatMap(({ leader }) => leader?.archive ?? []);
+  const stopReason = statuses.find((status) => status.stopReason !== "")?.stopReason;
+  if (stopReason) {
+    return [`The cluster has stopped: ${stopReason}`];
+  }
+  const error = statuses.find((status) => status.error !== "")?.error;
+  return [
+    ...(archive.lagMillis > MAX_ARCHIVE_LAG_MILLIS
+      ? [`The archive is ${archive.lagMillis / 1000n} s behind${error ? `: ${error}` : ""}`]
+      : []),
+    ...(statuses.some(({ needsBase }) => needsBase)
+      ? ["The archive is incomplete until the next base backup has finished"]
+      : []),
+  ];
+}
+
+function createArchive({ statuses }: OverviewResponse): Archive {
+  const shards = statuses.flatMap(({ replicas }) =>
+    replicas.flatMap(({ archive }) => archive ?? []),
+  );
+  return {
+    location: statuses.find(({ archiveLocation }) => archiveLocation !== "")?.archiveLocation,
+    lagMillis: findMaximum(shards.map(({ lagMillis }) => lagMillis)),
+    queuedBytes: shards.reduce((sum, { queuedBytes }) => sum + queuedBytes, 0n),
+  };
 }
 
 function createOverview(reply: OverviewResponse, earlier: readonly TrafficSample[]): Overview {
@@ -104,6 +146,7 @@ function createOverview(reply: OverviewResponse, earlier: readonly TrafficSample
       ...earlier.filter(({ unixSecond }) => unixSecond < firstSecond),
       ...reply.samples,
     ].slice(-HISTORY_SECONDS),
+    archive: createArchive(reply),
   };
 }
 

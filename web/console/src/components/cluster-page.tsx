@@ -1,6 +1,6 @@
 import { ClusterNode_State } from "@nomadtree/sdk/generated/nomadtree/v1/cluster_pb";
 import { formatMebibytes } from "../format.js";
-import { listProblems, type Overview, type Shard } from "../overview.js";
+import { listProblems, type Archive, type Overview, type Shard } from "../overview.js";
 import { Badge } from "./controls.js";
 import { TrafficPlots } from "./traffic-plots.js";
 
@@ -24,12 +24,34 @@ export function ClusterPage({ overview, isStale }: { overview: Overview; isStale
       {isStale ? (
         <p class="card empty">The state of the nodes and shards is unknown.</p>
       ) : (
-        <div class="topology">
-          <NodeTable overview={overview} />
-          <ShardTable shards={overview.shards} />
-        </div>
+        <>
+          <ArchiveCard archive={overview.archive} />
+          <div class="topology">
+            <NodeTable overview={overview} />
+            <ShardTable shards={overview.shards} />
+          </div>
+        </>
       )}
     </>
+  );
+}
+
+function ArchiveCard({ archive: { location, lagMillis, queuedBytes } }: { archive: Archive }) {
+  return (
+    <p class="card archive">
+      <strong>Archive</strong>{" "}
+      {location === undefined ? (
+        <>
+          <Badge tone="warning">none</Badge> A restore loses the imports, JSON transactions and
+          revocations since the last backup.
+        </>
+      ) : (
+        <>
+          {(Number(lagMillis) / 1000).toFixed(1)} s behind, {formatMebibytes(queuedBytes)} queued{" "}
+          <span class="muted">{location}</span>
+        </>
+      )}
+    </p>
   );
 }
 

@@ -3,6 +3,7 @@ package io.nomadtree.cli;
 import io.nomadtree.cli.office.DeviceListCommand;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceRequest.Action;
+import io.nomadtree.protocol.UpdateDeviceResponse;
 import io.nomadtree.server.cluster.AdminClient;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -48,9 +49,16 @@ final class DevicesCommand {
   }
 
   private void updateDevice(Target target, Action action, String confirmation) throws IOException {
-    new AdminClient(target.connection.resolve())
-        .updateDevice(
-            UpdateDeviceRequest.newBuilder().setSubject(target.subject).setAction(action).build());
+    UpdateDeviceResponse response =
+        new AdminClient(target.connection.resolve())
+            .updateDevice(
+                UpdateDeviceRequest.newBuilder()
+                    .setSubject(target.subject)
+                    .setAction(action)
+                    .build());
     spec.commandLine().getOut().println(confirmation + " " + target.subject + ".");
+    if (response.hasArchived() && !response.getArchived()) {
+      ArchiveWarning.printWarning(spec);
+    }
   }
 }

@@ -66,6 +66,7 @@ final class TokenEndCommand implements Callable<Integer> {
                 ? "Ended the tokens of %s that were issued before %s."
                     .formatted(subject, reply.get("issuedBefore").textValue())
                 : "Ended one token of %s.".formatted(subject));
+    ArchiveWarning.printIfUnarchived(spec, reply);
     return ExitCode.OK;
   }
 

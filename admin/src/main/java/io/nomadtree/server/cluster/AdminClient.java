@@ -124,8 +124,8 @@ public final class AdminClient {
   }
 
   /** Sends {@code request} to a node that reports its status. Sending it again is harmless. */
-  public void updateDevice(UpdateDeviceRequest request) throws IOException {
-    postWithSequence(
+  public UpdateDeviceResponse updateDevice(UpdateDeviceRequest request) throws IOException {
+    return postWithSequence(
         "/v1/devices/update",
         SequenceRequest.Target.DEVICES,
         request.toBuilder()::setSequence,

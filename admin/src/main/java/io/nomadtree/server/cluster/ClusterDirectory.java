@@ -11,12 +11,14 @@ import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.cluster.ClusterManifest.NodeEntry;
 import io.nomadtree.server.network.CertificateAuthority;
 import io.nomadtree.server.network.TlsFiles;
+import io.nomadtree.server.node.ArchiveConfiguration;
 import io.nomadtree.server.node.ClusterLayout;
 import io.nomadtree.server.node.ClusterLayout.Member;
 import io.nomadtree.server.node.DirectoryLock;
 import io.nomadtree.server.node.NodeConfiguration;
 import io.nomadtree.server.node.NodeTuning;
 import io.nomadtree.server.node.Ports;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.JsonFiles;
 import io.nomadtree.server.topology.ClusterMaps;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +99,13 @@ public record ClusterDirectory(Path path) {
       authority.writeCertificate(path.resolve(CA_FILE));
       authority.writeKey(path.resolve(CA_KEY_FILE));
     }
+    ArchiveFiles archiveFiles = new ArchiveFiles(directory.path);
+    if (keyDirectory != null) {
+      archiveFiles.copyKeyFrom(keyDirectory);
+    }
+    ArchiveConfiguration archive =
+        ArchiveConfiguration.NONE.withStoreLocation(
+            archiveFiles.prepareStore(origin.archive(), layout));
     List<NodeEntry> entries = new ArrayList<>();
     for (int nodeId : layout.listNodeIds()) {
       directory.writeNodeFiles(
@@ -107,6 +117,7 @@ public record ClusterDirectory(Path path) {
               null,
               null,
               tuning,
+              archive,
               origin.awaitsRestore()),
           authority,
           directory.getConfigurationFile(nodeId));
@@ -135,10 +146,40 @@ public record ClusterDirectory(Path path) {
    * one's if only joined nodes remain.
    */
   public NodeConfiguration readFirstConfiguration() throws IOException {
+    return NodeConfiguration.read(findFirstConfigurationFile());
+  }
+
+  private Path findFirstConfigurationFile() throws IOException {
     List<Integer> nodeIds = readManifest().listNodeIds();
     return nodeIds.isEmpty()
-        ? NodeConfiguration.read(path.resolve(TEMPLATE_FILE))
-        : readConfiguration(nodeIds.getFirst());
+        ? path.resolve(TEMPLATE_FILE)
+        : getConfigurationFile(nodeIds.getFirst());
+  }
+
+  /**
+   * Gives every node of this directory another archive, or none for null, and keeps its other
+   * settings. Returns the configuration files.
+   */
+  public List<Path> setArchive(@Nullable ObjectStoreLocation requested) throws IOException {
+    ArchiveFiles archiveFiles = new ArchiveFiles(path);
+    ObjectStoreLocation store =
+        archiveFiles.prepareStore(requested, readFirstConfiguration().cluster());
+    List<Path> files =
+        Stream.concat(
+                readManifest().listNodeIds().stream().map(this::getConfigurationFile),
+                Stream.of(path.resolve(TEMPLATE_FILE)))
+            .filter(Files::exists)
+            .toList();
+    for (Path file : files) {
+      archiveFiles.copySecretsTo(Objects.requireNonNull(file.getParent()));
+      NodeConfiguration configuration = JsonFiles.read(file, NodeConfiguration.class);
+      JsonFiles.write(
+          file,
+          configuration.withArchive(
+              Objects.requireNonNullElse(configuration.archive(), ArchiveConfiguration.NONE)
+                  .withStoreLocation(store)));
+    }
+    return files;
   }
 
   /** Takes a removed node out of cluster.json, so that its subdirectory can be deleted. */
@@ -180,6 +221,8 @@ public record ClusterDirectory(Path path) {
                 zone,
                 basePort != 0 ? basePort : first.cluster().findMember(1).apiPort(),
                 readOrCreateNonce(registrationFile)));
+    ArchiveConfiguration archive =
+        JsonFiles.read(findFirstConfigurationFile(), NodeConfiguration.class).archive();
     Path file = Objects.requireNonNullElse(configurationFile, getConfigurationFile(member.id()));
     writeNodeFiles(
         createConfiguration(
@@ -190,6 +233,7 @@ public record ClusterDirectory(Path path) {
             first.allowedOrigins(),
             first.limits(),
             first.resolveTuning(),
+            configurationFile == null ? archive : new ArchiveFiles(path).resolveLocation(archive),
             /* awaitsRestore= */ false),
         authority,
         file);
@@ -303,6 +347,7 @@ public record ClusterDirectory(Path path) {
       @Nullable List<String> allowedOrigins,
       @Nullable ApiLimits limits,
       NodeTuning tuning,
+      @Nullable ArchiveConfiguration archive,
       boolean awaitsRestore) {
     return new NodeConfiguration(
         member.id(),
@@ -318,6 +363,7 @@ public record ClusterDirectory(Path path) {
         allowedOrigins,
         limits,
         tuning,
+        archive,
         awaitsRestore);
   }
 
@@ -328,6 +374,7 @@ public record ClusterDirectory(Path path) {
       throws IOException {
     Path nodeDirectory = Objects.requireNonNull(configurationFile.toAbsolutePath().getParent());
     ClusterKey.read(getKeyFile()).write(nodeDirectory.resolve(KEY_FILE));
+    new ArchiveFiles(path).copySecretsTo(nodeDirectory);
     TlsFiles tls = configuration.tls();
     if (authority != null && tls != null) {
       authority.writeNodeFiles(

@@ -38,6 +38,7 @@ public record ClusterStatus(
     List<Node> nodes,
     List<Shard> shards,
     @Nullable Shard metadata,
+    ArchiveSummary archive,
     @JsonIgnore @Nullable ClusterMap clusterMap) {
   /**
    * One URL.
@@ -112,6 +113,7 @@ public record ClusterStatus(
         nodes,
         IntStream.rangeClosed(1, shardCount).mapToObj(merge).toList(),
         map == null ? null : merge.apply(ClusterMaps.METADATA_GROUP_ID),
+        ArchiveSummary.merge(responses),
         map);
   }
 
@@ -201,7 +203,7 @@ public record ClusterStatus(
   /** Returns whether every shard has a leader that serves. */
   @JsonProperty("serving")
   public boolean isServing() {
-    return hasAllLeaders() && !awaitsRestore();
+    return hasAllLeaders() && !awaitsRestore() && archive.stopReason() == null;
   }
 
   /** Returns whether every shard has a leader, every node answers and every replica votes. */
@@ -245,6 +247,9 @@ public record ClusterStatus(
   /** Returns one sentence for each reason why the cluster is not healthy. */
   public List<String> listProblems() {
     List<String> problems = new ArrayList<>();
+    if (archive.stopReason() != null) {
+      problems.add("the cluster has stopped: " + archive.stopReason());
+    }
     for (Node node : nodes) {
       if (node.error != null) {
         problems.add(node.url + ": " + node.error);

@@ -17,5 +17,6 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       SplitCommand.class,
       ConfigureCommand.class,
+      SetArchiveCommand.class,
     })
 public final class ClusterCommand {}

@@ -52,6 +52,9 @@ final class InitCommand implements Callable<Integer> {
 
   @Mixin private LayoutOptions layoutOptions;
 
+  @ArgGroup(exclusive = false, multiplicity = "1")
+  private ArchiveOptions archive;
+
   @ArgGroup(exclusive = false)
   private @Nullable OidcOptions oidc;
 
@@ -93,7 +96,7 @@ final class InitCommand implements Callable<Integer> {
             true,
             oidc == null ? null : new OidcConfiguration(oidc.jwksUrl, oidc.issuer, oidc.audience),
             NodeTuning.ofRetention(layoutOptions.retention),
-            layoutOptions.getOrigin());
+            layoutOptions.getOrigin().withArchive(archive.getStoreLocation()));
     PrintWriter output = spec.commandLine().getOut();
     layout.nodes().forEach(member -> printDeployment(output, created, member));
     output.printf("Keep %s private: its keys give full access to the cluster.%n", directory);

@@ -17,7 +17,7 @@ final class RestoreOptions {
       names = "--keys-from",
       paramLabel = "DIR",
       description =
-          "Use the cluster.key, ca.pem and ca.key in DIR, so that devices stay configured.")
+          "Use the cluster.key, archive.key, ca.pem and ca.key in DIR, so that devices stay configured.")
   private @Nullable Path keyDirectory;
 
   ClusterOrigin getOrigin() {

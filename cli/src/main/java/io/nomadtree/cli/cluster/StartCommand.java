@@ -3,6 +3,7 @@ package io.nomadtree.cli.cluster;
 import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.node.ArchiveConfiguration;
 import io.nomadtree.server.node.ClusterLayout;
 import io.nomadtree.server.node.NodeConfiguration;
 import io.nomadtree.server.runtime.Durations;
@@ -11,7 +12,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -23,6 +27,7 @@ import picocli.CommandLine.Spec;
     name = "start",
     description = {
       "Start a cluster on loopback, and return when every shard serves.",
+      "Its archive is in DIR/archive unless --archive names another location.",
       "On an existing directory, start the nodes that are not running."
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
@@ -43,6 +48,9 @@ final class StartCommand implements Callable<Integer> {
   private int nodeCount = LocalClusterOptions.DEFAULT_NODE_COUNT;
 
   @Mixin private LayoutOptions layout;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable ArchiveOptions archive;
 
   @Option(names = "--tls", description = "Create certificates, and use TLS on all connections.")
   private boolean usesTls;
@@ -75,7 +83,9 @@ final class StartCommand implements Callable<Integer> {
                 usesTls,
                 layout.retention,
                 new LocalClusterOptions.Launch(jvmOptions, cpuList, true)),
-            layout.getOrigin());
+            archive == null
+                ? layout.getOrigin()
+                : layout.getOrigin().withArchive(archive.getStoreLocation()));
     PrintWriter output = spec.commandLine().getOut();
     printNodes(output, cluster, cluster.getNodeIds());
     output.printf(
@@ -110,6 +120,13 @@ final class StartCommand implements Callable<Integer> {
         "--retention",
         Durations.format(layout.retention),
         Durations.format(configuration.resolveTuning().createSettings().retention().period()));
+    if (archive != null) {
+      checkOption(
+          "--archive",
+          ArchiveConfiguration.NONE.withStoreLocation(archive.getStoreLocation()).location(),
+          Objects.requireNonNullElse(configuration.archive(), ArchiveConfiguration.NONE)
+              .location());
+    }
     if (layout.basePort != 0) {
       checkOption("--base-port", layout.basePort, existing.findMember(1).apiPort());
     }

@@ -5,6 +5,7 @@ import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ClusterShard;
 import io.nomadtree.server.cluster.AdminClient;
+import io.nomadtree.server.cluster.ArchiveSummary;
 import io.nomadtree.server.cluster.ClusterStatus;
 import io.nomadtree.server.runtime.JsonFiles;
 import io.nomadtree.server.topology.ClusterMaps;
@@ -47,12 +48,16 @@ final class StatusCommand implements Callable<Integer> {
     } else {
       printNodes(output, status);
       printShards(output, status);
+      printArchive(output, status.archive());
     }
     if (!status.checkHasAnswer().hasAllLeaders()) {
       throw new IOException("a shard has no leader");
     }
     if (status.awaitsRestore()) {
       throw new IOException("the cluster serves once 'nomadtree restore' has finished");
+    }
+    if (status.archive().stopReason() != null) {
+      throw new IOException("the cluster has stopped: " + status.archive().stopReason());
     }
     return ExitCode.OK;
   }
@@ -119,6 +124,16 @@ final class StatusCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private static void printArchive(PrintWriter output, ArchiveSummary archive) {
+    output.println();
+    if (archive.location() != null) {
+      output.printf(
+          "Archive %s: lag %d ms, %d MiB queued%n",
+          archive.location(), archive.lagMillis(), archive.queuedBytes() >> 20);
+    }
+    archive.warnings().forEach(warning -> output.printf("Warning: %s%n", warning));
   }
 
   private static void printChange(PrintWriter output, ClusterShard shard) {

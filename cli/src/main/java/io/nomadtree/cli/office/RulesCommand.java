@@ -3,6 +3,7 @@ package io.nomadtree.cli.office;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.cli.ArchiveWarning;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
@@ -38,6 +39,7 @@ public final class RulesCommand {
     }
     JsonNode reply = new JsonClient(connection.resolve()).post("/v1/rules/set", document);
     spec.commandLine().getOut().println(describeVersion(reply));
+    ArchiveWarning.printIfUnarchived(spec, reply);
   }
 
   @Command(name = "show", description = "Print the rules in the form that 'rules set' reads.")

@@ -22,37 +22,42 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Tests the commands that only read and write files. */
 class SetupCommandsTest {
   private static final String HOSTS = "--hosts=a.invalid,b.invalid,b.invalid";
+  private static final String ARCHIVE = "--archive=/mnt/archive";
 
   @TempDir Path directory;
 
   @Test
   void createsNodeDirectoriesThatCanBeMoved() throws IOException {
-    runCommand("cluster", "init", "--data-dir", directory, HOSTS, "--retention=36h")
+    runCommand("cluster", "init", "--data-dir", directory, HOSTS, ARCHIVE, "--retention=36h")
         .assertSuccess();
     Path moved = Files.move(directory.resolve("node-3"), directory.resolve("moved"));
 
     NodeConfiguration configuration = NodeConfiguration.read(moved.resolve("node.json"));
     assertThat(configuration.formatUrl()).isEqualTo("https://b.invalid:7401");
     assertThat(configuration.tuning().retention()).hasHours(36);
+    assertThat(configuration.archive().location()).isEqualTo("/mnt/archive");
+    assertThat(configuration.archive().keyFile()).exists().hasParent(moved);
     assertThat(configuration.tls().keyFile()).exists().hasParent(moved);
-    for (String file : List.of("cluster.key", "admin.token", "ca.key", "moved/node.key")) {
+    for (String file :
+        List.of("cluster.key", "admin.token", "ca.key", "moved/node.key", "moved/archive.key")) {
       assertOwnerOnly(directory.resolve(file));
     }
   }
 
   @Test
   void neverReplacesTheKeyOfAnExistingCluster() throws IOException {
-    runCommand("cluster", "init", "--data-dir", directory, HOSTS).assertSuccess();
+    runCommand("cluster", "init", "--data-dir", directory, HOSTS, ARCHIVE).assertSuccess();
     String key = Files.readString(directory.resolve("cluster.key"));
 
-    runCommand("cluster", "init", "--data-dir", directory, HOSTS).assertFailure(1, "already has");
+    runCommand("cluster", "init", "--data-dir", directory, HOSTS, ARCHIVE)
+        .assertFailure(1, "already has");
 
     assertThat(directory.resolve("cluster.key")).hasContent(key);
   }
 
   @Test
   void issuesTokenWithGrants() throws IOException {
-    runCommand("cluster", "init", "--data-dir", directory, HOSTS).assertSuccess();
+    runCommand("cluster", "init", "--data-dir", directory, HOSTS, ARCHIVE).assertSuccess();
     Path tokenFile = directory.resolve("rep.token");
 
     runLine(
@@ -84,8 +89,10 @@ class SetupCommandsTest {
           cluster status                                              | 2 | give either --cluster
           cluster status --url localhost --token-file DIR/token       | 2 | http[s]://HOST
           cluster status --cluster DIR --url http://a.invalid         | 2 | exclude each other
-          cluster init --data-dir DIR --hosts a.invalid:7400          | 1 | no host name
+          cluster init --data-dir DIR --hosts a:1 --archive none      | 1 | no host name
           cluster init --data-dir DIR --hosts a --oidc-issuer b       | 2 | --oidc-jwks-url
+          cluster init --data-dir DIR --hosts a                       | 2 | --archive
+          cluster init --data-dir DIR --hosts a --archive s3://b/c    | 1 | needs an S3 endpoint
           server --config DIR/node.json                               | 1 | no such file
           token issue --cluster DIR --subject a                       | 2 | at least one of --read
           token issue --cluster DIR --subject a --admin --lifetime 30 | 2 | with the unit

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.download.PageCache;
 import io.nomadtree.server.storage.FileStorageEngine;
@@ -92,6 +93,18 @@ public final class NodeMetrics {
         "nomadtree_clock_corrections",
         "How often the dates of timestamps have been corrected.",
         () -> (double) time.getTimeline().getVersion());
+  }
+
+  public void addArchive(ArchiveGate gate) {
+    addGauge(
+        "nomadtree_archive_configured",
+        "1 if this node has an archive.",
+        () -> gate.hasArchive() ? 1 : 0);
+    CounterWithCallback.builder()
+        .name("nomadtree_unarchived_replies_total")
+        .help("Replies that were sent or failed because the archive had not caught up.")
+        .callback(callback -> callback.call((double) gate.getUnarchivedReplyCount()))
+        .register(registry);
   }
 
   /** Adds the counts of what happens to the download pages that devices share. */

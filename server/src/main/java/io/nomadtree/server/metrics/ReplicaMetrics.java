@@ -1,5 +1,6 @@
 package io.nomadtree.server.metrics;
 
+import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.time.ClusterTime;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -33,6 +34,14 @@ record ReplicaMetrics(
       String name, String help, ToDoubleBiFunction<ReplicaStatus, ClusterTime> value) {
     Definition(String name, String help, ToDoubleFunction<ReplicaStatus> value) {
       this(name, help, (status, _) -> value.applyAsDouble(status));
+    }
+
+    /** Exports a value of the leader of a shard that archives. */
+    static Definition ofArchive(String name, String help, ToDoubleFunction<ArchiveStatus> value) {
+      return new Definition(
+          "archive_" + name,
+          help,
+          status -> status.hasArchive() ? value.applyAsDouble(status.getArchive()) : Double.NaN);
     }
 
     /** Exports the date of {@code timestamp} in Unix seconds, unless the timestamp is 0. */
@@ -87,7 +96,31 @@ record ReplicaMetrics(
           Definition.ofDate(
               "oldest_pin_timestamp_seconds",
               "The Unix time of the oldest device pin, on the leader.",
-              ReplicaStatus::getOldestPin));
+              ReplicaStatus::getOldestPin),
+          Definition.ofArchive(
+              "lag_seconds",
+              "How long the oldest entry that no manifest covers has waited.",
+              archive -> Unit.millisToSeconds(archive.getLagMillis())),
+          Definition.ofArchive(
+              "queued_bytes",
+              "The entries that are not uploaded.",
+              archive -> (double) archive.getQueuedBytes()),
+          Definition.ofArchive(
+              "max_queued_bytes",
+              "The size at which the shard drops those entries.",
+              archive -> (double) archive.getMaxQueuedBytes()),
+          Definition.ofArchive(
+              "failing",
+              "1 if the last upload or round has failed.",
+              archive -> archive.getError().isEmpty() ? 0 : 1),
+          Definition.ofArchive(
+              "needs_base",
+              "1 if the archive is incomplete until the next base backup has finished.",
+              archive -> archive.getNeedsBase() ? 1 : 0),
+          Definition.ofArchive(
+              "stopped",
+              "1 if the archive has shown that the cluster is replaced or out of date.",
+              archive -> archive.getStopReason().isEmpty() ? 0 : 1));
 
   @Override
   public MetricSnapshots collect() {

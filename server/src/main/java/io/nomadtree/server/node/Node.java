@@ -7,6 +7,7 @@ import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.api.ApiServer;
 import io.nomadtree.server.api.CorsPolicy;
 import io.nomadtree.server.api.Routes;
+import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.TokenEndingReplicator;
@@ -14,6 +15,7 @@ import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.inspection.TokenEndingSource;
 import io.nomadtree.server.live.WatchService;
 import io.nomadtree.server.network.TcpTransport;
+import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
@@ -115,6 +117,7 @@ final class Node implements AutoCloseable {
                 tuning.computeStorageMemoryBytes(),
                 ShardKeys::isIdKey));
     shutdownSteps.add(environment);
+    ArchiveSettings archive = openArchive(environment);
     TcpTransport connections =
         closeAtShutdown(
             new TcpTransport(
@@ -146,7 +149,10 @@ final class Node implements AutoCloseable {
                 replication,
                 map -> addPeers(connections, map)),
             key.deriveKey("service").toByteArray(),
-            tuning.createSettings().withRestoreTarget(configuration.awaitsRestore()));
+            tuning
+                .createSettings()
+                .withRestoreTarget(configuration.awaitsRestore())
+                .withArchive(archive));
     shutdownSteps.add(
         () ->
             service
@@ -169,7 +175,8 @@ final class Node implements AutoCloseable {
                             monitor.listEndpoints())
                         .flatMap(List::stream)
                         .toList(),
-                    new BackOffice(service, service.getReadServices()).listEndpoints(),
+                    new BackOffice(service, service.getReadServices(), service.getArchiveGate())
+                        .listEndpoints(),
                     watches::watch,
                     new CorsPolicy(configuration.allowedOrigins())),
                 new TokenVerifier(
@@ -185,11 +192,25 @@ final class Node implements AutoCloseable {
             service.getTime(),
             configuration.dataDirectory());
     api.getMetrics().addDegradation(replication::getLogLatencyMillis, transport::countRelayedPeers);
+    api.getMetrics().addArchive(service.getArchiveGate());
     api.getMetrics().addPageCache(service.getReadServices().pages());
     monitor.start(api.getMetrics().getApi());
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), configuration.tls());
     shutdownSteps.add(() -> api.drainRequests(DRAIN_TIMEOUT));
     shutdownSteps.add(watches::close);
+  }
+
+  private ArchiveSettings openArchive(SystemEnvironment environment) throws IOException {
+    ArchiveConfiguration archive = configuration.archive();
+    ArchiveSettings settings =
+        archive == null
+            ? ArchiveSettings.UNCONFIGURED
+            : archive.openSettings(environment.getBulkPool());
+    ObjectStore store = settings.store();
+    if (store != null) {
+      shutdownSteps.add(store);
+    }
+    return settings;
   }
 
   /** The addresses of the founding nodes come from this node's configuration. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowedOrigins the origins of web pages that may call the API; null for those on loopback
  * @param limits null for the defaults
  * @param tuning null for the defaults
+ * @param archive null if the configuration does not mention one
  * @param awaitsRestore whether the cluster serves nothing until a backup is restored into it
  */
 public record NodeConfiguration(
@@ -43,6 +44,7 @@ public record NodeConfiguration(
     @Nullable List<String> allowedOrigins,
     @Nullable ApiLimits limits,
     @Nullable NodeTuning tuning,
+    @Nullable ArchiveConfiguration archive,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsRestore) {
 
   public NodeConfiguration {
@@ -86,7 +88,27 @@ public record NodeConfiguration(
         raw.allowedOrigins,
         raw.limits,
         raw.tuning,
+        raw.archive == null ? null : raw.archive.resolvePaths(directory),
         raw.awaitsRestore);
+  }
+
+  public NodeConfiguration withArchive(@Nullable ArchiveConfiguration value) {
+    return new NodeConfiguration(
+        nodeId,
+        cluster,
+        member,
+        addedNodes,
+        listenHost,
+        dataDirectory,
+        logFile,
+        clusterKeyFile,
+        tls,
+        oidc,
+        allowedOrigins,
+        limits,
+        tuning,
+        value,
+        awaitsRestore);
   }
 
   public ClusterLayout.Member resolveMember() {

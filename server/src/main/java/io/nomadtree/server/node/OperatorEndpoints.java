@@ -6,6 +6,8 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.protocol.SequenceResponse;
 import io.nomadtree.protocol.StatusRequest;
+import io.nomadtree.protocol.WaitForArchiveRequest;
+import io.nomadtree.protocol.WaitForArchiveResponse;
 import io.nomadtree.server.api.Endpoint;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.BackupRequest;
@@ -27,7 +29,19 @@ record OperatorEndpoints(NodeCore service, RaftReplication replication) {
             "/v1/status",
             StatusRequest.getDefaultInstance(),
             (principal, _) -> service.getStatus(principal)),
+        new Endpoint<>(
+            "/v1/archive/wait",
+            WaitForArchiveRequest.getDefaultInstance(),
+            (_, _) -> waitForArchive()),
         new Endpoint<>("/v1/sequence", SequenceRequest.getDefaultInstance(), this::issueSequence));
+  }
+
+  private CompletableFuture<WaitForArchiveResponse> waitForArchive() {
+    WaitForArchiveResponse.Builder response = WaitForArchiveResponse.newBuilder();
+    return service
+        .getArchiveGate()
+        .holdReplyForAllWrites(response::setArchived)
+        .thenApply(_ -> response.build());
   }
 
   private CompletableFuture<SequenceResponse> issueSequence(

@@ -94,6 +94,7 @@ final class ScratchCluster implements AutoCloseable {
               null,
               null,
               TUNING,
+              null,
               false);
       nodes.add(
           Node.start(

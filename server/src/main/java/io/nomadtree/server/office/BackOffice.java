@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.server.api.JsonEndpoint;
+import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.sync.NodeService;
@@ -23,40 +24,58 @@ public final class BackOffice {
 
   private final NodeService service;
   private final ReadServices reads;
+  private final ArchiveGate archiveGate;
   private final IdempotencyKeys idempotencyKeys = new IdempotencyKeys();
   private final Semaphore transactionLoadPermits = new Semaphore(MAX_TRANSACTION_LOADS, true);
 
-  public BackOffice(NodeService service, ReadServices reads) {
+  public BackOffice(NodeService service, ReadServices reads, ArchiveGate archiveGate) {
     this.service = service;
     this.reads = reads;
+    this.archiveGate = archiveGate;
   }
 
   public List<JsonEndpoint> listEndpoints() {
     return List.of(
-        createEndpoint(
+        createGatedEndpoint(
             "POST /v1/transact",
             (cluster, request) -> OnlineTransaction.transact(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/tree", TreeRequests::readTree),
         createEndpoint("GET /v1/nodes", TreeRequests::readNodes),
         createEndpoint("GET /v1/history", TreeRequests::readHistory),
         createEndpoint("GET /v1/diff", TreeDiff::readPage),
-        createEndpoint("GET /v1/feed", ChangeFeed::readPage),
+        createEndpoint(
+            "GET /v1/feed",
+            (cluster, request) -> ChangeFeed.readPage(cluster, request, archiveGate)),
         createEndpoint("GET /v1/consumers", (cluster, _) -> Consumers.listConsumers(cluster)),
         createEndpoint("POST /v1/consumers/create", Consumers::createConsumer),
         createEndpoint("POST /v1/consumers/acknowledge", Consumers::acknowledge),
         createEndpoint("POST /v1/consumers/delete", Consumers::deleteConsumer),
         createEndpoint("GET /v1/devices", DeviceListing::listDevices),
-        createEndpoint("POST /v1/tokens/end", TokenRequests::endTokens),
+        createGatedEndpoint("POST /v1/tokens/end", TokenRequests::endTokens),
         createEndpoint("GET /v1/rules", (cluster, _) -> RuleRequests.readRules(cluster)),
-        createEndpoint(
+        createGatedEndpoint(
             "POST /v1/rules/set",
             (cluster, request) -> RuleRequests.setRules(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/transactions", TransactionListing::listTransactions),
         createEndpoint("GET /v1/inbox", TransactionListing::listInbox),
-        createEndpoint("POST /v1/inbox/retry", InboxActions::retry),
+        createGatedEndpoint("POST /v1/inbox/retry", InboxActions::retry),
         createEndpoint("GET /v1/inbox/later-writes", LaterWrites::listWrites),
-        createEndpoint("POST /v1/inbox/bulk", BulkActions::resolvePage),
-        createEndpoint("POST /v1/inbox/dismiss", InboxActions::dismiss));
+        createGatedEndpoint("POST /v1/inbox/bulk", BulkActions::resolvePage),
+        createGatedEndpoint("POST /v1/inbox/dismiss", InboxActions::dismiss));
+  }
+
+  /** For a write that no device can repeat after a restore. Its reply waits for the archive. */
+  private JsonEndpoint createGatedEndpoint(String route, Handler handler) {
+    return createEndpoint(
+        route,
+        (cluster, request) -> {
+          ObjectNode reply = handler.handle(cluster, request);
+          if (!request.getFlag("dryRun")) {
+            ClusterAccess.await(
+                archiveGate.holdReplyForAllWrites(isArchived -> reply.put("archived", isArchived)));
+          }
+          return reply;
+        });
   }
 
   private JsonEndpoint createEndpoint(String route, Handler handler) {

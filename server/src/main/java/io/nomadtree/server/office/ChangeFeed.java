@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
@@ -60,14 +61,14 @@ final class ChangeFeed {
             : Epochs.UNLIMITED;
   }
 
-  static ObjectNode readPage(ClusterAccess cluster, Arguments request) {
+  static ObjectNode readPage(ClusterAccess cluster, Arguments request, ArchiveGate gate) {
     long waitMillis = Math.min(request.getCount("waitMillis", 0), MAX_WAIT_MILLIS);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     ChangeFeed feed = new ChangeFeed(cluster, request);
-    feed.readEvents();
+    feed.readEvents(gate, /* isUrgent= */ true);
     while (feed.events.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       cluster.sleep(feed.hasMore ? 0 : POLL_INTERVAL_MILLIS);
-      feed.readEvents();
+      feed.readEvents(gate, /* isUrgent= */ false);
     }
     ObjectNode reply = Json.createObject();
     if (feed.lostAfter != Epochs.UNLIMITED) {
@@ -90,8 +91,8 @@ final class ChangeFeed {
   }
 
   /** Adds the matching events of one round of shard pages, and advances the position past it. */
-  private void readEvents() {
-    long latest = cluster.getLatestTimestamp();
+  private void readEvents(ArchiveGate gate, boolean isUrgent) {
+    long latest = ClusterAccess.await(gate.limitFeed(cluster.getLatestTimestamp(), isUrgent));
     if (latest <= position) {
       return;
     }

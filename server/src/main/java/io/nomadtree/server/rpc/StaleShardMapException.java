@@ -7,7 +7,7 @@ import io.nomadtree.protocol.ErrorCode;
 public final class StaleShardMapException extends NomadtreeException {
   private static final long serialVersionUID = 1L;
 
-  StaleShardMapException(int shardId) {
+  public StaleShardMapException(int shardId) {
     super(ErrorCode.UNAVAILABLE, "the key range of shard " + shardId + " has changed");
   }
 }

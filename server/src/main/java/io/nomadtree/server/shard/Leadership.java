@@ -29,6 +29,7 @@ public final class Leadership implements Scheduler {
   private volatile KeyRange range;
   private long clock;
   private boolean isClosed;
+  private CompletableFuture<Void> lastTimestampedAppend = CompletableFuture.completedFuture(null);
 
   public Leadership(
       int shardId,
@@ -99,7 +100,18 @@ public final class Leadership implements Scheduler {
 
   /** Completes on the scheduler once the entry is applied. It fails only if the term has ended. */
   public CompletableFuture<Void> append(ShardEntry.Builder entry) {
-    return append(entry.build().toByteString());
+    if (!entry.hasDecision() && !entry.hasWrites()) {
+      return append(entry.build().toByteString());
+    }
+    long verdictTimestamp = entry.hasDecision() ? entry.getCounters().getClock() : 0;
+    entry.setTimestamp(verdictTimestamp != 0 ? verdictTimestamp : issueTimestamp());
+    lastTimestampedAppend = append(entry.build().toByteString());
+    return lastTimestampedAppend;
+  }
+
+  /** Completes once all entries that have been appended with a timestamp are applied. */
+  public CompletableFuture<Void> getLastTimestampedAppend() {
+    return lastTimestampedAppend;
   }
 
   public CompletableFuture<Void> append(ByteString serializedEntry) {

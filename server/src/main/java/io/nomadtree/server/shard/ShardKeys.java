@@ -36,13 +36,21 @@ import java.util.List;
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
  * 43                            ClockSteps, on the root's shard
+ * 50                            ArchiveState
+ * 51 position                   ArchiveEntry
  * 60                            StoredLeases
  * </pre>
  */
 public final class ShardKeys {
+  static final int RESOLUTIONS = 8;
+  static final int DEVICES = 10;
+  static final int REVOCATIONS = 11;
+  static final int TOKEN_ENDINGS = 14;
   static final int RULES = 20;
+  static final int CONSUMERS = 40;
+  static final int IDEMPOTENCY_SECRET = 41;
+  static final int TIMELINE = 42;
   private static final int TRANSACTIONS = 7;
-  private static final int DEVICES = 10;
 
   private ShardKeys() {}
 
@@ -121,7 +129,15 @@ public final class ShardKeys {
   }
 
   public static byte[] getResolutionKey(TransactionId id) {
-    return new KeyBuilder(8).addLong(id.getHomeKey()).addLong(id.getNonce()).build();
+    return new KeyBuilder(RESOLUTIONS).addLong(id.getHomeKey()).addLong(id.getNonce()).build();
+  }
+
+  static TransactionId getResolvedId(byte[] resolutionKey) {
+    ByteBuffer buffer = ByteBuffer.wrap(resolutionKey).position(1);
+    return TransactionId.newBuilder()
+        .setHomeKey(buffer.getLong())
+        .setNonce(buffer.getLong())
+        .build();
   }
 
   public static byte[] getDevicePrefix() {
@@ -141,7 +157,7 @@ public final class ShardKeys {
   }
 
   public static byte[] getRevocationPrefix() {
-    return new byte[] {11};
+    return new byte[] {REVOCATIONS};
   }
 
   public static byte[] getTokenEndingKey(TokenEnding ending) {
@@ -157,7 +173,7 @@ public final class ShardKeys {
   }
 
   public static byte[] getTokenEndingPrefix() {
-    return new byte[] {14};
+    return new byte[] {TOKEN_ENDINGS};
   }
 
   /** Returns the subject in the key of a device or a revocation. */
@@ -167,19 +183,31 @@ public final class ShardKeys {
   }
 
   public static byte[] getConsumerPrefix() {
-    return new byte[] {40};
+    return new byte[] {CONSUMERS};
   }
 
   public static byte[] getConsumerKey(String name) {
     return new KeyBuilder(getConsumerPrefix()).addText(name).build();
   }
 
+  static String getConsumerName(byte[] consumerKey) {
+    return new String(consumerKey, 1, consumerKey.length - 2, StandardCharsets.UTF_8);
+  }
+
+  static byte[] getArchiveStateKey() {
+    return new byte[] {50};
+  }
+
+  static byte[] getArchiveEntryKey(long position) {
+    return new KeyBuilder(51).addLong(position).build();
+  }
+
   public static byte[] getIdempotencySecretKey() {
-    return new byte[] {41};
+    return new byte[] {IDEMPOTENCY_SECRET};
   }
 
   public static byte[] getTimelineKey() {
-    return new byte[] {42};
+    return new byte[] {TIMELINE};
   }
 
   public static byte[] getClockStepsKey() {
@@ -220,7 +248,7 @@ public final class ShardKeys {
 
   /** Returns the one-byte prefixes that a home key follows. */
   public static List<Integer> listHomeKeyPrefixes() {
-    return List.of(TRANSACTIONS, 8);
+    return List.of(TRANSACTIONS, RESOLUTIONS);
   }
 
   public static byte[] getIndexesPrefix() {

@@ -39,6 +39,7 @@ public final class ShardState {
 
   private final CommutingRuns commutingRuns = new CommutingRuns();
   private final TokenEndings tokenEndings;
+  private final ArchiveQueue archiveQueue;
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
   private volatile TreeStore tree;
   private volatile Epochs epochs;
@@ -51,6 +52,7 @@ public final class ShardState {
 
     homeCache = new HomeCache(store, caches);
     tokenEndings = new TokenEndings(store);
+    archiveQueue = new ArchiveQueue(store);
     rules = InstalledRules.load(store);
     epochs = Epochs.load(store);
     ShardCounters stored = Messages.load(ShardCounters.parser(), store, ShardKeys.getCountersKey());
@@ -119,6 +121,10 @@ public final class ShardState {
     return rules;
   }
 
+  public ArchiveQueue getArchiveQueue() {
+    return archiveQueue;
+  }
+
   public TokenEndings getTokenEndings() {
     return tokenEndings;
   }
@@ -164,6 +170,13 @@ public final class ShardState {
       }
       case WRITES -> applyWrites(entry.getWrites(), batch);
       case KIND_NOT_SET -> {}
+    }
+    // A restore writes what its source already has.
+    if (entry.hasDecision() || !epochs.getState().getIsRestoring()) {
+      archiveQueue.addEntry(entry, batch);
+    }
+    if (entry.hasArchiveUpdate()) {
+      archiveQueue.applyUpdate(entry.getArchiveUpdate(), batch);
     }
     for (AttemptKey attempt : entry.getForgottenDecisionsList()) {
       batch.delete(ShardKeys.getDecisionKey(attempt));

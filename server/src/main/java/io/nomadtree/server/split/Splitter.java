@@ -85,7 +85,10 @@ public final class Splitter {
 
   /** Passes {@code request} to the handler now or after a split, or rejects it as stale. */
   public CompletableFuture<ShardResponse> admit(ShardRequest request) {
-    if (request.hasFinish() || request.hasResolve() || request.getInspection().hasTokenEndings()) {
+    if (request.hasFinish()
+        || request.hasResolve()
+        || request.hasArchive()
+        || request.getInspection().hasTokenEndings()) {
       return handler.apply(request);
     }
     if (isHeld(request)) {

@@ -21,6 +21,8 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceResponse;
+import io.nomadtree.server.archive.ArchiveGate;
+import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupService;
@@ -73,6 +75,8 @@ public final class NodeCore implements NodeService {
   private final Topology topology;
   private final Sync.Resources syncResources;
   private final ClusterTime time;
+  private final ArchiveSettings archive;
+  private final ArchiveGate archiveGate;
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
@@ -95,10 +99,16 @@ public final class NodeCore implements NodeService {
             new TokenSigner(clusterKey),
             pages,
             environment.getCommitPool());
+    archive = settings.archive();
+    archiveGate = new ArchiveGate(router, services.clock(), archive);
     DecisionListeners listeners = new DecisionListeners(environment.nextRandomLong());
     syncResources =
         new Sync.Resources(
-            services, listeners, settings.retention().getMaxWatermarkAge(), this::findHomeAddress);
+            services,
+            listeners,
+            archiveGate,
+            settings.retention().getMaxWatermarkAge(),
+            this::findHomeAddress);
     ShardLeader.Shared shared =
         new ShardLeader.Shared(
             router,
@@ -112,7 +122,8 @@ public final class NodeCore implements NodeService {
             new StepCache(downloadCacheBytes / 2, pages),
             new TreeCaches(settings.cacheBytes() - downloadCacheBytes),
             settings.retention(),
-            settings.isRestoreTarget());
+            settings.isRestoreTarget(),
+            archive);
     topology.start(context -> new ShardReplica(context, environment, shared));
   }
 
@@ -142,6 +153,10 @@ public final class NodeCore implements NodeService {
 
   public ClusterTime getTime() {
     return time;
+  }
+
+  public ArchiveGate getArchiveGate() {
+    return archiveGate;
   }
 
   public Topology getTopology() {
@@ -255,7 +270,11 @@ public final class NodeCore implements NodeService {
                 "subject \"%s\" is that of your own token, and revoking it would lock you out"
                     .formatted(principal.subject()));
           }
-          return new DeviceUpdater(router, request).updateShards();
+          UpdateDeviceResponse.Builder response = UpdateDeviceResponse.newBuilder();
+          return new DeviceUpdater(router, request)
+              .updateShards()
+              .thenCompose(_ -> archiveGate.holdReplyForAllWrites(response::setArchived))
+              .thenApply(_ -> response.build());
         });
   }
 
@@ -279,6 +298,7 @@ public final class NodeCore implements NodeService {
     StatusResponse.Builder status =
         StatusResponse.newBuilder()
             .setNodeId(nodeId)
+            .setArchiveLocation(archive.store() == null ? "" : archive.location())
             .setIsWarmingUp(environment.isWarmingUp())
             .setHasHungTask(environment.getHungTaskMillis() > 0);
     for (ReplicaStatus replica : topology.describeReplicas()) {

@@ -2,9 +2,12 @@ package io.nomadtree.server.sync;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.archive.ShardArchiver;
 import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.commit.AncestorCache;
@@ -61,7 +64,8 @@ final class ShardLeader {
       StepCache stepCache,
       TreeCaches treeCaches,
       RetentionPolicy retention,
-      boolean isRestoreTarget) {}
+      boolean isRestoreTarget,
+      ArchiveSettings archive) {}
 
   private final Leadership leadership;
   private final boolean hasUnfinishedOverride;
@@ -73,6 +77,7 @@ final class ShardLeader {
   private final LogMaintainer logMaintainer;
   private final InspectionService inspection;
   private final BackupService backups;
+  private final ShardArchiver archiver;
   private final RetryService retries;
   private final ShardMeter meter;
   private final Splitter splitter;
@@ -100,6 +105,9 @@ final class ShardLeader {
         StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());
     StoredOverride.logDetachedSubtrees(leadership);
     backups = new BackupService(leadership, gate, shared.isRestoreTarget);
+    archiver =
+        new ShardArchiver(
+            leadership, gate, coordinator, router, shared.archive, backups::awaitsRestore);
     inspection =
         new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
@@ -117,6 +125,7 @@ final class ShardLeader {
   void close() {
     leadership.close();
     coordinator.close();
+    archiver.close();
     logMaintainer.close();
   }
 
@@ -173,6 +182,10 @@ final class ShardLeader {
   /** Any thread can call it. */
   void describe(ReplicaStatus.Builder status) {
     meter.describe(status);
+    ArchiveStatus archive = archiver.getStatus();
+    if (archive != null) {
+      status.setArchive(archive);
+    }
     if (hasUnfinishedOverride) {
       status.setWaitingFor(StoredOverride.REMEDY);
     }
@@ -217,6 +230,7 @@ final class ShardLeader {
       return CompletableFuture.failedFuture(
           Futures.createUnavailable("the shard waits for " + StoredOverride.REMEDY));
     }
+    archiver.checkRequest(request);
     ShardResponse.Builder response = ShardResponse.newBuilder();
     return switch (request.getKindCase()) {
       case UPLOAD ->
@@ -290,6 +304,10 @@ final class ShardLeader {
           backups
               .handle(request.getBackup())
               .thenApply(backup -> response.setBackup(backup).build());
+      case ARCHIVE ->
+          archiver
+              .handleRequest(request.getArchive())
+              .thenApply(archive -> response.setArchive(archive).build());
       case READ_EPOCH_STATE ->
           CompletableFuture.completedFuture(
               response.setEpochState(leadership.getState().getEpochs().getState()).build());

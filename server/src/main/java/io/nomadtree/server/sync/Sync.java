@@ -10,6 +10,7 @@ import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
+import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
@@ -50,6 +51,7 @@ final class Sync {
   record Resources(
       ReadServices services,
       DecisionListeners listeners,
+      ArchiveGate archiveGate,
       Duration maxWatermarkAge,
       LongFunction<String> homeLocator) {}
 
@@ -109,7 +111,11 @@ final class Sync {
               .formatted(request.getEpochOriginsCount(), Limits.MAX_EPOCH_ORIGINS));
     }
     KeepAliveSink keepAlive = new KeepAliveSink(sink, resources.services.router().getScheduler());
-    CompletableFuture<Void> done = new Sync(resources, principal, input, keepAlive).runSteps();
+    NodeService.FrameSink output =
+        resources.archiveGate.holdsSyncs()
+            ? new GatedSink(keepAlive, resources.archiveGate)
+            : keepAlive;
+    CompletableFuture<Void> done = new Sync(resources, principal, input, output).runSteps();
     keepAlive.start();
     return done.whenComplete((_, _) -> keepAlive.close());
   }
@@ -218,6 +224,7 @@ final class Sync {
             .setSubject(principal.subject())
             .setGrants(grants)
             .setKnownPast(knownPast)
+            .setIsImport(request.getIsImport())
             .setCursorRegistration(cursor.getRegistration())
             .setCursorWatermark(cursor.getWatermark())
             .setCursorPin(cursor.getPin())

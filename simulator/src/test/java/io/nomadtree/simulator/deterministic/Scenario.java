@@ -12,6 +12,7 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.FaultInjector;
+import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
@@ -33,6 +34,7 @@ final class Scenario {
 
   private final Simulation simulation;
   private final Random random;
+  private final MemoryObjectStore archive;
   private final SimulatedCluster cluster;
   private final RandomTransactions transactions;
   private final RandomRepairs repairs;
@@ -57,12 +59,15 @@ final class Scenario {
             ? new RetentionPolicy(
                 Duration.ofSeconds(1), pinsCanEnd ? Duration.ofSeconds(2) : Duration.ofDays(1))
             : RetentionPolicy.DEFAULT;
+    archive = new MemoryObjectStore(simulation);
     cluster =
         new SimulatedCluster(
             simulation,
             List.of(1, 3, 3, 3, 4).get(random.nextInt(5)),
             1 + random.nextInt(4),
-            retention);
+            retention,
+            /* isRestoreTarget= */ false,
+            SimulatedCluster.archiveTo(archive));
     transactions = new RandomTransactions(random);
     repairs = new RandomRepairs(random, transactions);
     fleet = new SimulatedFleet(simulation, cluster);
@@ -111,6 +116,8 @@ final class Scenario {
         random.nextInt(4) == 0 ? Set.of() : EnumSet.allOf(FaultInjector.Fault.class);
     FaultInjector injector = new FaultInjector(simulation, faults, cluster::canLoseDisk);
     operator = random.nextBoolean() ? new RandomOperator(simulation, cluster) : null;
+    archive.setFailurePercent(List.of(0, 0, 5, 30).get(random.nextInt(4)));
+    archive.setMaxDelayMillis(List.of(1, 5, 100).get(random.nextInt(3)));
     int maxGapMillis = 2 << random.nextInt(9);
     int syncPercent = List.of(10, 25, 50).get(random.nextInt(3));
     int uploadOnlyPercent = List.of(0, 10, 60).get(random.nextInt(3));
@@ -128,6 +135,9 @@ final class Scenario {
       simulation.runFor(random.nextInt(maxGapMillis));
     }
     injector.stop();
+    archive.setDown(false);
+    archive.setFailurePercent(0);
+    archive.setMaxDelayMillis(1);
     if (operator != null) {
       operator.stop();
     }
@@ -174,6 +184,8 @@ final class Scenario {
       contendForCounter(device.read(transactions::pickNode));
     } else if (choice >= 42 && choice < 46 && !simulated.isSyncing()) {
       simulated.removeUnsentObservations();
+    } else if (choice >= 46 && choice < 49) {
+      archive.setDown(choice == 46);
     } else {
       transactions.transact(device);
     }
@@ -239,6 +251,7 @@ final class Scenario {
     if (operator != null) {
       operator.awaitSettled();
     }
+    new ArchiveChecker(simulation, cluster, archive).checkArchive();
     return fleet.createResult(check);
   }
 }

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ClusterShard;
 import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.relay.RelayTransport;
@@ -19,6 +20,7 @@ import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.SimulatedProcess;
 import io.nomadtree.server.simulation.Simulation;
@@ -37,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,6 +56,7 @@ final class SimulatedCluster {
   private final Simulation simulation;
   private final ClusterMap foundingMap;
   private final NodeSettings settings;
+  private Function<SimulatedProcess, ArchiveSettings> archive;
   private final ReplicationOptions options;
   private final Set<Integer> brokenNodeIds = new TreeSet<>();
   private final Set<String> revocableSubjects = new TreeSet<>();
@@ -73,7 +77,25 @@ final class SimulatedCluster {
       int shardCount,
       RetentionPolicy retention,
       boolean isRestoreTarget) {
+    this(
+        simulation,
+        nodeCount,
+        shardCount,
+        retention,
+        isRestoreTarget,
+        _ -> ArchiveSettings.UNCONFIGURED);
+  }
+
+  /** {@code archive} supplies the settings of each process that starts. */
+  SimulatedCluster(
+      Simulation simulation,
+      int nodeCount,
+      int shardCount,
+      RetentionPolicy retention,
+      boolean isRestoreTarget,
+      Function<SimulatedProcess, ArchiveSettings> archive) {
     this.simulation = simulation;
+    this.archive = archive;
     foundingMap =
         ClusterMaps.createFoundingMap(
             IntStream.rangeClosed(1, nodeCount).mapToObj(SimulatedCluster::describeNode).toList(),
@@ -114,9 +136,19 @@ final class SimulatedCluster {
                 new CountingReplication(replication, coverage),
                 _ -> {}),
             clusterKey.clone(),
-            settings);
+            settings.withArchive(archive.apply(process)));
     coverage.addPageCache(core.getReadServices().pages());
     programsByNodeId.put(nodeId, new Program(process, core, replication));
+  }
+
+  /** Returns the default settings for an archive in {@code store}. */
+  static Function<SimulatedProcess, ArchiveSettings> archiveTo(MemoryObjectStore store) {
+    return process -> ArchiveSettings.createDefault("memory", store.connect(process));
+  }
+
+  /** Applies to the processes that start from now on. */
+  void setArchive(Function<SimulatedProcess, ArchiveSettings> value) {
+    archive = value;
   }
 
   private static ClusterNode describeNode(int nodeId) {

@@ -1,0 +1,210 @@
+package io.nomadtree.server.archive;
+
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.server.objectstore.DamagedObjectException;
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.objectstore.ObjectStores;
+import io.nomadtree.server.proto.ArchiveHeader;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.ArchiveState;
+import io.nomadtree.server.proto.ArchiveUpdate;
+import io.nomadtree.server.proto.ArchivedAccess;
+import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.proto.TokenEndingList;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.Leadership;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Claims an epoch's directory for the cluster, and appends its manifests. The root's leader calls
+ * one method at a time, on its scheduler.
+ */
+final class ManifestWriter {
+  private final Leadership leadership;
+  private final ObjectStore store;
+  private final String location;
+  private ArchiveHeader header = ArchiveHeader.getDefaultInstance();
+  private ArchiveManifest lastManifest = ArchiveManifest.getDefaultInstance();
+  private long lastNumber;
+
+  ManifestWriter(Leadership leadership, ObjectStore store, String location) {
+    this.leadership = leadership;
+    this.store = store;
+    this.location = location;
+  }
+
+  ArchiveHeader getHeader() {
+    return header;
+  }
+
+  /** Returns the default instance before the first manifest. */
+  ArchiveManifest getLastManifest() {
+    return lastManifest;
+  }
+
+  /** Reads or creates the header, and reads the last manifest. */
+  CompletableFuture<Void> connect() {
+    return ensureClusterId()
+        .thenCompose(_ -> ObjectStores.probeStore(store))
+        .exceptionallyAsync(
+            error -> {
+              NomadtreeException cause = Futures.toError(error);
+              // The probe of a cluster with another key cannot be decrypted.
+              throw cause instanceof DamagedObjectException ? createUsedError() : cause;
+            },
+            leadership)
+        .thenCompose(_ -> store.listDirectory(""))
+        .thenCompose(this::ensureHeader)
+        .thenCompose(_ -> readHeader())
+        .thenAcceptAsync(this::acceptHeader, leadership)
+        .thenCompose(_ -> Manifests.findLast(store, getEpochs().getCurrent()))
+        .thenAcceptAsync(this::acceptLast, leadership);
+  }
+
+  /** Yields whether the header is unchanged, and nobody else has added a manifest or the seal. */
+  CompletableFuture<Boolean> checkUnchanged() {
+    ArchiveHeader expected = header;
+    return readHeader()
+        .thenCombine(
+            store.getObject(ArchiveNames.getManifestName(expected.getEpoch(), lastNumber + 1)),
+            (found, next) -> found.equals(expected) && next.isEmpty());
+  }
+
+  /** Yields false if the next number is taken. Then {@link #connect} has to follow. */
+  CompletableFuture<Boolean> appendManifest(ArchiveManifest.Builder round) {
+    TokenEndingList access = leadership.getState().getTokenEndings().getList(/* knownDigest= */ 0);
+    ArchiveManifest manifest =
+        round
+            .setEpoch(header.getEpoch())
+            .setNumber(lastNumber + 1)
+            .setAccessDigest(access.getDigest())
+            .setTimeline(leadership.getTime().getTimeline().toMessage())
+            .build();
+    return CompletableFuture.allOf(
+            saveAccess(access), raiseCompleteAfter(manifest.getCompleteAfter()))
+        .thenCompose(
+            _ ->
+                store.putObjectIfAbsent(
+                    ArchiveFormat.getName(manifest), ArchiveFormat.encodeManifest(manifest)))
+        .thenApplyAsync(
+            isCreated -> {
+              if (isCreated) {
+                acceptLast(new Manifests.Last(manifest.getNumber(), manifest));
+              }
+              return isCreated;
+            },
+            leadership);
+  }
+
+  private CompletableFuture<Void> raiseCompleteAfter(long timestamp) {
+    return timestamp <= getState().getCompleteAfter()
+        ? CompletableFuture.completedFuture(null)
+        : leadership.append(
+            ShardEntry.newBuilder()
+                .setArchiveUpdate(ArchiveUpdate.newBuilder().setCompleteAfter(timestamp)));
+  }
+
+  private CompletableFuture<Void> saveAccess(TokenEndingList list) {
+    if (list.getDigest() == 0 || list.getDigest() == lastManifest.getAccessDigest()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ArchivedAccess access =
+        ArchivedAccess.newBuilder().setEpoch(header.getEpoch()).setList(list).build();
+    return store.putObject(ArchiveFormat.getName(access), ArchiveFormat.encodeAccess(access));
+  }
+
+  private CompletableFuture<Void> ensureClusterId() {
+    return getState().getClusterId() != 0
+        ? CompletableFuture.completedFuture(null)
+        : leadership.append(
+            ShardEntry.newBuilder()
+                .setArchiveUpdate(ArchiveUpdate.newBuilder().setClusterId(createId())));
+  }
+
+  /** A cluster may begin an epoch in an archive that is empty, or whose seal names that epoch. */
+  private CompletableFuture<?> ensureHeader(List<String> names) {
+    int epoch = getEpochs().getCurrent();
+    List<Integer> epochs =
+        names.stream()
+            .flatMapToInt(name -> ArchiveNames.parseEpochDirectory(name).stream())
+            .boxed()
+            .toList();
+    if (epochs.contains(epoch)) {
+      return Futures.composeOn(leadership, this::createHeader);
+    }
+    if (epochs.isEmpty()) {
+      // The history before a restore is elsewhere.
+      return Futures.composeOn(
+              leadership, () -> raiseCompleteAfter(getEpochs().getFirstTimestamp()))
+          .thenComposeAsync(_ -> createHeader(), leadership);
+    }
+    return Futures.collect(epochs.stream().map(other -> Manifests.findLast(store, other)).toList())
+        .thenComposeAsync(
+            ends -> {
+              if (ends.stream()
+                  .noneMatch(end -> end.manifest().getSeal().getSuccessorEpoch() == epoch)) {
+                throw createUsedError();
+              }
+              return createHeader();
+            },
+            leadership);
+  }
+
+  /** Has no effect if the header exists. */
+  private CompletableFuture<Boolean> createHeader() {
+    ArchiveHeader proposed =
+        ArchiveHeader.newBuilder()
+            .setEpoch(getEpochs().getCurrent())
+            .addAllOrigins(getEpochs().getState().getOriginsList())
+            .setClusterId(getState().getClusterId())
+            .setArchiveId(createId())
+            .build();
+    return store.putObjectIfAbsent(
+        ArchiveFormat.getName(proposed), ArchiveFormat.encodeHeader(proposed));
+  }
+
+  private CompletableFuture<ArchiveHeader> readHeader() {
+    String name = ArchiveNames.getHeaderName(getEpochs().getCurrent());
+    return ObjectStores.getRequiredObject(store, name)
+        .thenApply(content -> ArchiveFormat.decodeHeader(name, content));
+  }
+
+  private void acceptHeader(ArchiveHeader found) {
+    if (found.getClusterId() != getState().getClusterId()) {
+      throw createUsedError();
+    }
+    header = found;
+  }
+
+  private void acceptLast(Manifests.Last last) {
+    if (last.manifest().hasSeal()) {
+      throw ArchiveConflictException.createSealed(
+          location, last.manifest().getSeal().getSuccessorEpoch());
+    }
+    lastNumber = last.number();
+    lastManifest = last.manifest();
+  }
+
+  /** A cluster that has data from before, or from another archive, keeps serving. */
+  private NomadtreeException createUsedError() {
+    ArchiveState state = getState();
+    return state.getArchiveId() == 0 && state.getCompleteAfter() == 0 && !getEpochs().isRestored()
+        ? ArchiveConflictException.createUsed(location)
+        : Futures.createUnavailable(
+            "the archive " + location + " belongs to another cluster, or has another key");
+  }
+
+  private long createId() {
+    return leadership.getEnvironment().nextRandomLong() | 1;
+  }
+
+  private ArchiveState getState() {
+    return leadership.getState().getArchiveQueue().getState();
+  }
+
+  private Epochs getEpochs() {
+    return leadership.getState().getEpochs();
+  }
+}

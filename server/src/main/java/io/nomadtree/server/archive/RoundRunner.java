@@ -1,0 +1,276 @@
+package io.nomadtree.server.archive;
+
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.server.proto.ArchiveFence;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.ArchiveRequest;
+import io.nomadtree.server.proto.ArchiveResponse;
+import io.nomadtree.server.proto.ArchiveWait;
+import io.nomadtree.server.proto.ManifestShard;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.rpc.StaleShardMapException;
+import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.shard.Leadership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the archive's rounds on the root's leader. A round fences all shards at one timestamp, and
+ * writes a manifest once they have uploaded their entries. Rounds run one at a time: at the start
+ * of a term, and then only while somebody waits. Confined to the shard's scheduler, except for the
+ * getters.
+ */
+final class RoundRunner {
+  /** The time between the starts of two rounds for which no reply waits, and after a failure. */
+  private static final long INTERVAL_MILLIS = 500;
+
+  /**
+   * An urgent round starts a millisecond after the previous one for each entry of that, but at most
+   * this much later. So a busy cluster does not write many small objects.
+   */
+  private static final long MAX_URGENT_INTERVAL_MILLIS = 50;
+
+  /** How often an idle cluster looks for the seal. */
+  private static final long CHECK_INTERVAL_MILLIS = 10_000;
+
+  private record Waiter(ArchiveWait request, CompletableFuture<ArchiveResponse> response) {}
+
+  private final Leadership leadership;
+  private final ShardRouter router;
+  private final ManifestWriter manifests;
+  private final Consumer<NomadtreeException> failureListener;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private Scheduler.@Nullable Timer timer;
+  private boolean isRunning;
+
+  /** Whether the last step has succeeded, so that {@link #manifests} knows the archive's end. */
+  private boolean isConnected;
+
+  private long lastStartMillis;
+  private long lastCheckMillis;
+  private long lastEntryCount;
+  private volatile long archivedTimestamp;
+  private volatile String error = "";
+
+  RoundRunner(
+      Leadership leadership,
+      ShardRouter router,
+      ManifestWriter manifests,
+      Consumer<NomadtreeException> failureListener) {
+    this.leadership = leadership;
+    this.router = router;
+    this.manifests = manifests;
+    this.failureListener = failureListener;
+  }
+
+  long getArchivedTimestamp() {
+    return archivedTimestamp;
+  }
+
+  /** Returns why the last round has failed, or an empty string. */
+  String getError() {
+    return error;
+  }
+
+  boolean needsBase() {
+    return getCompleteAfter() > leadership.getState().getEpochs().getState().getLastBackup();
+  }
+
+  /** Fails if a round fails first. */
+  CompletableFuture<ArchiveResponse> awaitManifest(ArchiveWait request) {
+    if (archivedTimestamp >= request.getTimestamp()) {
+      return CompletableFuture.completedFuture(createResponse());
+    }
+    Waiter waiter = new Waiter(request, new CompletableFuture<>());
+    waiters.add(waiter);
+    scheduleStep();
+    return waiter.response;
+  }
+
+  /** Yields the manifest of a round that begins after this call. */
+  CompletableFuture<ArchiveManifest> runUrgentRound() {
+    return awaitManifest(
+            ArchiveWait.newBuilder()
+                .setTimestamp(leadership.issueTimestamp())
+                .setIsUrgent(true)
+                .build())
+        .thenApply(_ -> manifests.getLastManifest());
+  }
+
+  /** Runs the first round, which also compares all shards with the last manifest. */
+  void start() {
+    runStep();
+  }
+
+  private void scheduleStep() {
+    if (isRunning) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    long delayMillis = getNextStartMillis() - leadership.getEnvironment().getMonotonicMillis();
+    if (delayMillis <= 0) {
+      runStep();
+    } else {
+      timer = leadership.schedule(this::scheduleStep, delayMillis);
+    }
+  }
+
+  private long getNextStartMillis() {
+    if (!error.isEmpty()) {
+      return lastStartMillis + INTERVAL_MILLIS;
+    }
+    if (!isConnected) {
+      return lastStartMillis;
+    }
+    if (waiters.isEmpty()) {
+      return lastCheckMillis + CHECK_INTERVAL_MILLIS;
+    }
+    return lastStartMillis
+        + (waiters.stream().anyMatch(waiter -> waiter.request.getIsUrgent())
+            ? Math.min(lastEntryCount, MAX_URGENT_INTERVAL_MILLIS)
+            : INTERVAL_MILLIS);
+  }
+
+  private void runStep() {
+    isRunning = true;
+    Futures.onComplete(
+        selectStep(leadership.getEnvironment().getMonotonicMillis()),
+        leadership,
+        isStillConnected -> {
+          isRunning = false;
+          isConnected = isStillConnected;
+          error = "";
+          releaseWaiters();
+          scheduleStep();
+        },
+        failure -> {
+          isRunning = false;
+          isConnected = false;
+          error = String.valueOf(failure.getMessage());
+          failureListener.accept(failure);
+          waiters.forEach(waiter -> waiter.response.completeExceptionally(failure));
+          waiters.clear();
+          if (!(failure instanceof ArchiveConflictException)) {
+            scheduleStep();
+          }
+        });
+  }
+
+  /** The step yields the next value of {@link #isConnected}. */
+  private CompletableFuture<Boolean> selectStep(long nowMillis) {
+    if (isConnected && nowMillis - lastCheckMillis >= CHECK_INTERVAL_MILLIS) {
+      lastCheckMillis = nowMillis;
+      return manifests.checkUnchanged();
+    }
+    lastStartMillis = nowMillis;
+    if (isConnected) {
+      return runRound();
+    }
+    lastCheckMillis = nowMillis;
+    return manifests.connect().thenComposeAsync(_ -> runRound(), leadership);
+  }
+
+  private CompletableFuture<Boolean> runRound() {
+    ArchiveManifest previous = manifests.getLastManifest();
+    leadership.observe(previous.getTimestamp());
+    waiters.forEach(waiter -> leadership.observe(waiter.request.getTimestamp()));
+    ArchiveFence fence =
+        ArchiveFence.newBuilder()
+            .setTimestamp(leadership.issueTimestamp())
+            .setClusterId(manifests.getHeader().getClusterId())
+            .setArchiveId(manifests.getHeader().getArchiveId())
+            .build();
+    return router
+        .route(
+            map ->
+                Futures.collect(
+                    map.shards().stream()
+                        .map(shard -> fenceShard(shard, fence, previous))
+                        .toList()))
+        .thenComposeAsync(
+            responses -> finishRound(fence.getTimestamp(), responses, previous), leadership);
+  }
+
+  /** The ranges of a round must be those of one map, so that they cover all keys. */
+  private CompletableFuture<ArchiveResponse> fenceShard(
+      ShardMap.Shard shard, ArchiveFence fence, ArchiveManifest previous) {
+    ArchiveRequest.Builder request =
+        ArchiveRequest.newBuilder()
+            .setFence(fence.toBuilder().setNextPosition(findNextPosition(previous, shard.id())));
+    return router
+        .call(shard.id(), ShardRequest.newBuilder().setArchive(request))
+        .thenApply(
+            response -> {
+              ManifestShard fenced = response.getArchive().getShard();
+              if (!shard.range().equals(new KeyRange(fenced.getFirstKey(), fenced.getLastKey()))) {
+                router.observeRange(shard.id(), fenced.getLastKey());
+                throw new StaleShardMapException(shard.id());
+              }
+              return response.getArchive();
+            });
+  }
+
+  private CompletableFuture<Boolean> finishRound(
+      long timestamp, List<ArchiveResponse> responses, ArchiveManifest previous) {
+    ArchiveManifest.Builder manifest =
+        ArchiveManifest.newBuilder()
+            .setTimestamp(timestamp)
+            .setCompleteAfter(previous.getCompleteAfter());
+    lastEntryCount = 0;
+    for (ArchiveResponse response : responses) {
+      ManifestShard shard = response.getShard();
+      manifest
+          .addShards(shard)
+          .setCompleteAfter(Math.max(manifest.getCompleteAfter(), response.getCompleteAfter()))
+          .setCeiling(Math.max(manifest.getCeiling(), response.getCeiling()));
+      lastEntryCount += shard.getNextPosition() - findNextPosition(previous, shard.getShardId());
+    }
+    return manifests
+        .appendManifest(manifest)
+        .thenApply(
+            isCreated -> {
+              if (isCreated) {
+                archivedTimestamp = timestamp;
+              }
+              return isCreated;
+            });
+  }
+
+  private void releaseWaiters() {
+    ArchiveResponse response = createResponse();
+    List<Waiter> released =
+        waiters.stream()
+            .filter(waiter -> waiter.request.getTimestamp() <= archivedTimestamp)
+            .toList();
+    waiters.removeIf(waiter -> waiter.request.getTimestamp() <= archivedTimestamp);
+    released.forEach(waiter -> waiter.response.complete(response));
+  }
+
+  private ArchiveResponse createResponse() {
+    return ArchiveResponse.newBuilder()
+        .setArchivedTimestamp(archivedTimestamp)
+        .setNeedsBase(needsBase())
+        .build();
+  }
+
+  private long getCompleteAfter() {
+    return leadership.getState().getArchiveQueue().getState().getCompleteAfter();
+  }
+
+  private static long findNextPosition(ArchiveManifest manifest, int shardId) {
+    return manifest.getShardsList().stream()
+        .filter(shard -> shard.getShardId() == shardId)
+        .mapToLong(ManifestShard::getNextPosition)
+        .findFirst()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,228 @@
+package io.nomadtree.server.archive;
+
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.proto.ArchiveEntry;
+import io.nomadtree.server.proto.ArchiveHeader;
+import io.nomadtree.server.proto.ArchiveSegment;
+import io.nomadtree.server.proto.ArchiveState;
+import io.nomadtree.server.proto.ArchiveUpdate;
+import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.shard.ArchiveQueue;
+import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.storage.Messages;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Uploads a shard's queue, one segment at a time. A segment is created only if its first position
+ * is free. One that exists comes from an earlier leader or attempt, and is compared with the queue,
+ * so segments never overlap, and a copy of the shard with another history is found out. Confined to
+ * the shard's scheduler.
+ */
+final class SegmentUploader {
+  private static final int MAX_SEGMENT_BYTES = 8 << 20;
+
+  private record Upload(List<byte[]> entries, boolean isCreated) {}
+
+  private final Leadership leadership;
+  private final ArchiveQueue queue;
+  private final ObjectStore store;
+  private final String location;
+  private final Executor bulkPool;
+
+  /** The end of the last segment. The state follows once the truncation is applied. */
+  private long uploadedPosition;
+
+  /** Whether the header and the segments have been read since the last failure. */
+  private boolean isConnected;
+
+  private long expectedClusterId;
+  private long requestedPosition;
+  private @Nullable CompletableFuture<Void> runningStep;
+
+  SegmentUploader(Leadership leadership, ObjectStore store, String location) {
+    this.leadership = leadership;
+    this.store = store;
+    this.location = location;
+    queue = leadership.getState().getArchiveQueue();
+    bulkPool = leadership.getEnvironment().getBulkPool();
+  }
+
+  /** Takes the IDs of the header that the root's leader has read. */
+  void expectHeader(long clusterId, long archiveId) {
+    expectedClusterId = clusterId;
+    isConnected &= archiveId == queue.getState().getArchiveId();
+  }
+
+  /** Returns the position after the last entry that is uploaded or dropped. */
+  long getUploadedPosition() {
+    return Math.max(uploadedPosition, queue.getState().getQueuedPosition());
+  }
+
+  /**
+   * Completes on the scheduler once the entries before {@code endPosition} are uploaded or dropped.
+   * Fails at the first error.
+   */
+  CompletableFuture<Void> uploadUntil(long endPosition) {
+    requestedPosition = Math.max(requestedPosition, endPosition);
+    return Futures.repeat(
+        leadership,
+        () ->
+            isConnected && getUploadedPosition() >= endPosition
+                ? CompletableFuture.completedFuture(false)
+                : startStep().thenApply(_ -> true));
+  }
+
+  private CompletableFuture<Void> startStep() {
+    if (runningStep == null) {
+      runningStep =
+          (isConnected ? uploadSegment() : connect())
+              .whenCompleteAsync(
+                  (_, error) -> {
+                    runningStep = null;
+                    isConnected &= error == null;
+                  },
+                  leadership);
+    }
+    return runningStep;
+  }
+
+  private CompletableFuture<Void> connect() {
+    String name = ArchiveNames.getHeaderName(getEpoch());
+    return store
+        .getObject(name)
+        .thenComposeAsync(
+            content ->
+                attachHeader(
+                    ArchiveFormat.decodeHeader(
+                        name,
+                        content.orElseThrow(
+                            () ->
+                                Futures.createUnavailable(
+                                    "the archive %s has no object %s; all nodes need the same archive"
+                                        .formatted(location, name))))),
+            leadership)
+        .thenCompose(_ -> Futures.repeat(leadership, this::adoptSegment))
+        .thenRunAsync(() -> isConnected = true, leadership);
+  }
+
+  private CompletableFuture<Void> attachHeader(ArchiveHeader header) {
+    ArchiveState state = queue.getState();
+    long clusterId = state.getClusterId() != 0 ? state.getClusterId() : expectedClusterId;
+    if (header.getClusterId() != clusterId) {
+      throw Futures.createUnavailable("the archive " + location + " belongs to another cluster");
+    }
+    if (header.getArchiveId() == state.getArchiveId()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return appendUpdate(
+        ArchiveUpdate.newBuilder()
+            .setClusterId(clusterId)
+            .setArchiveId(header.getArchiveId())
+            .setCompleteAfter(state.getArchiveId() == 0 ? 0 : leadership.issueTimestamp()));
+  }
+
+  /** Yields whether a segment exists at the uploaded position. */
+  private CompletableFuture<Boolean> adoptSegment() {
+    long position = getUploadedPosition();
+    String name = ArchiveNames.getSegmentName(getEpoch(), leadership.getShardId(), position);
+    return store
+        .getObject(name)
+        .thenApplyAsync(
+            content -> content.map(bytes -> ArchiveFormat.decodeSegment(name, bytes)), bulkPool)
+        .thenComposeAsync(
+            segment ->
+                segment.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : compareSegment(segment.get()).thenApply(_ -> true),
+            leadership);
+  }
+
+  /** It compares only timestamps, because an erasure can replace the content of a segment. */
+  private CompletableFuture<Void> compareSegment(ArchiveSegment segment) {
+    long position = segment.getFirstPosition();
+    if (position != getUploadedPosition()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<byte[]> entries =
+        queue.readEntries(position, position + segment.getEntriesCount(), Long.MAX_VALUE);
+    List<Long> timestamps =
+        entries.stream()
+            .map(entry -> Messages.parse(ArchiveEntry.parser(), entry).getTimestamp())
+            .toList();
+    if (!timestamps.equals(
+        segment.getEntriesList().stream().map(ArchiveEntry::getTimestamp).toList())) {
+      return reportStaleCopy();
+    }
+    truncateQueue(position, entries);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Fails with an {@link ArchiveConflictException}, unless a later leader exists, which can have
+   * uploaded entries that this replica lacks.
+   */
+  <T> CompletableFuture<T> reportStaleCopy() {
+    return leadership
+        .confirm()
+        .thenApply(
+            _ -> {
+              throw ArchiveConflictException.createStale(location, leadership.getShardId());
+            });
+  }
+
+  private CompletableFuture<Void> uploadSegment() {
+    long position = getUploadedPosition();
+    long endPosition = requestedPosition;
+    ArchiveSegment identity =
+        ArchiveSegment.newBuilder()
+            .setEpoch(getEpoch())
+            .setShardId(leadership.getShardId())
+            .setFirstPosition(position)
+            .build();
+    return Futures.composeOn(bulkPool, () -> createSegment(identity, endPosition))
+        .thenAcceptAsync(
+            upload -> {
+              if (upload.isCreated) {
+                truncateQueue(position, upload.entries);
+              } else {
+                isConnected = false;
+              }
+            },
+            leadership);
+  }
+
+  private CompletableFuture<Upload> createSegment(ArchiveSegment identity, long endPosition) {
+    List<byte[]> entries =
+        queue.readEntries(identity.getFirstPosition(), endPosition, MAX_SEGMENT_BYTES);
+    if (entries.isEmpty()) {
+      throw Futures.createUnavailable("the archive queue was dropped during an upload");
+    }
+    return store
+        .putObjectIfAbsent(
+            ArchiveFormat.getName(identity), ArchiveFormat.encodeSegment(identity, entries))
+        .thenApply(isCreated -> new Upload(entries, isCreated));
+  }
+
+  private void truncateQueue(long position, List<byte[]> entries) {
+    uploadedPosition = position + entries.size();
+    ArchiveUpdate.Builder update = ArchiveUpdate.newBuilder();
+    update
+        .getTruncationBuilder()
+        .setQueuedPosition(position)
+        .setEndPosition(uploadedPosition)
+        .setByteCount(entries.stream().mapToLong(entry -> entry.length).sum());
+    var _ = appendUpdate(update);
+  }
+
+  private CompletableFuture<Void> appendUpdate(ArchiveUpdate.Builder update) {
+    return leadership.append(ShardEntry.newBuilder().setArchiveUpdate(update));
+  }
+
+  private int getEpoch() {
+    return leadership.getState().getEpochs().getCurrent();
+  }
+}

@@ -1,0 +1,111 @@
+package io.nomadtree.server.shard;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.TimeCorrections;
+import io.nomadtree.server.proto.ArchiveEntry;
+import io.nomadtree.server.proto.ArchivedDecision;
+import io.nomadtree.server.proto.ArchivedDevice;
+import io.nomadtree.server.proto.ArchivedSettings;
+import io.nomadtree.server.proto.Decision;
+import io.nomadtree.server.proto.DeviceRecord;
+import io.nomadtree.server.proto.RemoteFinish;
+import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.proto.StoredConsumer;
+import io.nomadtree.server.proto.StoredRules;
+import io.nomadtree.server.proto.TokenEnding;
+import io.nomadtree.server.storage.Messages;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates a log entry into an entry of the archive, which has no store keys. Chunks and
+ * partition writes stay bytes. It omits what a restore derives or does not need: indexes, locks,
+ * checkpoints and pruning.
+ */
+final class ArchiveEntries {
+  private static final ByteString CHUNK_PREFIX =
+      ByteString.copyFrom(ShardKeys.TransactionIndex.ALL.getPrefix(""));
+
+  private ArchiveEntries() {}
+
+  /** Returns null if the archive needs nothing of {@code entry}. */
+  static @Nullable ArchiveEntry translateEntry(ShardEntry entry) {
+    ArchiveEntry.Builder archived = ArchiveEntry.newBuilder().setTimestamp(entry.getTimestamp());
+    if (entry.hasDecision()) {
+      return archived.setDecision(translateDecision(entry.getDecision())).build();
+    }
+    ArchivedSettings settings = translateSettings(entry.getWrites());
+    return settings.getSerializedSize() == 0 ? null : archived.setSettings(settings).build();
+  }
+
+  private static ArchivedDecision.Builder translateDecision(Decision decision) {
+    ArchivedDecision.Builder archived =
+        ArchivedDecision.newBuilder().setHomeKey(decision.getHomeKey());
+    addDecidedWrites(archived, decision.getHomeWrites());
+    for (RemoteFinish remote : decision.getRemoteFinishesList()) {
+      addDecidedWrites(
+          archived, Messages.parse(ShardWrites.parser(), remote.getFinish().getWrites()));
+    }
+    return archived;
+  }
+
+  private static void addDecidedWrites(ArchivedDecision.Builder archived, ShardWrites writes) {
+    archived.addAllPartitionWrites(writes.getPartitionWritesList());
+    for (int i = 0; i < writes.getPutKeysCount(); i++) {
+      ByteString key = writes.getPutKeys(i);
+      ByteString value = writes.getPutValues(i);
+      if (key.byteAt(0) == ShardKeys.RESOLUTIONS) {
+        archived.addResolutions(Messages.parse(Resolution.parser(), value));
+      } else if (key.byteAt(0) == ShardKeys.DEVICES) {
+        archived.setDevice(translateDevice(key.toByteArray(), value));
+      } else if (key.startsWith(CHUNK_PREFIX)) {
+        archived.setCompressedChunk(value);
+      }
+    }
+    for (ByteString key : writes.getDeletedKeysList()) {
+      if (key.byteAt(0) == ShardKeys.RESOLUTIONS) {
+        archived.addDisplacedTransactions(ShardKeys.getResolvedId(key.toByteArray()));
+      }
+    }
+  }
+
+  private static ArchivedSettings translateSettings(ShardWrites writes) {
+    ArchivedSettings.Builder settings = ArchivedSettings.newBuilder();
+    for (int i = 0; i < writes.getPutKeysCount(); i++) {
+      ByteString key = writes.getPutKeys(i);
+      ByteString value = writes.getPutValues(i);
+      switch (key.byteAt(0)) {
+        case ShardKeys.DEVICES -> settings.addDevices(translateDevice(key.toByteArray(), value));
+        case ShardKeys.REVOCATIONS ->
+            settings.addRevokedSubjects(ShardKeys.getSubject(key.toByteArray()));
+        case ShardKeys.TOKEN_ENDINGS ->
+            settings.addTokenEndings(Messages.parse(TokenEnding.parser(), key.substring(1)));
+        case ShardKeys.RULES -> settings.addRules(Messages.parse(StoredRules.parser(), value));
+        case ShardKeys.CONSUMERS ->
+            settings.addConsumers(Messages.parse(StoredConsumer.parser(), value));
+        case ShardKeys.IDEMPOTENCY_SECRET -> settings.setIdempotencySecret(value);
+        case ShardKeys.TIMELINE ->
+            settings.setTimeline(Messages.parse(TimeCorrections.parser(), value));
+        default -> {}
+      }
+    }
+    for (ByteString key : writes.getDeletedKeysList()) {
+      switch (key.byteAt(0)) {
+        case ShardKeys.REVOCATIONS ->
+            settings.addReinstatedSubjects(ShardKeys.getSubject(key.toByteArray()));
+        case ShardKeys.CONSUMERS ->
+            settings.addDeletedConsumers(ShardKeys.getConsumerName(key.toByteArray()));
+        default -> {}
+      }
+    }
+    return settings.build();
+  }
+
+  private static ArchivedDevice.Builder translateDevice(byte[] key, ByteString value) {
+    return ArchivedDevice.newBuilder()
+        .setSubject(ShardKeys.getSubject(key))
+        .setHomeKey(ShardKeys.getHomeKeyOfDevice(key))
+        .setRecord(Messages.parse(DeviceRecord.parser(), value));
+  }
+}

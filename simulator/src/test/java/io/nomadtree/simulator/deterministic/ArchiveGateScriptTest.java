@@ -1,0 +1,99 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.archive.ArchiveSettings.GatePolicy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which replies wait for the archive, and for how long in simulated time. */
+final class ArchiveGateScriptTest extends ArchiveTestBase {
+  private final SimulatedDevice rep = addDevice();
+
+  @Test
+  void startsARoundAtOnceForAReply() {
+    store.setMaxDelayMillis(0);
+    checker.awaitCaughtUp();
+    for (int i = 0; i < 10; i++) {
+      Verdict verdict = commit(rep);
+      long startMillis = simulation.getNowMillis();
+
+      assertThat(holdReply()).isTrue();
+
+      assertThat(getLastManifest().getTimestamp()).isGreaterThanOrEqualTo(verdict.getTimestamp());
+      assertThat(simulation.getNowMillis() - startMillis).isLessThan(100);
+    }
+  }
+
+  @Test
+  void repliesUnarchivedAfterFiveSecondsAndThenWithoutThatDelay() {
+    store.setDown(true);
+    long startMillis = simulation.getNowMillis();
+
+    assertThat(holdReply()).isFalse();
+    assertThat(simulation.getNowMillis() - startMillis).isBetween(5000L, 5100L);
+    assertThat(holdReply()).isFalse();
+    assertThat(simulation.getNowMillis() - startMillis).isLessThan(5300);
+    assertThat(getNode().getArchiveGate().getUnarchivedReplyCount()).isEqualTo(2);
+
+    store.setDown(false);
+    simulation.runFor(2000);
+    assertThat(holdReply()).isTrue();
+  }
+
+  @Test
+  void failsAReplyIfTheArchiveIsRequired() {
+    configureGate(new GatePolicy(true, false, true));
+    store.setDown(true);
+
+    assertThatThrownBy(this::holdReply).hasMessageContaining("the archive does not hold it yet");
+
+    store.setDown(false);
+    assertThat(holdReply()).isTrue();
+  }
+
+  @Test
+  void sendsNoVerdictBeforeItIsArchivedIfSyncsAreHeld() {
+    configureGate(new GatePolicy(true, true, true));
+    store.setDown(true);
+    TransactionId id = queueInsert(rep);
+    rep.startSync(0);
+    simulation.runFor(8000);
+    assertThat(rep.getDevice().findVerdict(id)).isNull();
+
+    store.setDown(false);
+    fleet.drain(List.of(rep));
+
+    assertThat(getLastManifest().getTimestamp())
+        .isGreaterThanOrEqualTo(rep.getDevice().findVerdict(id).getTimestamp())
+        .isGreaterThanOrEqualTo(rep.getDevice().getWatermark());
+  }
+
+  @Test
+  void limitsTheFeedToTheArchiveUntilAnOperatorOpensIt() {
+    long archived = commit(rep).getTimestamp();
+    checker.awaitCaughtUp();
+    store.setDown(true);
+    long unarchived = commit(rep).getTimestamp();
+
+    assertThat(limitFeed(unarchived)).isBetween(archived, unarchived - 1);
+    simulation.runFor(600_000);
+    assertThat(limitFeed(unarchived)).isBetween(archived, unarchived - 1);
+
+    configureGate(new GatePolicy(false, false, false));
+    assertThat(limitFeed(unarchived)).isEqualTo(unarchived);
+  }
+
+  private long limitFeed(long latest) {
+    return simulation.await(
+        getNode().getArchiveGate().limitFeed(latest, /* isUrgent= */ true), 60_000);
+  }
+
+  private void configureGate(GatePolicy policy) {
+    configureArchive(ArchiveSettings.DEFAULT_MAX_QUEUE_BYTES, policy);
+  }
+}
