@@ -25,3 +25,10 @@ None is expected. It was not measured.
 ## Test
 
 "a search ignores the kind of apostrophe" in `app.test.ts`.
+
+## The second fix
+
+That review was wrong. `joes` still missed "Joe’s Diner", and `Al's` listed every name with "al" and an "s". An app cannot correct this: the index holds the apostrophe,
+so it would have to load every child that has the search's letters. Both SDKs now drop apostrophes and quotation marks from the searched text and from the search.
+The order is unchanged, and so are the matches of a search that replaces them with spaces. Stored indexes carry a version of the folding, and older ones are built again once.
+In TypeScript, a sort field that is also searched is now folded twice, which was not measured.

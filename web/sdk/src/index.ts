@@ -55,7 +55,7 @@ export {
   type ValueInput,
 } from "./model/values.js";
 export { NODE_NAME, type ChildPage, type ChildQuery } from "./query/child-query.js";
-export { foldText } from "./query/sort-keys.js";
+export { foldSearchText, foldText } from "./query/sort-keys.js";
 export { RetryConflictError, type CurrentFacts, type RetryConflict } from "./retry/conflict.js";
 export type { Amendments } from "./retry/replayer.js";
 export * from "./server-client.js";

@@ -3,6 +3,7 @@ import { randomInt, randomUUID } from "node:crypto";
 import { existsSync, readFileSync } from "node:fs";
 import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { parse } from "lossless-json";
 import { expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory } from "../../test-support/cluster.js";
@@ -16,6 +17,9 @@ import {
   type Value,
 } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
+import { StoredIndexesSchema } from "../src/generated/nomadtree/web/store_pb.js";
+import type { DeviceStore } from "../src/store/device-store.js";
+import { readIndexes } from "../src/store/stored-indexes.js";
 import { commitTransaction, createTree, openDevice, syncDevice } from "./fixtures.js";
 
 const json = readFileSync(new URL("../../../conformance/queries.json", import.meta.url), "utf8");
@@ -160,4 +164,20 @@ test("a live query reports each different page, and a cursor outlives its node",
   expect(() => readPage({ after: "page-2" })).toThrow("not the next of a page");
   expect(() => readPage({ limit: 0 })).toThrow("limit 0");
   expect(() => readPage({ min: 1, max: "z" })).toThrow("different types");
+});
+
+test.for([
+  { foldingVersion: 0, isUsed: false },
+  { foldingVersion: 1, isUsed: true },
+])("stored indexes of folding version $foldingVersion are used: $isUsed", async (parameters) => {
+  const chunkLog = { generation: 7n, appliedEndIndex: 3n };
+  const stored = create(StoredIndexesSchema, {
+    ...chunkLog,
+    foldingVersion: parameters.foldingVersion,
+  });
+  const cache = { readIndexRecord: () => Promise.resolve(toBinary(StoredIndexesSchema, stored)) };
+
+  const indexes = await readIndexes({ cache, chunkLog } as unknown as DeviceStore);
+
+  expect(indexes !== undefined).toBe(parameters.isUsed);
 });

@@ -13,14 +13,9 @@ export type IndexEntry = string;
 
 /** @param values those of the sort field, and then of the search fields */
 export function createEntry(id: NodeId, values: readonly Value[]): IndexEntry {
-  const sortValue = values[0] ?? null;
-  const key = toSortKey(sortValue);
-  const parts = [key, "\0", id];
+  const parts = [toSortKey(values[0] ?? null), "\0", id];
   for (let index = 1; index < values.length; index++) {
-    const value = values[index] ?? null;
-    // The sort field is usually searched too, and folding it twice would be slow.
-    const isFolded = value === sortValue && typeof value === "string";
-    parts.push(isFolded ? key.slice(1) : toSearchText(value), " ");
+    parts.push(toSearchText(values[index] ?? null), " ");
   }
   return parts.join("");
 }

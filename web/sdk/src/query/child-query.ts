@@ -3,7 +3,7 @@ import type { NodeId } from "../model/ids.js";
 import { toValue, type ValueInput } from "../model/values.js";
 import type { TreeNode } from "../view/tree-node.js";
 import { getEntryId, type ChildIndex } from "./child-index.js";
-import { foldText, toSortKey } from "./sort-keys.js";
+import { foldSearchText, toSortKey } from "./sort-keys.js";
 
 /** Stands for the node's name where a query takes a field. */
 export const NODE_NAME = "";
@@ -19,7 +19,7 @@ export interface ChildQuery {
   /** Inclusive bounds on the `orderBy` field. They leave out values of other types. */
   readonly min?: ValueInput;
   readonly max?: ValueInput;
-  /** Each of its words must occur in one of `searchFields`, whatever the case and accents. */
+  /** Each of its words must occur in one of `searchFields`, whatever the case, accents and quotes. */
   readonly search?: string;
   /** The default is the `orderBy` field alone. */
   readonly searchFields?: readonly string[];
@@ -55,7 +55,7 @@ export function selectPage(
 ): { ids: NodeId[]; next: string | undefined } {
   const { limit = DEFAULT_LIMIT, descending = false, search = "" } = query;
   checkFormat(Number.isInteger(limit) && limit > 0, `limit ${limit} is not an integer from 1`);
-  const words = foldText(search).split(" ").filter(Boolean);
+  const words = foldSearchText(search).split(" ").filter(Boolean);
   const { lower, upper } = getBounds(query);
   const collect = (index: ChildIndex) => {
     const matches = [];

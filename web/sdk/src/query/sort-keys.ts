@@ -16,10 +16,11 @@ const BASE_LETTERS: Record<string, string | undefined> = {
   ı: "i",
   ς: "σ",
 };
+const QUOTATION_MARKS = /['"`´ʻʼ‘’‚“”„«»‹›＇＂]/g;
 const EXPONENT_BIAS = 500_000_000;
 
 /**
- * Returns `text` in lower case and without accents, as a query sorts and searches it. A control
+ * Returns `text` in lower case and without accents, as a query sorts it. A control
  * character becomes a space.
  */
 export function foldText(text: string): string {
@@ -37,6 +38,11 @@ export function foldText(text: string): string {
     });
 }
 
+/** As `foldText`, and without apostrophes and quotation marks, as a query searches `text`. */
+export function foldSearchText(text: string): string {
+  return foldText(text.replace(QUOTATION_MARKS, ""));
+}
+
 /** Returns a string that sorts as `value` does. Its first character stands for the type. */
 export function toSortKey(value: Value): string {
   if (value === null) {
@@ -52,7 +58,7 @@ export function toSortKey(value: Value): string {
 /** Returns the folded text of a string or a decimal, and otherwise the empty string. */
 export function toSearchText(value: Value): string {
   if (typeof value === "string") {
-    return foldText(value);
+    return foldSearchText(value);
   }
   return value instanceof Decimal ? value.toString() : "";
 }

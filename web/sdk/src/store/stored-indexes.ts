@@ -5,12 +5,18 @@ import type { DeviceStore } from "./device-store.js";
 import { replayChunks } from "./replica-log.js";
 import type { Replica } from "./replica.js";
 
+/** Increment it when `foldText` or `foldSearchText` changes. */
+const FOLDING_VERSION = 1;
+
 /** Returns undefined unless the indexes belong to the store's log. It ignores a failure. */
 export async function readIndexes(store: DeviceStore): Promise<StoredIndexes | undefined> {
   const record = await store.cache?.readIndexRecord().catch(() => undefined);
   const stored = record && fromBinary(StoredIndexesSchema, record);
   const { generation, appliedEndIndex } = store.chunkLog;
-  const isUsable = stored?.generation === generation && stored.appliedEndIndex <= appliedEndIndex;
+  const isUsable =
+    stored?.foldingVersion === FOLDING_VERSION &&
+    stored.generation === generation &&
+    stored.appliedEndIndex <= appliedEndIndex;
   return isUsable ? stored : undefined;
 }
 
@@ -38,7 +44,12 @@ export async function writeIndexes(store: DeviceStore, replica: Replica): Promis
   if (store.cache && replica.indexes.isStoreDue) {
     const { generation, appliedEndIndex } = store.chunkLog;
     const indexes = replica.indexes.exportMessages();
-    const message = create(StoredIndexesSchema, { generation, appliedEndIndex, indexes });
+    const message = create(StoredIndexesSchema, {
+      generation,
+      appliedEndIndex,
+      indexes,
+      foldingVersion: FOLDING_VERSION,
+    });
     await store.cache
       .writeIndexRecord(toBinary(StoredIndexesSchema, message))
       .catch(() => undefined);

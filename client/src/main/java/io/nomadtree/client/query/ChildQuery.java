@@ -86,7 +86,8 @@ public final class ChildQuery {
 
   /** Returns the folded words of the search. */
   List<String> listWords() {
-    List<String> words = new ArrayList<>(Arrays.asList(SortKeys.foldText(searchText).split(" ")));
+    List<String> words =
+        new ArrayList<>(Arrays.asList(SortKeys.foldSearchText(searchText).split(" ")));
     words.removeIf(String::isEmpty);
     return words;
   }

@@ -6,16 +6,19 @@ import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The order and the text matching of queries. conformance/queries.json holds both SDKs to it. */
 public final class SortKeys {
   private static final int EXPONENT_BIAS = 500_000_000;
 
+  private static final Pattern QUOTATION_MARKS = Pattern.compile("['\"`´ʻʼ‘’‚“”„«»‹›＇＂]");
+
   private SortKeys() {}
 
   /**
-   * Returns {@code text} in lower case and without accents, as a query sorts and searches it. A
-   * control character becomes a space.
+   * Returns {@code text} in lower case and without accents, as a query sorts it. A control
+   * character becomes a space.
    */
   public static String foldText(String text) {
     String lowerCase = Normalizer.normalize(text, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
@@ -45,6 +48,11 @@ public final class SortKeys {
     return folded.toString();
   }
 
+  /** As {@link #foldText}, and without apostrophes and quotation marks, as a query searches it. */
+  public static String foldSearchText(String text) {
+    return foldText(QUOTATION_MARKS.matcher(text).replaceAll(""));
+  }
+
   /** Returns a string that sorts as {@code value} does. Its first character stands for the type. */
   static String toSortKey(Value value) {
     return switch (value.getKindCase()) {
@@ -58,7 +66,9 @@ public final class SortKeys {
 
   /** Returns the folded text of a string or a decimal, and otherwise the empty string. */
   static String toSearchText(Value value) {
-    return value.hasDecimal() ? Values.toNumber(value).toPlainString() : foldText(value.getText());
+    return value.hasDecimal()
+        ? Values.toNumber(value).toPlainString()
+        : foldSearchText(value.getText());
   }
 
   /** Encodes the sign, the exponent and the significant digits. A negative number inverts them. */

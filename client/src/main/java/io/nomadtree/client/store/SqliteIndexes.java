@@ -26,9 +26,12 @@ final class SqliteIndexes {
    */
   private static final int MAX_CHANGE_COUNT = 500;
 
+  /** Change it with the rules of {@code SortKeys}, so that older snapshots are built again. */
+  private static final String NAME_PREFIX = "folding-1 ";
+
   private record Definition(NodeId parent, List<String> fields) {
     String formatName() {
-      StringBuilder name = new StringBuilder(parent.toString());
+      StringBuilder name = new StringBuilder(NAME_PREFIX).append(parent);
       fields.forEach(field -> name.append(' ').append(field.length()).append(':').append(field));
       return name.toString();
     }
@@ -149,8 +152,9 @@ final class SqliteIndexes {
                 Checksums.encodeValue(Checksums.NO_KEY, index.serialize()));
             database.update(
                 "DELETE FROM child_indexes WHERE rowid NOT IN"
-                    + " (SELECT rowid FROM child_indexes ORDER BY 1 DESC LIMIT ?)",
-                MAX_INDEX_COUNT);
+                    + " (SELECT rowid FROM child_indexes ORDER BY 1 DESC LIMIT ?) OR name NOT LIKE ?",
+                MAX_INDEX_COUNT,
+                NAME_PREFIX + "%");
             database.update(
                 "DELETE FROM index_changes"
                     + " WHERE name = ? OR name NOT IN (SELECT name FROM child_indexes)",

@@ -15,6 +15,10 @@ import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +104,31 @@ final class ChildQueryTest extends ClusterTestBase {
 
     commitChanges(tx -> tx.delete(products));
     assertThatThrownBy(this::checkAgainstScan).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void ignoresAnIndexThatEarlierFoldingRulesHaveBuilt() throws IOException, SQLException {
+    commitChanges(tx -> insertProducts(tx, 300));
+    readAllPages(tablet, ChildQuery.orderBy("price"));
+    tablet.close();
+    // The index by price gets the name under which release 0.3.0 stored the index by name.
+    try (Stream<Path> files = Files.walk(directory.resolve("tablet"))) {
+      Path replica =
+          files
+              .filter(file -> file.toString().matches(".*/replica[^/]*\\.sqlite"))
+              .findAny()
+              .orElseThrow();
+      try (Connection database = DriverManager.getConnection("jdbc:sqlite:" + replica);
+          Statement statement = database.createStatement()) {
+        assertThat(
+                statement.executeUpdate("UPDATE child_indexes SET name = '" + products + " 0: 0:'"))
+            .isOne();
+      }
+    }
+
+    tablet = openStore("tablet");
+
+    checkAgainstScan();
   }
 
   @Test
