@@ -41,3 +41,8 @@ Its first run showed that the app did not start without `navigator.storage`.
 
 The console first took a null `pinTime` to mean retired. A test then failed once: a store that syncs
 before its shard's first commit has pin 0. The listing now has `retired` for each store.
+
+## Notices that became untrue
+
+A notice stored "The order is on hold" as text, which outlasted the office's release. That of a retried edit did the opposite: it compared the present value, so the rep's next
+edit turned "Committed" into "Ask the office". Now a notice reads the order's state from the replica, and stores the one thing that is history: that the retry's effect was seen.

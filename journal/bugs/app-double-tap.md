@@ -23,3 +23,7 @@ A deliberate tap at the same position within 500 ms is ignored too.
 ## Test
 
 "the second tap on …" in `app.test.ts`.
+
+## A third tap
+
+The interval counted from the last accepted tap, so the third of three taps 280 ms apart passed, and saved a draft note. A cancelled tap now restarts the interval.

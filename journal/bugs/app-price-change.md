@@ -22,3 +22,8 @@ None is expected. It was not measured.
 ## Test
 
 "a draft outlasts its account, and reports a changed price" in `app.test.ts`.
+
+## A removed product
+
+Its warning was at the top of the form, off a phone's screen, and the order committed without the line. A warning beside the button can still be missed, so the form now
+blocks the order until the rep removes the line.

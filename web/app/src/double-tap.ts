@@ -10,7 +10,7 @@ interface Tap {
   readonly label: string | undefined;
 }
 
-/** Cancels the second click of a double tap if the first has put another control at its position. */
+/** Cancels the later clicks of a series of taps if the first has put another control at its position. */
 export function installDoubleTapGuard(): void {
   let previous: Tap | undefined;
   const checkClick = (event: MouseEvent) => {
@@ -21,6 +21,7 @@ export function installDoubleTapGuard(): void {
     if (!isFromKeyboard && previous && isMisdirected(previous, tap)) {
       event.preventDefault();
       event.stopPropagation();
+      previous = { ...previous, timeStamp };
     } else {
       previous = isFromKeyboard ? undefined : tap;
     }

@@ -31,6 +31,8 @@ export interface Notice {
   readonly text: string;
   /** The commit of the office's retry, whose outcome only the replica has. */
   readonly retryTimestamp?: Timestamp;
+  /** The replica has shown the effect of that retry. A later change does not revoke this. */
+  readonly isConfirmed?: boolean;
 }
 
 export const NOTICES_NAME = "notices";
@@ -73,10 +75,28 @@ export function recordNotices(device: Device, repName: string): void {
       } else {
         const text = `This was sent again by ${cause}, possibly amended.`;
         addNotice(transaction, "committed", text, resolution);
+        confirmRetries();
       }
     }
   };
 
+  const confirmRetries = () => {
+    const notices = listNotices(repName);
+    const confirmed = notices.filter(
+      ({ work, retryTimestamp, isConfirmed }) =>
+        retryTimestamp &&
+        !isConfirmed &&
+        retryTimestamp <= device.getWatermark() &&
+        device.read((reader) => isApplied(reader, work)),
+    );
+    if (confirmed.length > 0) {
+      const confirmNotice = (notice: Notice) =>
+        confirmed.includes(notice) ? { ...notice, isConfirmed: true } : notice;
+      writeStoredState(repName, NOTICES_NAME, notices.map(confirmNotice));
+    }
+  };
+
+  device.addChangeListener(confirmRetries);
   device.addCommitListener(({ transaction, verdict }) => recordFallbacks(transaction, verdict));
   device.addResolutionListener(({ transaction, ...resolution }) =>
     recordResolution(transaction, resolution),
@@ -104,17 +124,22 @@ function isOwnCommit({ state, retryTimestamp }: Notice): boolean {
   return state === "committed" && !retryTimestamp;
 }
 
-/** A redirect or a merge changes the account of an order or note, and a retry can skip any part. */
+function isApplied(reader: TreeReader, work: Work): boolean {
+  return work.edit && work.account
+    ? readText(reader.findNode(work.account), work.edit.field) === work.content
+    : findCommittedNode(reader, work) !== undefined;
+}
+
+/**
+ * A redirect or a merge changes the account of an order or note, a retry can skip any part, and the
+ * office can lift a hold or a backorder.
+ */
 function completeNotice(reader: TreeReader, watermark: Timestamp, notice: Notice): Notice {
   const { work, text, retryTimestamp } = notice;
   const node = findCommittedNode(reader, work);
   const container = node?.parent && reader.findNode(node.parent);
   if (!node || !container) {
-    const isEditVisible =
-      work.edit &&
-      work.account &&
-      readText(reader.findNode(work.account), work.edit.field) === work.content;
-    if (!retryTimestamp || isEditVisible) {
+    if (!retryTimestamp || notice.isConfirmed || isApplied(reader, work)) {
       return notice;
     }
     const explanation =
@@ -124,14 +149,16 @@ function completeNotice(reader: TreeReader, watermark: Timestamp, notice: Notice
     return { ...notice, state: "resolved", text: `${text}\n${explanation}` };
   }
   const account = container.parent;
-  if (!retryTimestamp || container.name !== "orders") {
+  const isDownloaded = !!node.validFrom && node.validFrom <= watermark;
+  if (container.name !== "orders" || !(retryTimestamp ?? isDownloaded)) {
     return { ...notice, work: { ...work, account } };
   }
   const order = toOrder(reader, node);
+  const sentences = [...(retryTimestamp ? [text] : []), ...describeShortages(order)];
   return {
     ...notice,
     work: { ...work, account, content: formatOrder(order.lines, order.total) },
-    text: [text, ...describeShortages(order)].join("\n"),
+    text: sentences.join("\n") || "This order no longer has a hold or a backorder.",
   };
 }
 

@@ -33,6 +33,9 @@ export interface OrderLine {
   readonly quantity: number;
 }
 
+/** In code points, so that it fits the limit of 1,024 bytes. */
+const MAX_BUSINESS_KEY_LENGTH = 200;
+
 const ORDER_NUMBER_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
 function toAccount(node: TreeNode) {
@@ -84,19 +87,9 @@ function toProduct(reader: TreeReader, node: TreeNode) {
   };
 }
 
-/** Keyboards differ in their apostrophes and quotation marks, so these only separate words. */
-export function normalizeSearch(search: string): string {
-  return search.replace(/[\p{Quotation_Mark}`´ʼ]/gu, " ");
-}
-
 /** Returns the first `limit` products by title whose title or SKU has the words of `search`. */
 export function searchProducts(reader: TreeReader, search: string, limit: number) {
-  const query = {
-    orderBy: "title",
-    search: normalizeSearch(search),
-    searchFields: ["title", NODE_NAME],
-    limit,
-  };
+  const query = { orderBy: "title", search, searchFields: ["title", NODE_NAME], limit };
   const container = reader.findNode("/sales/products");
   const page = container && reader.queryChildren(container.id, query);
   return {
@@ -231,10 +224,11 @@ export function addNote(
 /** Two reps' values for one field are a true conflict, so each edit is a transaction of its own. */
 export function editDetail(
   tx: TransactionBuilder,
-  account: NodeId,
+  account: Account,
   field: DetailField,
   value: string,
 ) {
-  tx.setMetadata("detail");
-  tx.set(account, field, value);
+  // The key says whom a refused edit was for, after its account has gone.
+  tx.setMetadata("detail", Array.from(account.title).slice(0, MAX_BUSINESS_KEY_LENGTH).join(""));
+  tx.set(account.id, field, value);
 }

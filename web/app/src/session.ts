@@ -43,6 +43,11 @@ function parseExpiryMillis(token: string): number {
   }
 }
 
+export function hasExpiredToken(repName: string): boolean {
+  const expiryMillis = parseExpiryMillis(findToken(repName) ?? "");
+  return expiryMillis !== 0 && expiryMillis <= Date.now();
+}
+
 /**
  * A signature shorter than that of `storedToken` is truncated. The tablet's clock can be ahead, so
  * it rejects only a token that expires before `storedToken`.

@@ -19,7 +19,7 @@ export interface Work {
   /** What the rep entered. */
   readonly content: string;
   readonly account: NodeId | undefined;
-  /** The title that the account had, for an order or a note. */
+  /** The title that the account had. */
   readonly customer?: string;
   /** The node of an order or a note, which all attempts share. */
   readonly node?: NodeId;
@@ -71,6 +71,7 @@ export function describeWork(transaction: Transaction): Work {
       title: `${DETAIL_LABELS[field]} change`,
       content: toText(set.value),
       account: set.node,
+      customer: businessKey,
       edit,
     };
   }

@@ -240,7 +240,7 @@ test("the app is installable, and keeps saved work through a sign-out and a reje
   await ana.saveScreenshot("sign-in");
   await ana.context.setOffline(false);
   await ana.pressButton("Sign in");
-  await ana.main.getByText("Your sign-in has expired").waitFor();
+  await ana.page.getByText("Your sign-in is invalid").waitFor();
   await ana.waitForTopBar("1 saved on tablet");
   await ana.page.goto(url);
 
@@ -264,7 +264,7 @@ test("a quantity is what was typed key by key, and Enter places no order", async
     await sugar.press(key);
   }
   expect.soft(await sugar.inputValue()).toBe("205");
-  for (const text of ["2.5", "1,000", "1e3", "-4", "10000"]) {
+  for (const text of ["2.5", "1,000", "1e3", "-4", "10000", "2²", "①"]) {
     await flour.selectText();
     await ana.page.keyboard.type(text);
     expect(await flour.inputValue()).toBe(text);
@@ -274,7 +274,7 @@ test("a quantity is what was typed key by key, and Enter places no order", async
   await ana.saveScreenshot("invalid-quantity");
 
   await flour.selectText();
-  await ana.page.keyboard.type("2\n5");
+  await ana.page.keyboard.type("２\n5");
   await ana.pressButton("More Bread flour");
   await ana.pressButton("Place order");
   const orders = ana.main.getByRole("region", { name: "Orders" });
@@ -360,6 +360,13 @@ test("a hold and a backorder that arise at sync are announced until acknowledged
   expect(await ana.findCard(number).innerText()).toMatch(
     /Committed[^]*Saffron is on backorder[^]*The order is on hold/,
   );
+
+  const order = `/sales/accounts/Fallbacks/orders/${number}` as const;
+  await commitInOffice((tx) => tx.set(tx.resolve(order), "status", "open"));
+  await expect.poll(() => ana.findCard(number).innerText()).not.toContain("is on hold");
+  expect(await ana.findCard(number).innerText()).toContain("Saffron is on backorder");
+  await commitInOffice((tx) => tx.set(tx.resolve(`${order}/1`), "backorder", null));
+  await ana.findCard(number).getByText("no longer has a hold or a backorder").waitFor();
   await ana.pressButton("OK");
   await ana.main.getByText("All your work is committed.").waitFor();
 });
@@ -550,6 +557,7 @@ test("half-entered work outlasts navigation and a reload", async () => {
   await ana.main.getByRole("link", { name: "Continue order" }).click();
   expect(await ana.getQuantityField("Oat milk").inputValue()).toBe("12");
   await ana.main.getByText("Sorrel is no longer sold").waitFor();
+  await ana.pressButton("Remove from order");
   await ana.pressButton("Place order");
   await ana.main.getByText("12 × Oat milk").waitFor();
   await ana.main.getByRole("link", { name: "New order" }).click();
@@ -605,11 +613,11 @@ test("a search ignores accents, and the order form of a large catalog fits 360 p
 test("the second tap on New order does not cancel it", async () => {
   const ana = await openRepAtAccount("ana", "Café Solstice");
   const heading = ana.main.getByRole("heading", { name: "New order" });
-  await ana.tapTwice(ana.main.getByRole("link", { name: "New order" }), heading);
+  await ana.tapRepeatedly(ana.main.getByRole("link", { name: "New order" }), heading);
   expect(await ana.page.evaluate(() => location.hash)).toMatch(/order$/);
 });
 
-test("the second tap on Place order does not save a draft note", async () => {
+test("further taps on Place order do not save a draft note", async () => {
   await createAccount("Second tap");
   const ana = await openRepAtAccount("ana", "Second tap");
   await ana.page.setViewportSize({ width: 375, height: 667 });
@@ -619,8 +627,8 @@ test("the second tap on Place order does not save a draft note", async () => {
     document.addEventListener("click", () => (document.title += " click")),
   );
   const note = ana.page.getByLabel("New note");
-  await ana.tapTwice(ana.page.getByRole("button", { name: "Place order" }), note);
-  // Fonts decide which control is below the second tap, so none may receive it.
+  await ana.tapRepeatedly(ana.page.getByRole("button", { name: "Place order" }), note, 4);
+  // Fonts decide which control is below the further taps, so none may receive them.
   expect((await ana.page.title()).match(/click/g)).toHaveLength(1);
   await ana.waitForTopBar("All committed");
   expect(await note.inputValue()).toBe("Unfinished");
@@ -638,7 +646,7 @@ test("the second tap on Show more adds no product", async () => {
   const ana = await openRepAtAccount("ana", "Café Solstice");
   await ana.page.setViewportSize({ width: 1024, height: 768 });
   await ana.enterOrder({});
-  await ana.tapTwice(ana.main.getByText("Show more"), ana.main.getByRole("article").nth(30));
+  await ana.tapRepeatedly(ana.main.getByText("Show more"), ana.main.getByRole("article").nth(30));
   expect(await ana.main.locator(".order-total strong").innerText()).toBe("$0.00");
   expect(await ana.page.getByRole("button", { name: "Place order" }).isDisabled()).toBe(true);
 });
@@ -830,13 +838,34 @@ test("many changed prices do not cover the order form", async () => {
   expect(await total.innerText()).toContain("8 prices have changed");
 });
 
-test("a search ignores the kind of apostrophe", async () => {
-  await createAccount("O'Brien's Pub");
+test("searches ignore apostrophes", async () => {
+  for (const title of ["O'Brien's Pub", "Joe’s Diner", "Al´s Bar", "Salt Shack"]) {
+    await createAccount(title);
+  }
+  await createProduct("Baker's yeast", 5);
+  onTestFinished(() =>
+    commitInOffice((tx) => tx.delete(tx.resolve("/sales/products/Baker's yeast"))),
+  );
   const ana = await openRepAtAccount("ana", "O'Brien's Pub");
-  await ana.page.getByLabel("Search accounts").fill("o’brien");
+  for (const [search, expectedTitle] of [
+    ["o’brien", "O'Brien's Pub"],
+    ["obriens", "O'Brien's Pub"],
+    ["joes", "Joe’s Diner"],
+    ["Al's ba", "Al´s Bar"],
+  ] as const) {
+    await ana.page.getByLabel("Search accounts").fill(search);
+    await expect
+      .poll(() => ana.page.locator("nav strong").allInnerTexts())
+      .toEqual([expectedTitle]);
+  }
+  await ana.page.getByLabel("Search accounts").fill("Salt's");
+  await ana.page.getByText("No account was found.").waitFor();
+
+  await ana.enterOrder({});
+  await ana.page.getByLabel("Search products").fill("bakers yeast");
   await expect
-    .poll(() => ana.page.locator("nav strong").allInnerTexts())
-    .toEqual(["O'Brien's Pub"]);
+    .poll(() => ana.main.locator(".products strong").allInnerTexts())
+    .toEqual(["Baker's yeast"]);
 });
 
 test.for([true, false])("a truncated link keeps the token (online: %s)", async (isOnline) => {
@@ -900,7 +929,7 @@ test("a revoked rep is told so, and sees the work that was not applied", async (
   await rep.addNote("Before the revocation");
   await runCommand("devices", "revoke", "revoked", "--cluster", demo.cluster.directory);
   await rep.context.setOffline(false);
-  await rep.main.getByRole("alert").filter({ hasText: "revoked" }).waitFor();
+  await rep.page.getByRole("alert").filter({ hasText: "revoked" }).waitFor();
   await rep.openOutbox();
   await rep.findCard("Before the revocation").getByText("did not accept this").waitFor();
   await expect.poll(() => rep.page.locator("nav a").count()).toBe(0);
@@ -1121,6 +1150,12 @@ test("the notice of a redirected edit names its new account", async () => {
   await office.sync({ timeoutMillis: Infinity });
   await ana.findCard("0777").getByText("This was sent again").waitFor();
   await expect.poll(() => ana.findCard("0777").innerText()).toMatch(/for New phone\s+Committed/);
+
+  await ana.openAccount("New phone");
+  await ana.editPhone("0888");
+  await ana.openOutbox();
+  await ana.findCard("0888").waitFor({ state: "detached" });
+  expect(await ana.findCard("0777").innerText()).toMatch(/for New phone\s+Committed/);
 });
 
 test("an order can be redirected again after its second account was closed", async () => {
@@ -1228,4 +1263,80 @@ test("a product without a price cannot be ordered", async () => {
 
   await expect.poll(() => ana.main.innerText()).toMatch(/Nothing was saved|1 × Unpriced/);
   expect(await ana.main.innerText()).toContain("the price of Unpriced is not a number");
+});
+
+test("a removed product blocks the order until the rep removes its line", async () => {
+  await createAccount("Shortened");
+  await createProduct("Acerola", 5);
+  const ana = await openRepAtAccount("ana", "Shortened");
+  await ana.page.setViewportSize({ width: 375, height: 667 });
+  await ana.enterOrder({ Acerola: 1, "Oat milk": 2 });
+
+  await commitInOffice((tx) => tx.delete(tx.resolve("/sales/products/Acerola")));
+
+  await ana.main.getByText("Acerola is no longer sold").waitFor();
+  expect(await ana.page.getByRole("button", { name: "Place order" }).isDisabled()).toBe(true);
+  expect(await ana.main.locator(".order-total").innerText()).toContain("Acerola is no longer sold");
+  await ana.saveScreenshot("removed-product");
+  await ana.pressButton("Remove from order");
+  await ana.pressButton("Place order");
+  await ana.main.getByText("2 × Oat milk").waitFor();
+});
+
+test("an editor that is saved without a change saves no transaction", async () => {
+  await createAccount("Untouched");
+  const ana = await openRepAtAccount("ana", "Untouched");
+  await ana.setOnline(false);
+
+  await ana.pressButton("Edit phone");
+  await ana.pressButton("Save");
+
+  await ana.page.getByRole("button", { name: "Edit phone" }).waitFor();
+  expect(await ana.page.getByRole("banner").innerText()).toContain("All committed");
+});
+
+test("a refused edit names its deleted or merged account", async () => {
+  for (const title of ["Deleted inn", "Merged inn", "Surviving inn"]) {
+    await createAccount(title);
+  }
+  const ana = await openRepAtAccount("ana", "Deleted inn");
+  await ana.setOnline(false);
+  await ana.editPhone("0101");
+  await ana.openAccount("Merged inn");
+  await ana.editPhone("0202");
+  await commitInOffice((tx) => {
+    tx.delete(tx.resolve("/sales/accounts/Deleted inn"));
+    tx.merge(tx.resolve("/sales/accounts/Merged inn"), tx.resolve("/sales/accounts/Surviving inn"));
+  });
+
+  await ana.setOnline(true);
+  await ana.waitForTopBar("2 need attention");
+  await ana.openOutbox();
+
+  await expect.poll(() => ana.page.locator("nav").innerText()).not.toContain("Merged inn");
+  await expect.poll(() => ana.findCard("0101").innerText()).toContain("was closed");
+  expect(await ana.findCard("0101").innerText()).toContain("for Deleted inn");
+  expect(await ana.findCard("0202").innerText()).toMatch(/for Merged inn[^]*merged into another/);
+});
+
+test("a page opens at its top", async () => {
+  await createAccount("Scrolled");
+  const ana = await openRepAtAccount("ana", "Scrolled");
+  await ana.page.setViewportSize({ width: 375, height: 500 });
+  await ana.enterOrder({ "Vanilla pods": 1 });
+  expect(await ana.main.evaluate((main) => main.scrollTop)).toBeGreaterThan(0);
+
+  await ana.pressButton("Place order");
+
+  await ana.main.getByText("1 × Vanilla pods").waitFor();
+  expect(await ana.main.evaluate((main) => main.scrollTop)).toBe(0);
+});
+
+test("a phone's account list shows the rep's name and a rejected sign-in", async () => {
+  const ana = await Rep.open(getSignInUrl("ana").slice(0, -8));
+  await ana.page.setViewportSize({ width: 360, height: 780 });
+
+  await ana.waitForTopBar("Not syncing");
+
+  expect(await ana.page.innerText("body")).toMatch(/\bana\b[^]*Your sign-in is invalid/);
 });

@@ -77,19 +77,20 @@ export class Rep {
   }
 
   /**
-   * Taps twice near the right end of `control`, with event times 200 ms apart. The second tap is
+   * Taps near the right end of `control`, with event times 280 ms apart. The later taps are
    * delivered once `result` of the first is visible.
    */
-  async tapTwice(control: Locator, result: Locator, insetPixels = 30): Promise<void> {
+  async tapRepeatedly(control: Locator, result: Locator, tapCount = 2): Promise<void> {
     await control.evaluate((element) => element.scrollIntoView({ block: "center" }));
     const { x, y, width, height } = await control.evaluate(
       (element) => element.getBoundingClientRect().toJSON() as DOMRect,
     );
     const devTools = await this.context.newCDPSession(this.page);
-    const startSeconds = Date.now() / 1000 - 0.2;
+    const intervalSeconds = 0.28;
+    const startSeconds = Date.now() / 1000 - intervalSeconds * (tapCount - 1);
     const sendTap = async (timestamp: number) => {
       for (const type of ["mousePressed", "mouseReleased"] as const) {
-        const position = { x: x + width - insetPixels, y: y + height / 2 };
+        const position = { x: x + width - 30, y: y + height / 2 };
         await devTools.send("Input.dispatchMouseEvent", {
           type,
           ...position,
@@ -101,7 +102,9 @@ export class Rep {
     };
     await sendTap(startSeconds);
     await result.waitFor();
-    await sendTap(startSeconds + 0.2);
+    for (let index = 1; index < tapCount; index++) {
+      await sendTap(startSeconds + intervalSeconds * index);
+    }
   }
 
   /** Opens the order form of the open account, and types `quantities`. */

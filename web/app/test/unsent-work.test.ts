@@ -109,9 +109,9 @@ test("an order waits through the expiry of its token, and commits after a new li
 
   const orderNumber = await rep.placeOrder({ [PRODUCT]: 1 });
 
-  await rep.main.getByText("Your sign-in has expired").waitFor();
+  await rep.page.getByText("Your sign-in has expired").waitFor();
   await rep.page.reload();
-  await rep.main.getByText("Your sign-in has expired").waitFor();
+  await rep.page.getByText("Your sign-in has expired").waitFor();
   await rep.waitForTopBar("Not syncing");
   await rep.waitForTopBar("1 saved on tablet");
   await rep.openAccount(ACCOUNT);

@@ -1,11 +1,11 @@
-import { foldText, NomadtreeError, type SyncStatus } from "@nomadtree/sdk";
+import { foldSearchText, NomadtreeError, type SyncStatus } from "@nomadtree/sdk";
 import { useRef, useState } from "preact/hooks";
 import { formatError } from "../../../site-support/errors.js";
 import { useRoute } from "../../../site-support/route.js";
 import { useOrphanedDrafts } from "../drafts.js";
 import { useAutoSync, useLiveQuery, useOutbox, useSession } from "../hooks.js";
-import { listAccounts, normalizeSearch, type Account } from "../sales.js";
-import { signOut } from "../session.js";
+import { listAccounts, type Account } from "../sales.js";
+import { hasExpiredToken, signOut } from "../session.js";
 import { AccountPage } from "./account-page.js";
 import { OrderPage } from "./order-page.js";
 import { OutboxPage } from "./outbox-page.js";
@@ -30,8 +30,8 @@ export function App() {
     <div class={section ? "app has-page" : "app"}>
       <TopBar status={status} draftCount={drafts.length} />
       <AccountList accounts={accounts} selected={account} />
-      <main>
-        {status.state === "failed" && <SyncFailure error={status.error} />}
+      {/* A new element for each route resets the scroll position. */}
+      <main key={[section, accountId, subpage].join("/")}>
         <a class="back" href="#/">
           ‹ Accounts
         </a>
@@ -96,16 +96,18 @@ function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number
       </a>
       <span class="rep-name">{session.repName}</span>
       <button onClick={confirmSignOut}>Sign out</button>
+      {status.state === "failed" && <SyncFailure error={status.error} />}
     </header>
   );
 }
 
 function SyncFailure({ error }: { error: unknown }) {
-  const isExpired = error instanceof NomadtreeError && error.code === "UNAUTHENTICATED";
+  const { repName } = useSession();
+  const isRejected = error instanceof NomadtreeError && error.code === "UNAUTHENTICATED";
   return (
     <p class="error" role="alert">
-      {isExpired
-        ? "Your sign-in has expired. Open a new sign-in link."
+      {isRejected
+        ? `Your sign-in ${hasExpiredToken(repName) ? "has expired" : "is invalid"}. Open a new sign-in link.`
         : `Cannot sync: ${formatError(error)}.`}{" "}
       Your work stays saved on this tablet.
     </p>
@@ -114,9 +116,9 @@ function SyncFailure({ error }: { error: unknown }) {
 
 function AccountList({ accounts, selected }: { accounts: Account[]; selected?: Account }) {
   const [search, setSearch] = useState("");
-  const words = foldText(normalizeSearch(search)).split(" ");
+  const words = foldSearchText(search).split(" ");
   const matches = accounts.filter(({ title, city }) =>
-    words.every((word) => foldText(`${title} ${city}`).includes(word)),
+    words.every((word) => foldSearchText(`${title} ${city}`).includes(word)),
   );
   return (
     <nav aria-label="Accounts">
@@ -133,6 +135,7 @@ function AccountList({ accounts, selected }: { accounts: Account[]; selected?: A
           <small>{city}</small>
         </a>
       ))}
+      {accounts.length > 0 && matches.length === 0 && <p class="empty">No account was found.</p>}
     </nav>
   );
 }

@@ -31,9 +31,12 @@ export function Detail({ account, field }: { account: Account; field: DetailFiel
     );
   }
   const saveDraft = async () => {
-    await saveEdit(device, { account: account.id, field }, () =>
-      device.transact((tx) => editDetail(tx, account.id, field, draft.value.trim())),
-    );
+    const value = draft.value.trim();
+    if (value !== draft.original.trim()) {
+      await saveEdit(device, { account: account.id, field }, () =>
+        device.transact((tx) => editDetail(tx, account, field, value)),
+      );
+    }
     setDraft(undefined);
   };
   return (

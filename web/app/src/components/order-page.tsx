@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { useDraft } from "../drafts.js";
+import { useDraft, type OrderDraft } from "../drafts.js";
 import { formatMoney } from "../format.js";
 import { useLiveQuery, useSave, useSession } from "../hooks.js";
 import {
@@ -41,9 +41,10 @@ export function OrderPage({ account }: { account: Account }) {
     .flatMap(({ product, quantity }) => (quantity ? { product, quantity } : []))
     .sort((left, right) => left.product.title.localeCompare(right.product.title));
   const invalidProduct = quantities.find(({ quantity }) => quantity === undefined)?.product;
-  const removedEntries = Object.entries(draft).filter(
-    ([id]) => !products.some((product) => product.id === id),
-  );
+  const isSold = (id: string) => products.some((product) => product.id === id);
+  const removals = Object.entries(draft)
+    .filter(([id, { text }]) => !isSold(id) && parseQuantity(text) !== 0)
+    .map(([, { title }]) => `${title} is no longer sold.`);
   const priceChanges = products.flatMap(({ id, title, price }) => {
     const [before, after] = [draft[id]?.price, formatMoney(price)];
     return before && before !== after
@@ -52,12 +53,11 @@ export function OrderPage({ account }: { account: Account }) {
   });
   const total = computeTotal(lines);
 
+  const setEntries = (entries: [string, OrderDraft[string]][]) =>
+    setDraft(entries.length > 0 ? Object.fromEntries(entries) : undefined);
   const setText = ({ id, title, price }: Product, text: string) => {
     const line = { title, text, price: draft[id]?.price ?? formatMoney(price) };
-    const entries = Object.entries({ ...draft, [id]: line }).filter(
-      ([, entry]) => entry.text !== "",
-    );
-    setDraft(entries.length > 0 ? Object.fromEntries(entries) : undefined);
+    setEntries(Object.entries({ ...draft, [id]: line }).filter(([, entry]) => entry.text !== ""));
     setEditedIds([...new Set([...editedIds, id])]);
   };
   const renderRow = (product: Product) => (
@@ -90,9 +90,6 @@ export function OrderPage({ account }: { account: Account }) {
         </div>
         <button onClick={cancelOrder}>Cancel</button>
       </div>
-      {removedEntries.map(([id, { title }]) => (
-        <ErrorMessage key={id} text={`${title} is no longer sold, and is not in this order.`} />
-      ))}
       <input
         type="search"
         class="product-search"
@@ -122,17 +119,21 @@ export function OrderPage({ account }: { account: Account }) {
           {otherProducts.map(renderRow)}
         </section>
       )}
-      {priceChanges.length > 1 &&
-        priceChanges.map((text, index) => <ErrorMessage key={index} text={text} />)}
+      {[removals, priceChanges]
+        .flatMap((messages) => (messages.length > 1 ? messages : []))
+        .map((text, index) => (
+          <ErrorMessage key={index} text={text} />
+        ))}
       <div class="card order-total">
-        {/* This card is sticky, so a list in it would cover the form. */}
-        <ErrorMessage
-          text={
-            priceChanges.length > 1
-              ? `${priceChanges.length} prices have changed. See the end of this form.`
-              : priceChanges[0]
-          }
-        />
+        <ErrorMessage text={summarizeMessages(priceChanges, "prices have changed")} />
+        {removals.length > 0 && (
+          <p class="error row" role="alert">
+            {summarizeMessages(removals, "products are no longer sold")}
+            <button onClick={() => setEntries(Object.entries(draft).filter(([id]) => isSold(id)))}>
+              Remove from order
+            </button>
+          </p>
+        )}
         <ErrorMessage
           text={
             invalidProduct
@@ -148,7 +149,7 @@ export function OrderPage({ account }: { account: Account }) {
         <strong>{formatMoney(total)}</strong>
         <button
           class="primary"
-          disabled={lines.length === 0 || invalidProduct !== undefined}
+          disabled={lines.length === 0 || invalidProduct !== undefined || removals.length > 0}
           onClick={() => save(saveOrder)}
         >
           Place order
@@ -158,9 +159,17 @@ export function OrderPage({ account }: { account: Account }) {
   );
 }
 
+/** The card of the total is sticky, so a list in it would cover the form. */
+function summarizeMessages(messages: readonly string[], summary: string): string | undefined {
+  return messages.length > 1
+    ? `${messages.length} ${summary}. See the end of this form.`
+    : messages[0];
+}
+
 /** Returns 0 for an empty `text`, and undefined unless it is digits of at most `MAX_QUANTITY`. */
 function parseQuantity(text: string): number | undefined {
-  const digits = text.normalize("NFKC").trim();
+  // East Asian keyboards type full-width digits. NFKC of the whole text would read "2²" as 22.
+  const digits = text.replace(/[０-９]/g, (digit) => digit.normalize("NFKC")).trim();
   return /^\d*$/.test(digits) && Number(digits) <= MAX_QUANTITY ? Number(digits) : undefined;
 }
 

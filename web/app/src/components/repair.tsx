@@ -152,10 +152,12 @@ function EditRepair(
 
 function AccountRepair(props: RepairProps & { formerAccount: NodeId; accounts: Account[] }) {
   const [target, setTarget] = useState("");
+  const { verdict } = props.failure;
+  const isMerged = verdict.status === "refused" && verdict.conflict.op === "merge";
   return (
     <RepairForm
       {...props}
-      reason={`The account was closed ${props.cause}, before this arrived. You can send it to another account.`}
+      reason={`The account was ${isMerged ? "merged into another" : "closed"} ${props.cause}, before this arrived. You can send it to another account.`}
       amendments={{ redirects: new Map(target ? [[props.formerAccount, target as NodeId]] : []) }}
     >
       <AccountSelect accounts={props.accounts} value={target} onChange={setTarget} />
