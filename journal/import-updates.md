@@ -30,3 +30,25 @@ An update has no fingerprint and nothing to resume: a second run finds less to d
 ## Result
 
 `deviceDownloadsOnlyTheChangedPrices` imports 5,000 products and then a file with 7 other prices. The device's download is 7 updates of one field.
+
+## A truncated file deleted most nodes
+
+A model's testing cut a price file of 1,000 rows inside row 100. `--delete-missing` deleted 900 nodes, stored `24` for `249.90`, and exited with 0.
+Keys written as `="0012"` replaced every node. In both cases the update trusted that its input was complete and its keys unchanged.
+
+| Option | Verdict |
+|---|---|
+| Refuse a last line without a line break | RFC 4180 allows it, many programs save so, and a cut at a line break passes. It is only reported |
+| Limit the deletions to a tenth of all listed nodes | A truncated file of 20 rows passes beside one of 500 |
+| A tenth for each parent | Removing one of an order's three lines would need the option every night |
+| A tenth for each file, and `--max-deletes` | Chosen. It also catches changed keys that no pattern finds, such as lost leading zeros |
+| Always allow a few deletions | A file of two changed keys would replace both nodes |
+
+`--dry-run` excludes `--parts` and exports, because their targets write a claim or create `--into` before the plan exists.
+`ImportSafeguardTest` has the cases.
+
+## `--before-resends` is deleted
+
+The option let an operator state that a lost update had preceded the devices' lost work. If the work lay on both sides, either answer was wrong:
+additions counted twice, or later edits were overwritten. The archive now keeps acknowledged imports. Without one, the update waits for the resends,
+and then takes a current file.

@@ -16,3 +16,6 @@ The later waves then have another base, so a surviving verdict answers them with
 **Test.** `ImportAfterForceRejoinTest`. It uses eight paths as `--into`, because they determine which shard has what.
 
 A second model's testing repeated nine imports with references, pins and unnamed rows on six nodes. It found that [a part fails or duplicates rows](rejoin-duplicates-part.md) if its `--into` was lost.
+
+**Deleted.** A lost majority is now recovered by a restore of the whole cluster, so no transaction survives in part. `BatchCompletion` went with that, and so did the
+`GenerationSelector` of [the later fix](rejoin-duplicates-part.md), which needed an administrator's token and gave up after three lost deletes.

@@ -29,3 +29,7 @@ words for totals, so a chance sum stopped the import. That is open: `importsRank
 
 A narrower pattern accepted them. A third model's testing (`total_words`) found that it imported short subtotals labelled `Summary`, `Summenzeile`, `Totallohn` or `Delsumman`
 as data. A wrong row is worse than a refusal, so the pattern was reverted: `rejectsTheOnlySubtotalWhoseLabelExtendsAWordForTotals`.
+
+**The open case is reported.** A second model checked the argument. It holds, because the importer sees only the file and the mapping, and both are equal in the two readings.
+The case was wider than stated: a row with two text cells was never suspected, however long its sums. The command now prints each imported row that has the sums above it,
+and `--expect-rows` supplies the missing fact.

@@ -11,11 +11,9 @@ import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +36,6 @@ final class Batcher {
   private final PlanStore store;
   private final Report report;
   private final SequencedMap<Integer, Batch> openBatchesByWave = new LinkedHashMap<>();
-  private final List<Long> homeShardKeys = new ArrayList<>();
   private @Nullable Batch lastBatch;
   private byte[] seed = new byte[0];
   private long batchCount;
@@ -82,7 +79,6 @@ final class Batcher {
       if (batchCount == 0) {
         seed = target.selectSeed(wave, homeShardKey);
       }
-      homeShardKeys.add(homeShardKey);
       batch = new Batch(batchCount++, wave, homeShardKey);
       openBatchesByWave.put(wave, batch);
       waveCount = Math.max(waveCount, wave + 1);
@@ -101,13 +97,6 @@ final class Batcher {
 
   int getWaveCount() {
     return waveCount;
-  }
-
-  /** Returns the IDs that the batches have with {@code otherSeed}. Those of wave 0 are exact. */
-  List<TransactionId> deriveTransactionIds(byte[] otherSeed) {
-    return IntStream.range(0, homeShardKeys.size())
-        .mapToObj(index -> deriveTransactionId(otherSeed, index, homeShardKeys.get(index)))
-        .toList();
   }
 
   static TransactionId deriveTransactionId(byte[] seed, long batchIndex, long homeShardKey) {

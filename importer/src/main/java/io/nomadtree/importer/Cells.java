@@ -1,11 +1,12 @@
 package io.nomadtree.importer;
 
 /**
- * The whitespace of cells. Unlike {@link String#strip}, it includes no-break and zero-width spaces,
- * and the byte order mark.
+ * The whitespace of cells. Unlike {@link String#strip}, it includes no-break spaces and the
+ * invisible characters that programs put around text.
  */
 final class Cells {
-  private static final String ZERO_WIDTH_SPACES = "\u200b\u2060\ufeff";
+  /** Of the format characters, only these change how the adjacent letter is displayed. */
+  private static final String JOINERS = "\u200c\u200d";
 
   private Cells() {}
 
@@ -28,6 +29,7 @@ final class Cells {
   private static boolean isWhitespace(char character) {
     return Character.isWhitespace(character)
         || Character.isSpaceChar(character)
-        || ZERO_WIDTH_SPACES.indexOf(character) >= 0;
+        || Character.isISOControl(character)
+        || (Character.getType(character) == Character.FORMAT && JOINERS.indexOf(character) < 0);
   }
 }

@@ -43,6 +43,8 @@ final class CsvFile {
   /** Takes the name of a column and the text of a cell. */
   private final BiPredicate<String, String> isValidCell;
 
+  private boolean lacksFinalLineBreak;
+
   CsvFile(
       Path file,
       Charset encoding,
@@ -72,7 +74,6 @@ final class CsvFile {
     if (header.names().getFirst().isEmpty()) {
       report.reportNote(file.toString(), "skipped the columns without a name");
     }
-    int maxCellCount = findMaxCellCount(header);
     long lastLineNumber = 0;
     InputReader input = new InputReader(file, encoding);
     try (CSVParser parser = header.format().parse(input)) {
@@ -83,9 +84,11 @@ final class CsvFile {
         if (row.stream().allMatch(Cells::isBlank) || row.getRecordNumber() == header.rowNumber()) {
           continue;
         }
-        if (row.getRecordNumber() > header.rowNumber()) {
-          report.processRow(
-              location, () -> handler.accept(getCells(header.names(), maxCellCount, row)));
+        if (row.getRecordNumber() == header.rowNumber() + 1
+            && ExporterArtifacts.isHeaderUnderline(row.toList())) {
+          report.reportNote(location, "skipped the dashes below the header");
+        } else if (row.getRecordNumber() > header.rowNumber()) {
+          report.processRow(location, () -> handler.accept(getCells(header.names(), row)));
         } else if (isDataRow(header.names(), row)) {
           report.rejectRow(
               location,
@@ -101,6 +104,7 @@ final class CsvFile {
     } catch (UncheckedIOException e) {
       throw InputReader.createFailure(file, lastLineNumber, e);
     }
+    lacksFinalLineBreak = !input.endsWithLineBreak();
   }
 
   /**
@@ -115,29 +119,29 @@ final class CsvFile {
             >= Math.min(2, indexes.size());
   }
 
-  /** Returns the header's cell count, or more if all rows below it end with further delimiters. */
-  private int findMaxCellCount(Header header) throws IOException {
-    int minCellCount = Integer.MAX_VALUE;
-    InputReader input = new InputReader(file, encoding);
-    try (CSVParser parser = header.format().parse(input)) {
-      for (CSVRecord row : parser) {
-        input.beginRow();
-        if (row.getRecordNumber() > header.rowNumber()
-            && row.size() >= header.names().size()
-            && !row.stream().allMatch(Cells::isBlank)) {
-          minCellCount = Math.min(minCellCount, row.size());
-        }
-        if (minCellCount == header.names().size()) {
-          break;
-        }
-      }
-    } catch (UncheckedIOException _) {
-      // The read of the rows reports it, with its line.
-    }
-    return minCellCount;
+  /** Returns whether the last line of the file has no line break. Call it after {@link #read}. */
+  boolean lacksFinalLineBreak() {
+    return lacksFinalLineBreak;
   }
 
-  private Map<String, String> getCells(List<String> names, int maxCellCount, CSVRecord row) {
+  /** In a row with another count, an unquoted delimiter can have shifted the values. */
+  private void checkCellCount(List<String> names, CSVRecord row) {
+    boolean hasAllColumns = names.stream().skip(row.size()).allMatch(String::isEmpty);
+    Integer cellsPerRow = table.cellsPerRow();
+    if (hasAllColumns && row.size() == (cellsPerRow == null ? names.size() : cellsPerRow)) {
+      return;
+    }
+    String message = "the row has %d cells; the header has %d".formatted(row.size(), names.size());
+    if (!hasAllColumns) {
+      throw new BadRowException(message);
+    }
+    throw new BadRowException(
+        message
+            + (cellsPerRow == null ? "" : ", and \"cellsPerRow\" is " + cellsPerRow)
+            + "; quote each cell that contains the delimiter, or set the table's \"cellsPerRow\" if all rows differ from the header by trailing delimiters");
+  }
+
+  private Map<String, String> getCells(List<String> names, CSVRecord row) {
     Map<String, String> cells = new HashMap<>();
     boolean repeatsHeader = true;
     for (int i = 0; i < row.size(); i++) {
@@ -159,17 +163,9 @@ final class CsvFile {
                 .formatted(i + 1, BadRowException.quote(row.get(i))));
       }
     }
-    if (names.stream().skip(row.size()).anyMatch(name -> !name.isEmpty())) {
-      throw new BadRowException(
-          "the row has " + row.size() + " cells; the header has " + names.size());
-    }
+    checkCellCount(names, row);
     if (repeatsHeader) {
       throw new BadRowException("the row repeats the header");
-    }
-    if (row.size() > maxCellCount) {
-      throw new BadRowException(
-          "the row has %d cells, and another has %d; quote each cell that contains the delimiter"
-              .formatted(row.size(), maxCellCount));
     }
     return cells;
   }

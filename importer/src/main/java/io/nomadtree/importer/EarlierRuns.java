@@ -6,12 +6,10 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.Verdict;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the transactions that earlier runs of a part have uploaded. The search needs the
@@ -25,18 +23,6 @@ record EarlierRuns(ServerClient server) {
         .stream()
         .mapToLong(record -> record.getTransaction().getBase())
         .findFirst();
-  }
-
-  @Nullable Verdict findVerdict(TransactionId id) {
-    FindTransactionsResponse page =
-        findPage(FindTransactionsRequest.newBuilder().setTransaction(id));
-    return page.getRecordsCount() == 0 ? null : page.getRecords(0).getVerdict();
-  }
-
-  /** Returns whether the token may look up {@code id}. */
-  boolean canFind(TransactionId id) {
-    return findPageIfAuthorized(FindTransactionsRequest.newBuilder().setTransaction(id))
-        .isPresent();
   }
 
   /**

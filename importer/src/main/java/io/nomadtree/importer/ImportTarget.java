@@ -21,10 +21,8 @@ interface ImportTarget {
    */
   byte[] selectSeed(int wave, long homeShardKey);
 
-  /** Changes the seed if the planned IDs are unusable. Returns whether a new plan is needed. */
-  default boolean selectOtherIds(PlanStore store, Batcher batcher) {
-    return false;
-  }
+  /** Throws if the complete plan must not be uploaded. It writes nothing. */
+  default void checkPlan() {}
 
   /** Returns the node that was at the path {@code names} before this run, or else a bad row. */
   NodeId resolveExistingNode(List<String> names);
@@ -46,11 +44,6 @@ interface ImportTarget {
    * @return the base of the first wave
    */
   long begin(Uploader uploader) throws InterruptedException;
-
-  /** Returns whether a later run sends the same transactions. */
-  default boolean isResumable() {
-    return true;
-  }
 
   /** Returns whether batch 0 must have its verdict before another batch is uploaded. */
   default boolean needsFirstVerdict() {

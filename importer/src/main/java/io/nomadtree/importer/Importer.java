@@ -20,7 +20,9 @@ public record Importer(
     boolean hasParts,
     boolean isUpdate,
     boolean deletesMissing,
-    boolean precedesResends,
+    DeletionLimit deletionLimit,
+    @Nullable Long expectedRowCount,
+    boolean isDryRun,
     boolean skipsBadRows,
     int jobCount,
     int parallelism,
@@ -57,7 +59,12 @@ public record Importer(
     try (ServerClient server = new ServerClient(options).withTimeout(timeout)) {
       InputImporter importer =
           new InputImporter(
-              server, settings, mappingFile, mapping, skipsBadRows, maxBufferedNodeCount);
+              server,
+              settings,
+              mappingFile,
+              mapping,
+              new InputImporter.Options(skipsBadRows, expectedRowCount, isDryRun),
+              maxBufferedNodeCount);
       InputImporter.Result result =
           hasParts
               ? new PartScheduler(
@@ -73,8 +80,8 @@ public record Importer(
   private InputImporter.TargetOpener selectTarget(
       ServerClient server, Uploader.Settings settings, Report report) throws IOException {
     if (isUpdate) {
-      return fingerprint ->
-          new UpdateTarget(server, targetPath, fingerprint, deletesMissing, precedesResends);
+      Updater.Options options = new Updater.Options(deletesMissing, deletionLimit, isDryRun);
+      return fingerprint -> new UpdateTarget(server, targetPath, fingerprint, options);
     }
     if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
       return fingerprint ->
@@ -87,8 +94,9 @@ public record Importer(
   private String formatResult(InputImporter.Result result) {
     String timestamp = Timestamps.format(result.timestamp());
     if (!isUpdate) {
-      return "Imported %s at timestamp %s (rows: %d, nodes: %d, errors: %d)"
+      return "%s %s at timestamp %s (rows: %d, nodes: %d, errors: %d)"
           .formatted(
+              isDryRun ? "Would import" : "Imported",
               targetPath,
               timestamp,
               result.rowCount(),
@@ -96,8 +104,9 @@ public record Importer(
               result.errorCount());
     }
     Updater.Counts updates = result.updates();
-    return "Updated %s at timestamp %s (rows: %d, new nodes: %d, changed fields: %d, deleted nodes: %d, kept without a row: %d, errors: %d)"
+    return "%s %s at timestamp %s (rows: %d, new nodes: %d, changed fields: %d, deleted nodes: %d, kept without a row: %d, errors: %d)"
         .formatted(
+            isDryRun ? "Would update" : "Updated",
             targetPath,
             timestamp,
             result.rowCount(),

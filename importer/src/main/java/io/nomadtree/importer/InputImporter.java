@@ -20,8 +20,17 @@ record InputImporter(
     Uploader.Settings uploadSettings,
     @Nullable Path mappingFile,
     @Nullable Mapping mapping,
-    boolean skipsBadRows,
+    Options options,
     int maxBufferedNodeCount) {
+  /**
+   * What happens between the planning and the upload.
+   *
+   * @param expectedRowCount null if any count is valid
+   */
+  record Options(boolean skipsBadRows, @Nullable Long expectedRowCount, boolean isDryRun) {
+    static final Options DEFAULT = new Options(false, null, false);
+  }
+
   /**
    * An import whose transactions have all committed by {@code timestamp}.
    *
@@ -78,27 +87,40 @@ record InputImporter(
       throws IOException, SQLException, InterruptedException, ExecutionException {
     long fingerprint = computeFingerprint(input);
     ImportTarget target = opener.openTarget(fingerprint);
-    while (true) {
-      try (PlanStore store = new PlanStore(maxBufferedNodeCount)) {
-        Batcher batcher = new Batcher(target, store, report);
-        Planner planner = new Planner(target, store, batcher, report);
-        readInput(input, planner, report);
-        if (computeFingerprint(input) != fingerprint) {
-          throw new IOException("the input changed while it was read; this run imported nothing");
-        }
-        if (report.getErrorCount() > 0 && !skipsBadRows) {
-          throw new IOException(
-              "this run imported nothing (errors: %d); %s"
-                  .formatted(report.getErrorCount(), target.getAdviceAfterBadRows()));
-        }
-        if (!target.selectOtherIds(store, batcher)) {
-          return uploadPlan(target, store, batcher, planner, report);
-        }
+    try (PlanStore store = new PlanStore(maxBufferedNodeCount)) {
+      Batcher batcher = new Batcher(target, store, report);
+      Planner planner = new Planner(target, store, batcher, report);
+      readInput(input, planner, report);
+      if (computeFingerprint(input) != fingerprint) {
+        throw new IOException("the input changed while it was read; this run imported nothing");
       }
-      report.reportNote(
-          input.toString(),
-          "reading the input again, because a forced rejoin has changed its node IDs");
-      report.resetCounts();
+      checkRows(target, report);
+      target.checkPlan();
+      if (!options.isDryRun()) {
+        return uploadPlan(target, store, batcher, planner, report);
+      }
+      return new Result(
+          target.getSnapshot().getTimestamp(),
+          report.getRowCount(),
+          planner.getNodeCount(),
+          report.getErrorCount(),
+          planner.getUpdateCounts(),
+          /* hasWritten= */ false,
+          TreeVerifier.Differences.NONE);
+    }
+  }
+
+  private void checkRows(ImportTarget target, Report report) throws IOException {
+    if (report.getErrorCount() > 0 && !options.skipsBadRows()) {
+      throw new IOException(
+          "this run imported nothing (errors: %d); %s"
+              .formatted(report.getErrorCount(), target.getAdviceAfterBadRows()));
+    }
+    Long expectedRowCount = options.expectedRowCount();
+    if (expectedRowCount != null && expectedRowCount != report.getRowCount()) {
+      throw new IOException(
+          "this run imported nothing: the input has %d rows, and --expect-rows is %d; a file can be truncated, or hold subtotals"
+              .formatted(report.getRowCount(), expectedRowCount));
     }
   }
 
@@ -114,7 +136,7 @@ record InputImporter(
     }
     long timestamp;
     try {
-      timestamp = uploader.uploadPlan(server, store, batcher, target, verifier);
+      timestamp = uploader.uploadPlan(store, batcher, target, verifier);
     } catch (ExecutionException e) {
       // The verdict of a failed delete does not name the merged node.
       if (updater != null && e.getCause() instanceof IllegalStateException) {

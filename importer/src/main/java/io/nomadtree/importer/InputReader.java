@@ -30,6 +30,7 @@ final class InputReader extends Reader {
   private final boolean hasByteOrderMark;
   private final Charset encoding;
   private long rowLength;
+  private char lastCharacter;
 
   /** A byte order mark overrides {@code declaredEncoding}. */
   InputReader(Path file, Charset declaredEncoding) throws IOException {
@@ -95,6 +96,11 @@ final class InputReader extends Reader {
         file + ": cannot read past line " + lineNumber + ": " + Failures.describe(cause), cause);
   }
 
+  /** Returns whether the text that has been read ends with a line break. */
+  boolean endsWithLineBreak() {
+    return lastCharacter == '\n' || lastCharacter == '\r';
+  }
+
   /** Resets the length that counts toward the row limit. */
   void beginRow() {
     rowLength = 0;
@@ -108,6 +114,9 @@ final class InputReader extends Reader {
     try {
       int count = delegate.read(buffer, offset, length);
       rowLength += count;
+      if (count > 0) {
+        lastCharacter = buffer[offset + count - 1];
+      }
       return count;
     } catch (CharacterCodingException e) {
       throw new IOException(

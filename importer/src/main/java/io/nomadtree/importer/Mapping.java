@@ -96,9 +96,17 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
     }
   }
 
-  /** One input file. Each of its rows makes one node for each entry of {@code nodes}. */
+  /**
+   * One input file. Each of its rows makes one node for each entry of {@code nodes}.
+   *
+   * @param cellsPerRow null if each CSV row has as many cells as the header
+   */
   record Table(
-      String file, Map<String, ColumnType> columns, List<NodeRule> nodes, boolean keepTotalRows) {
+      String file,
+      Map<String, ColumnType> columns,
+      List<NodeRule> nodes,
+      boolean keepTotalRows,
+      @Nullable Integer cellsPerRow) {
     private static final Pattern JSON_LINES_NAME =
         Pattern.compile(".*\\.(jsonl|ndjson|json)(\\.gz)?", Pattern.CASE_INSENSITIVE);
 
@@ -120,7 +128,7 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
 
     /** Returns the spelling of {@code name} in {@code columns}, or else {@code name} stripped. */
     String normalizeColumnName(String name) {
-      String stripped = Cells.stripWhitespace(name);
+      String stripped = Cells.stripWhitespace(ExporterArtifacts.unwrapTextFormula(name));
       return columns.containsKey(stripped)
           ? stripped
           : columns.keySet().stream()
@@ -130,6 +138,11 @@ record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
                           .equalsIgnoreCase(Normalizer.normalize(stripped, Form.NFC)))
               .findFirst()
               .orElse(stripped);
+    }
+
+    /** Returns the columns that identify or locate a node. */
+    Set<String> getKeyColumns() {
+      return nodes.stream().flatMap(NodeRule::getTemplateColumns).collect(Collectors.toSet());
     }
 
     /** Returns the columns from which any entry of {@code nodes} takes {@code field}. */

@@ -18,7 +18,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -197,12 +196,6 @@ final class PlanStore implements AutoCloseable {
         batchIndex,
         batch.location(),
         batch.transaction().toByteArray());
-  }
-
-  Transaction loadTransaction(long batchIndex) {
-    String sql = "SELECT content FROM batches WHERE batch = ?";
-    return Objects.requireNonNull(
-        findRow(sql, row -> Transaction.parseFrom(row.getBytes(1)), batchIndex));
   }
 
   /** Removes and returns the first batch of {@code wave}, or returns null if it has no more. */

@@ -22,7 +22,7 @@ final class Planner {
   /**
    * Increase it when the same input would give other transactions. It is part of the fingerprint.
    */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   private final ImportTarget importTarget;
   private final PlannedNode root;

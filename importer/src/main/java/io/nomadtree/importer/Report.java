@@ -71,11 +71,6 @@ final class Report {
     }
   }
 
-  void resetCounts() {
-    rowCount = 0;
-    errorCount = 0;
-  }
-
   void setLocation(String location) {
     this.location = location;
   }

@@ -17,7 +17,6 @@ import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
-import io.nomadtree.server.shard.Epochs;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -165,9 +164,6 @@ final class SharedTarget {
     private final String name;
     private final long fingerprint;
 
-    /** See {@link GenerationSelector}. */
-    private long generation = snapshot.getCreationCount();
-
     /** It is final before the first batch opens, because only rows resolve paths. */
     private long inputHash;
 
@@ -180,31 +176,8 @@ final class SharedTarget {
       inputHash = fingerprint;
     }
 
-    private long computePlanHash(long planGeneration) {
-      return new Hasher().addLong(inputHash).addLong(planGeneration).computeLong();
-    }
-
-    @Override
-    public boolean selectOtherIds(PlanStore store, Batcher batcher) {
-      // Only an ensured node has more than one creation.
-      if (snapshot.getEpoch() == Epochs.INITIAL.getCurrent()
-          || !getId().isEnsured()
-          || !earlierRuns.canFind(createSnapshotRecord().getId())) {
-        return false;
-      }
-      long selected =
-          new GenerationSelector(
-                  earlierRuns,
-                  store,
-                  other -> batcher.deriveTransactionIds(deriveBatchSeed(other)),
-                  getValidFrom())
-              .selectGeneration(generation);
-      if (selected == generation) {
-        return false;
-      }
-      generation = selected;
-      inputHash = fingerprint;
-      return true;
+    private long computePlanHash() {
+      return new Hasher().addLong(inputHash).addLong(snapshot.getCreationCount()).computeLong();
     }
 
     /** Resolves paths in the snapshot that an earlier run has recorded, and returns this part. */
@@ -257,14 +230,10 @@ final class SharedTarget {
      */
     @Override
     public byte[] selectSeed(int wave, long homeShardKey) {
-      return deriveBatchSeed(generation);
-    }
-
-    private byte[] deriveBatchSeed(long planGeneration) {
       return new Hasher()
           .addBytes(getId().toByteArray())
           .addText(name)
-          .addLong(computePlanHash(planGeneration))
+          .addLong(computePlanHash())
           .computeBytes();
     }
 
@@ -317,7 +286,7 @@ final class SharedTarget {
         // Any verdict stores the base, and ID_REUSED keeps that of the first run.
         uploader.upload(createSnapshotRecord(), paths.getTimestamp());
       }
-      Verdict verdict = claimName(uploader, computePlanHash(generation));
+      Verdict verdict = claimName(uploader, computePlanHash());
       if (verdict.getError().getCode() == ErrorCode.ID_REUSED) {
         throw new IllegalArgumentException(
             "a part with this name was imported from other files, with another mapping or release,"

@@ -10,7 +10,9 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Value;
 import java.text.Normalizer;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ final class SnapshotIndex {
     this.server = server;
     this.timestamp = timestamp;
     this.store = store;
-    store.update("CREATE TEMP TABLE parents (id PRIMARY KEY, has_rows) WITHOUT ROWID");
+    store.update("CREATE TEMP TABLE parents (id PRIMARY KEY, row_file) WITHOUT ROWID");
     store.update("CREATE TEMP TABLE children (id UNIQUE, parent, name, is_nfc, is_matched, node)");
     store.update("CREATE TEMP TABLE selected (id PRIMARY KEY) WITHOUT ROWID");
     store.update("CREATE INDEX children_by_name ON children (parent, name, is_nfc)");
@@ -42,13 +44,15 @@ final class SnapshotIndex {
   /**
    * Returns the child that has {@code name} in NFC, or null, and marks it as part of the input.
    *
-   * @param isRow whether the input has it as the node of a row, and not as a name of a path
+   * @param rowFile the file that has it as the node of a row, or null if it is a name of a path
    */
-  @Nullable NodeId matchChild(NodeId parent, String name, boolean isRow) {
+  @Nullable NodeId matchChild(NodeId parent, String name, @Nullable String rowFile) {
     loadChildren(parent);
-    if (isRow && !parent.equals(lastRowParent)) {
+    if (rowFile != null && !parent.equals(lastRowParent)) {
       store.update(
-          "UPDATE parents SET has_rows = TRUE WHERE id = ?", (Object) parent.toByteArray());
+          "UPDATE parents SET row_file = ? WHERE id = ? AND row_file IS NULL",
+          rowFile,
+          parent.toByteArray());
       lastRowParent = parent;
     }
     Node child =
@@ -78,35 +82,44 @@ final class SnapshotIndex {
   }
 
   /**
-   * Passes on each named sibling of the nodes of rows that the input lacks, unless it is ensured.
+   * Passes on each named sibling of the nodes of rows that the input lacks, unless it is ensured,
+   * with the first file that has a row under its parent.
    */
-  void forEachUnmatched(Consumer<Node> action) {
+  void forEachUnmatched(BiConsumer<Node, String> action) {
     String sql =
         """
-        SELECT node FROM children JOIN parents ON parents.id = parent
-        WHERE has_rows AND NOT is_matched AND children.id NOT IN selected ORDER BY children.rowid
+        SELECT node, row_file FROM children JOIN parents ON parents.id = parent
+        WHERE row_file IS NOT NULL AND NOT is_matched AND children.id NOT IN selected
+        ORDER BY children.rowid
         """;
-    forEachNode(
+    store.forEachRow(
         sql,
-        node -> {
-          if (!NodeId.of(node.getId()).isEnsured()) {
-            action.accept(node);
+        row -> Map.entry(Node.parseFrom(row.getBytes(1)), row.getString(2)),
+        entry -> {
+          if (!NodeId.of(entry.getKey().getId()).isEnsured()) {
+            action.accept(entry.getKey(), entry.getValue());
           }
         });
   }
 
+  /** Returns the number of named nodes under the parents of the rows of {@code file}. */
+  long countNodes(String file) {
+    String sql =
+        "SELECT count(*) FROM children JOIN parents ON parents.id = parent WHERE row_file = ?";
+    return Objects.requireNonNull(store.findRow(sql, row -> row.getLong(1), file));
+  }
+
   /** Passes on the nodes that the input has. */
   void forEachMatched(Consumer<Node> action) {
-    forEachNode("SELECT node FROM children WHERE is_matched ORDER BY rowid", action);
+    store.forEachRow(
+        "SELECT node FROM children WHERE is_matched ORDER BY rowid",
+        row -> Node.parseFrom(row.getBytes(1)),
+        action);
   }
 
   /** Marks a node that a path selects as part of the input. */
   void markSelected(NodeId node) {
     store.update("INSERT OR IGNORE INTO selected VALUES (?)", (Object) node.toByteArray());
-  }
-
-  private void forEachNode(String sql, Consumer<Node> action) {
-    store.forEachRow(sql, row -> Node.parseFrom(row.getBytes(1)), action);
   }
 
   boolean hasChildren(NodeId node) {
@@ -129,8 +142,7 @@ final class SnapshotIndex {
     boolean isLoaded =
         parent.equals(lastParent)
             || store.update(
-                    "INSERT OR IGNORE INTO parents VALUES (?, FALSE)",
-                    (Object) parent.toByteArray())
+                    "INSERT OR IGNORE INTO parents VALUES (?, NULL)", (Object) parent.toByteArray())
                 == 0;
     lastParent = parent;
     if (isLoaded) {

@@ -27,6 +27,7 @@ final class TableReader {
   private final Mapping.Table table;
   private final @Nullable TotalRowDetector totalRows;
   private final Map<String, String> lastNodeFields;
+  private final Set<String> keyColumns;
   private final Planner planner;
   private final Report report;
 
@@ -42,6 +43,7 @@ final class TableReader {
     this.report = report;
     absentColumns = new HashSet<>(table.isJsonLines() ? table.columns().keySet() : Set.of());
     lastNodeFields = table.getLastNodeFields();
+    keyColumns = table.getKeyColumns();
   }
 
   void read(Path inputDirectory) throws IOException {
@@ -54,11 +56,17 @@ final class TableReader {
           mapping.encoding(),
           (location, line) -> report.processRow(location, () -> addRow(parseJsonCells(line))));
     } else {
-      new CsvFile(file, mapping.encoding(), table, report, this::isValidCell)
-          .read(this::addRow, this::addTitleCell);
+      CsvFile csvFile = new CsvFile(file, mapping.encoding(), table, report, this::isValidCell);
+      csvFile.read(cells -> addRow(removeArtifacts(cells)), this::addTitleCell);
+      if (csvFile.lacksFinalLineBreak() && planner.getUpdater() != null) {
+        report.reportNote(
+            file.toString(),
+            "the last line has no line break; if the file is truncated, its last value can be too");
+      }
     }
     if (totalRows != null) {
       totalRows.checkEndOfTable();
+      totalRows.reportImportedSums(report);
     }
     if (report.getRowCount() == previousRowCount) {
       report.reportNote(file.toString(), "the file has no rows");
@@ -114,6 +122,18 @@ final class TableReader {
     return cells;
   }
 
+  private Map<String, String> removeArtifacts(Map<String, String> cells) {
+    for (String column : keyColumns) {
+      ColumnType type = Objects.requireNonNull(table.columns().get(column));
+      String cell = cells.getOrDefault(column, "");
+      if (type.isText() && !isNull(type, cell)) {
+        ExporterArtifacts.checkKey(column, cell);
+      }
+    }
+    cells.replaceAll((_, cell) -> ExporterArtifacts.unwrapTextFormula(cell));
+    return cells;
+  }
+
   private void addRow(Map<String, String> cells) {
     Map<String, Value> row = new HashMap<>();
     table
@@ -144,6 +164,10 @@ final class TableReader {
 
   /** Adds the nodes of the entries from {@code firstRuleIndex} on, until one lacks its parent. */
   private void addNodes(Map<String, Value> row, int firstRuleIndex) {
+    Updater updater = planner.getUpdater();
+    if (updater != null) {
+      updater.setFile(table.file());
+    }
     // Expanding every entry first keeps a row with a bad cell out of the plan altogether.
     List<RowNode> nodes = new ArrayList<>();
     for (Mapping.NodeRule rule : table.nodes()) {
@@ -161,7 +185,8 @@ final class TableReader {
     }
   }
 
-  private boolean isValidCell(String column, String text) {
+  private boolean isValidCell(String column, String cell) {
+    String text = ExporterArtifacts.unwrapTextFormula(cell);
     ColumnType type = table.columns().get(column);
     return type == null || isNull(type, text) || type.acceptsCell(text);
   }

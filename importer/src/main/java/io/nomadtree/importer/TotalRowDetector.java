@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,8 @@ final class TotalRowDetector {
 
   /** A shorter sum, as in the rows 1, 2, 3, is often a coincidence. */
   private static final int MIN_SIGNIFICANT_DIGIT_COUNT = 3;
+
+  private static final int MAX_REPORTED_ROW_COUNT = 20;
 
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
 
@@ -62,16 +63,18 @@ final class TotalRowDetector {
   /** One for each trait that only rows with sums have had so far. */
   private final List<MarkedRows> markedRows = new ArrayList<>();
 
+  /** The first rows that were accepted although they have the sums of the rows above. */
+  private final List<String> sumRowLocations = new ArrayList<>();
+
+  private long sumRowCount;
+
   TotalRowDetector(Mapping.Table table) {
     this.table = table;
     markedRows.add(new MarkedRows((row, _) -> hasTotalWord(row)));
     LABEL_TRAITS.forEach(
         trait -> markedRows.add(new MarkedRows((_, label) -> label != null && trait.test(label))));
     filledColumns = new HashSet<>(table.columns().keySet());
-    Set<String> keyColumns =
-        table.nodes().stream()
-            .flatMap(Mapping.NodeRule::getTemplateColumns)
-            .collect(Collectors.toSet());
+    Set<String> keyColumns = table.getKeyColumns();
     amountColumns =
         table.columns().entrySet().stream()
             .filter(column -> column.getValue().isNumber() && !keyColumns.contains(column.getKey()))
@@ -109,7 +112,11 @@ final class TotalRowDetector {
     String label = findLabel(row);
     markedRows.removeIf(marked -> !marked.addRow(row, label, amounts, location));
     boolean matchesAllRows = tableSums.matches(amounts) || groupSums.matches(amounts);
-    if (label != null && (matchesAllRows || shortSums.matches(amounts))) {
+    boolean hasSums = matchesAllRows || shortSums.matches(amounts);
+    if (hasSums && ++sumRowCount <= MAX_REPORTED_ROW_COUNT) {
+      sumRowLocations.add(location);
+    }
+    if (label != null && hasSums) {
       shortSums.addSuspectedRow(location, label, amounts.keySet(), matchesAllRows);
     } else {
       shortSums.addDataRow(label, amounts);
@@ -145,6 +152,19 @@ final class TotalRowDetector {
                 + MESSAGE
                 + " (it has the sums of the rows above, and its label differs in kind from theirs)");
       }
+    }
+  }
+
+  /** Reports the rows that can be data or subtotals, which no property of the file decides. */
+  void reportImportedSums(Report report) {
+    for (String location : sumRowLocations) {
+      report.reportNote(
+          location,
+          "the row counts as data, but has the sums of rows above it; remove it if it is a subtotal");
+    }
+    if (sumRowCount > sumRowLocations.size()) {
+      report.reportNote(
+          table.file(), "further rows with such sums: " + (sumRowCount - sumRowLocations.size()));
     }
   }
 

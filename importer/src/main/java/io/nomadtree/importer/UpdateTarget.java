@@ -23,31 +23,21 @@ final class UpdateTarget implements ImportTarget {
   private final ServerClient server;
   private final ReadResponse snapshot;
   private final PathResolver paths;
-  private final boolean deletesMissing;
+  private final Updater.Options options;
   private final Hasher insertHasher = new Hasher();
   private final boolean awaitsResends;
   private boolean hasDrafts;
   private @Nullable Updater updater;
 
-  UpdateTarget(
-      ServerClient server,
-      String path,
-      long fingerprint,
-      boolean deletesMissing,
-      boolean precedesResends) {
+  UpdateTarget(ServerClient server, String path, long fingerprint, Updater.Options options) {
     // This read is first, so that the snapshot has the resends that it counts as finished.
     awaitsResends =
-        !precedesResends
-            && server
-                .readPage(
-                    ReadRequest.newBuilder()
-                        .setPath(path)
-                        .setDepth(0)
-                        .setChecksResends(true)
-                        .build())
-                .getAwaitsResends();
+        server
+            .readPage(
+                ReadRequest.newBuilder().setPath(path).setDepth(0).setChecksResends(true).build())
+            .getAwaitsResends();
     this.server = server;
-    this.deletesMissing = deletesMissing;
+    this.options = options;
     snapshot = NewTarget.readNode(server, TreePaths.parse(path));
     if (snapshot.getNodesCount() == 0) {
       throw new IllegalArgumentException(
@@ -102,11 +92,6 @@ final class UpdateTarget implements ImportTarget {
                 key -> Batcher.deriveTransactionId(deriveSeed(key), 0, homeShardKey)));
   }
 
-  @Override
-  public boolean isResumable() {
-    return false;
-  }
-
   /** A later run detects a used seed only by the verdict of batch 0. */
   @Override
   public boolean needsFirstVerdict() {
@@ -126,23 +111,32 @@ final class UpdateTarget implements ImportTarget {
   public Updater createUpdater(PlanStore store, Batcher batcher, Report report) {
     updater =
         new Updater(
-            new SnapshotIndex(server, snapshot.getTimestamp(), store),
-            batcher,
-            report,
-            deletesMissing);
+            new SnapshotIndex(server, snapshot.getTimestamp(), store), batcher, report, options);
     return updater;
   }
 
   @Override
-  public long begin(Uploader uploader) {
-    Updater.Counts counts = Objects.requireNonNull(updater).getCounts();
+  public void checkPlan() {
+    Objects.requireNonNull(updater).checkDeletionLimit();
+    Updater.Counts counts = updater.getCounts();
     if (awaitsResends && counts.changedFieldCount() + counts.deletedCount() > 0) {
       throw new IllegalStateException(
-          "this run changed nothing: some devices have not resent their work since a restore or a forced rejoin,"
+          "this run changed nothing: some devices have not resent their work since a restore,"
               + " so the update could delete the parents of their orders, or count their additions twice;"
-              + " pass --before-resends if it repeats an update that preceded that work, or else import a current file once they have synced or are retired");
+              + " import a current file once they have synced or are retired");
     }
+  }
+
+  @Override
+  public long begin(Uploader uploader) {
     return snapshot.getTimestamp();
+  }
+
+  @Override
+  public String getAdviceAfterBadRows() {
+    return options.deletesMissing()
+        ? "correct the input"
+        : ImportTarget.super.getAdviceAfterBadRows();
   }
 
   @Override

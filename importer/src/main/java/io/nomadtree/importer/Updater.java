@@ -25,31 +25,47 @@ final class Updater {
     static final Counts NONE = new Counts(0, 0, 0);
   }
 
+  /**
+   * What happens to the nodes that the input lacks.
+   *
+   * @param listsDeletions whether to report each deleted node
+   */
+  record Options(boolean deletesMissing, DeletionLimit limit, boolean listsDeletions) {}
+
   private final SnapshotIndex snapshot;
   private final Batcher batcher;
   private final Report report;
-  private final boolean deletesMissing;
+  private final Options options;
   private final Set<String> removedFields = new HashSet<>();
   private final Map<String, String> locationsByTitleCell = new LinkedHashMap<>();
+  private final Map<String, Long> deletedCountsByFile = new LinkedHashMap<>();
+  private String currentFile = "";
   private long changedFieldCount;
-  private long deletedCount;
   private long keptCount;
 
-  Updater(SnapshotIndex snapshot, Batcher batcher, Report report, boolean deletesMissing) {
+  Updater(SnapshotIndex snapshot, Batcher batcher, Report report, Options options) {
     this.snapshot = snapshot;
     this.batcher = batcher;
     this.report = report;
-    this.deletesMissing = deletesMissing;
+    this.options = options;
   }
 
   Counts getCounts() {
+    long deletedCount = deletedCountsByFile.values().stream().mapToLong(Long::longValue).sum();
     return new Counts(changedFieldCount, deletedCount, keptCount);
+  }
+
+  /** Sets the file that has the following rows. */
+  void setFile(String file) {
+    currentFile = file;
   }
 
   /** See {@link SnapshotIndex#matchChild}. */
   @Nullable PlannedNode matchChild(PlannedNode parent, String name, boolean isRow) {
     NodeId child =
-        parent.isExisting() ? snapshot.matchChild(parent.existingId(), name, isRow) : null;
+        parent.isExisting()
+            ? snapshot.matchChild(parent.existingId(), name, isRow ? currentFile : null)
+            : null;
     return child == null ? null : PlannedNode.ofExistingChild(parent, child);
   }
 
@@ -93,7 +109,7 @@ final class Updater {
 
   /** Adds the listed nodes if the update deletes any node. */
   void expectListedNodes(TreeVerifier verifier) {
-    if (deletedCount > 0) {
+    if (!deletedCountsByFile.isEmpty()) {
       snapshot.forEachMatched(
           node ->
               verifier.expectNode(node.toBuilder().clearFields().build(), "which the input lists"));
@@ -103,10 +119,15 @@ final class Updater {
   /** Deletes or counts the nodes that the input lacks. Call it after the last row. */
   void finish() {
     snapshot.forEachUnmatched(
-        node -> {
-          if (deletesMissing && isDeletable(node)) {
+        (node, file) -> {
+          if (options.deletesMissing() && isDeletable(node)) {
             checkNotInTitle(node.getName());
-            deletedCount++;
+            deletedCountsByFile.merge(file, 1L, Long::sum);
+            if (options.listsDeletions()) {
+              report.reportNote(
+                  "node " + NodeId.of(node.getId()),
+                  BadRowException.quote(node.getName()) + " would be deleted");
+            }
             report.setLocation("the deletion of " + BadRowException.quote(node.getName()));
             batcher
                 .selectBatch(List.of(ScheduledNode.ofExisting(NodeId.of(node.getId()))))
@@ -119,6 +140,22 @@ final class Updater {
                         .build());
           } else {
             keptCount++;
+          }
+        });
+  }
+
+  /**
+   * Throws if a file lacks more of its nodes than the limit allows. Each file has its own limit, so
+   * that a large one does not hide the truncation of a small one.
+   */
+  void checkDeletionLimit() {
+    deletedCountsByFile.forEach(
+        (file, deletedCount) -> {
+          long nodeCount = snapshot.countNodes(file);
+          if (!options.limit().allowsDeletion(deletedCount, nodeCount)) {
+            throw new IllegalStateException(
+                "this run changed nothing: %s would delete %d of %d nodes, and --max-deletes is %s; check that the file is complete and that its keys are unchanged, list the nodes with --dry-run, and pass --max-deletes %d to delete them"
+                    .formatted(file, deletedCount, nodeCount, options.limit(), deletedCount));
           }
         });
   }

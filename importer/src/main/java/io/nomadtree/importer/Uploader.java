@@ -1,6 +1,5 @@
 package io.nomadtree.importer;
 
-import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
@@ -22,9 +21,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.protocol.VerdictStatus;
-import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,20 +71,14 @@ final class Uploader {
    * Returns a timestamp at which the whole import is visible. {@code verifier} receives what
    * earlier runs have committed.
    */
-  long uploadPlan(
-      ServerClient server,
-      PlanStore store,
-      Batcher batcher,
-      ImportTarget target,
-      TreeVerifier verifier)
+  long uploadPlan(PlanStore store, Batcher batcher, ImportTarget target, TreeVerifier verifier)
       throws InterruptedException, ExecutionException {
     long highestTimestamp = target.begin(this);
     List<AtomicInteger> urlIndexes =
         Stream.generate(this::createUrlIndex).limit(settings.parallelism()).toList();
     try (ExecutorService executor = Executors.newFixedThreadPool(settings.parallelism())) {
       for (int i = 0; i < batcher.getWaveCount(); i++) {
-        Wave wave =
-            new Wave(i, highestTimestamp, batcher.getBatchCount(), server, target, verifier);
+        Wave wave = new Wave(i, highestTimestamp, batcher.getBatchCount(), target, verifier);
         if (i == 0 && target.needsFirstVerdict()) {
           Future<Long> firstBatch =
               executor.submit(() -> uploadBatches(store, wave, urlIndexes.getFirst(), 1));
@@ -133,24 +124,14 @@ final class Uploader {
     }
   }
 
-  /**
-   * Returns a timestamp at which {@code batch} has committed. It is the same in every run, unless a
-   * forced rejoin has lost that commit.
-   */
+  /** Returns a timestamp at which {@code batch} has committed. It is the same in every run. */
   private long commitBatch(PlanStore.StoredBatch batch, Wave wave, AtomicInteger urlIndex)
       throws InterruptedException {
     long startTimestamp = wave.target().getSnapshot().getTimestamp();
     Verdict verdict = uploadOrRetry(batch.transaction(), wave.base(), startTimestamp, urlIndex);
-    // Only the tree shows what a retry from the inbox, or a completion, has left out.
+    // Only the tree shows what a retry from the inbox has left out.
     boolean needsVerification =
         verdict.getStatus() != VerdictStatus.COMMITTED || verdict.getTimestamp() <= startTimestamp;
-    if (!isResolved(verdict)
-        && epoch != Epochs.INITIAL.getCurrent()
-        && wave.target().isResumable()) {
-      Transaction.Builder transaction = batch.transaction().toBuilder();
-      transaction.getIdBuilder().setHomeKey(verdict.getTransaction().getHomeKey());
-      verdict = completeBatch(transaction.build(), verdict, wave, urlIndex);
-    }
     if (!isResolved(verdict)) {
       throw new IllegalStateException(
           "the import is incomplete, in the rows from %s on: %s; %s"
@@ -171,29 +152,6 @@ final class Uploader {
   private static boolean isResolved(Verdict verdict) {
     return verdict.getStatus() == VerdictStatus.COMMITTED
         || verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED;
-  }
-
-  /**
-   * Commits what a forced rejoin has lost of {@code planned}, or returns {@code failure} if nothing
-   * shows an earlier commit. That changes the base of the later waves, which get {@code ID_REUSED}.
-   */
-  private Verdict completeBatch(
-      Transaction planned, Verdict failure, Wave wave, AtomicInteger urlIndex)
-      throws InterruptedException {
-    // Its content depends on the tree, so no other run may use its ID.
-    BatchCompletion completion =
-        new BatchCompletion(wave.server(), createRetry(planned, new SecureRandom().nextLong()));
-    if (!completion.hasSurvivingEffects() && failure.getError().getCode() != ErrorCode.ID_REUSED) {
-      return failure;
-    }
-    if (completion.hasMissingEffects() || failure.getError().getCode() != ErrorCode.ID_REUSED) {
-      return upload(completion.getTransaction(), wave.base(), urlIndex);
-    }
-    // The batch can have committed with its former base, and then has no failure to resolve.
-    return Verdict.newBuilder()
-        .setGuardFailure(GuardFailure.ALREADY_RESOLVED)
-        .setTimestamp(Math.max(wave.base(), wave.target().getSnapshot().getTimestamp()))
-        .build();
   }
 
   /**
@@ -246,7 +204,7 @@ final class Uploader {
   }
 
   /** A retry keeps the IDs of the inserted nodes, so the rest of the plan stays valid. */
-  static Transaction createRetry(Transaction planned, long retryIndex) {
+  private static Transaction createRetry(Transaction planned, long retryIndex) {
     TransactionId id = planned.getId();
     long nonce = new Hasher().addLong(id.getNonce()).addLong(retryIndex).computeLong();
     Transaction.Builder retry =
@@ -381,10 +339,5 @@ final class Uploader {
   }
 
   private record Wave(
-      int index,
-      long base,
-      long planBatchCount,
-      ServerClient server,
-      ImportTarget target,
-      TreeVerifier verifier) {}
+      int index, long base, long planBatchCount, ImportTarget target, TreeVerifier verifier) {}
 }

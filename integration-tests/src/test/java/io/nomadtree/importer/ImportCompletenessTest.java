@@ -62,7 +62,7 @@ class ImportCompletenessTest extends BulkTestBase {
     writeFile("items.csv", "id\na\n");
     writeFile("notes.csv", "item,see\nb,c\n");
 
-    assertExitCode(runImport("--update", "--delete-missing"), 0);
+    assertExitCode(runImport("--update", "--delete-missing", "--max-deletes=1"), 0);
 
     assertThat(describeSubtree(items))
         .containsExactly(".", "./a", "./b", "./b/note {see=live ./c}", "./c");
@@ -203,9 +203,14 @@ class ImportCompletenessTest extends BulkTestBase {
     Uploader.Settings settings =
         new Uploader.Settings(createClientOptions(), Duration.ofMinutes(1), 1);
     InputImporter importer =
-        new InputImporter(server, settings, mapping, Mapping.load(mapping), false, 100);
+        new InputImporter(
+            server, settings, mapping, Mapping.load(mapping), InputImporter.Options.DEFAULT, 100);
     UpdateTarget snapshot =
-        new UpdateTarget(server, target, /* fingerprint= */ 0, true, /* precedesResends= */ false);
+        new UpdateTarget(
+            server,
+            target,
+            /* fingerprint= */ 0,
+            new Updater.Options(true, new DeletionLimit(1, false), false));
     commitEdit(tx -> tx.merge(tx.resolve(items + "/b"), tx.resolve(items + "/a")));
 
     assertThatThrownBy(
@@ -229,7 +234,8 @@ class ImportCompletenessTest extends BulkTestBase {
                     1,
                     tx -> tx.merge(tx.resolve(items + "/b"), tx.resolve(items + "/a")),
                     "--update",
-                    "--delete-missing"))
+                    "--delete-missing",
+                    "--max-deletes=1"))
         .hasMessageContaining("was merged or deleted");
   }
 
@@ -239,12 +245,12 @@ class ImportCompletenessTest extends BulkTestBase {
     assertExitCode(runImport(), 0);
     writeFile("items.csv", text);
 
-    assertThat(assertExitCode(runImport("--update", "--delete-missing"), 1))
+    assertThat(assertExitCode(runImport("--update", "--delete-missing", "--max-deletes=1"), 1))
         .contains("items.csv:1:", "move it below the header");
     assertThat(readSubtree(items)).hasSize(3);
 
     writeFile("items.csv", "List of items,\nid,next\na,\n");
-    assertExitCode(runImport("--update", "--delete-missing"), 0);
+    assertExitCode(runImport("--update", "--delete-missing", "--max-deletes=1"), 0);
     assertThat(describeSubtree(items)).containsExactly(".", "./a");
   }
 

@@ -7,6 +7,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file as people save it gives the clean result, or an error that names the setting. */
@@ -190,11 +191,26 @@ class ImportInputTest extends BulkTestBase {
   }
 
   @Test
-  void acceptsTrailingDelimiterInEveryRow() throws IOException {
+  void acceptsEmptyColumnsThatTheHeaderHasToo() throws IOException {
     writeFile("mapping.json", ITEM_MAPPING);
-    writeFile("items.csv", "Prices\nid,price,since\na,1,,\n\nb,7,,\n");
+    writeFile("items.csv", ITEMS.replace("\n", ",,\n"));
 
-    assertExitCode(runImport(), 0);
+    assertCleanResult();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ',', 4", "',', '', 3"})
+  void acceptsAnotherCellCountOnlyIfTheMappingDeclaresIt(
+      String headerEnd, String rowEnd, int cellCount) throws IOException {
+    writeFile("mapping.json", ITEM_MAPPING);
+    writeFile("items.csv", "id,price,since" + headerEnd + "\nKöln,1219.25,1996-01-02" + rowEnd);
+    assertThat(assertExitCode(runImport(), 1))
+        .contains("items.csv:2: the row has " + cellCount + " cells", "\"cellsPerRow\"");
+
+    writeFile(
+        "mapping.json",
+        ITEM_MAPPING.replace("\"nodes\"", "\"cellsPerRow\": " + cellCount + ", \"nodes\""));
+    assertCleanResult();
   }
 
   @Test

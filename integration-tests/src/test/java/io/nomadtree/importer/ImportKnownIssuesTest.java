@@ -33,7 +33,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsUnquotedDelimiterInEveryRow() throws IOException {
     writeInput("'name': '{id}'", "");
     writeFile("rows.csv", "id,price,note\na,1,250.00,\n");
@@ -42,7 +41,6 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsUnquotedDelimiterIfTheHeaderEndsWithOne() throws IOException {
     writeInput("'name': '{id}'", "");
     writeFile("rows.csv", "id,price,note,\na,1,250.00,\nb,7,\n");
@@ -76,7 +74,8 @@ class ImportKnownIssuesTest extends BulkTestBase {
                     1,
                     tx -> tx.merge(tx.resolve(target + "/b"), tx.resolve(target + "/a")),
                     "--update",
-                    "--delete-missing"))
+                    "--delete-missing",
+                    "--max-deletes=1"))
         .hasMessageContaining("incomplete");
 
     assertThat(readSubtree(target + "/a")).hasSize(1);
@@ -97,11 +96,12 @@ class ImportKnownIssuesTest extends BulkTestBase {
             ? tx -> tx.mergeWithChildren(tx.resolve(outside), tx.resolve(target))
             : tx -> tx.merge(tx.resolve(outside + "/a"), tx.resolve(target + "/a"));
 
-    assertThatThrownBy(() -> runImportWithEdit(1, merge, "--update", "--delete-missing"))
+    assertThatThrownBy(
+            () -> runImportWithEdit(1, merge, "--update", "--delete-missing", "--max-deletes=1"))
         .hasMessageContaining("UNSEEN_CHANGE");
 
     assertThat(readSubtree(target + "/a")).hasSize(1);
-    assertExitCode(runImport("--update", "--delete-missing"), 0);
+    assertExitCode(runImport("--update", "--delete-missing", "--max-deletes=1"), 0);
     assertThat(readSubtree(target + "/a")).isEmpty();
   }
 
@@ -260,11 +260,13 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void rejectsTheOnlySubtotalWhoseLabelResemblesTheNames() throws IOException {
+  void reportsASubtotalWhoseLabelResemblesTheNames() throws IOException {
     writeInput("'name': '{id}'", "Apples,1\nPears,2\nFruit,3\nNails,4\nScrews,5\n");
 
-    assertExitCode(runImport(), 1);
+    assertExitCode(runImport("--expect-rows=4"), 1);
+    assertThat(assertExitCode(runImport(), 0))
+        .containsOnlyOnce("has the sums of rows above")
+        .contains("rows.csv:4: the row counts as data");
   }
 
   @ParameterizedTest
@@ -368,7 +370,8 @@ class ImportKnownIssuesTest extends BulkTestBase {
                     1,
                     tx -> tx.merge(tx.resolve(target + "/z"), tx.resolve(target + "/a")),
                     "--update",
-                    "--delete-missing"))
+                    "--delete-missing",
+                    "--max-deletes=1"))
         .hasMessageContaining("incomplete");
 
     assertThat(readSubtree(target + "/a")).hasSize(1);

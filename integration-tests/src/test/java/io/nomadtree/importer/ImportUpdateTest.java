@@ -121,7 +121,7 @@ class ImportUpdateTest extends BulkTestBase {
     }
     writePrices("a,1.50,Apples,");
 
-    assertThat(assertExitCode(runImport("--update", "--delete-missing"), 0))
+    assertThat(assertExitCode(runImport("--update", "--delete-missing", "--max-deletes=1"), 0))
         .contains(
             "\"b\" is missing from the input, but stays",
             "deleted nodes: 1, kept without a row: 1");
@@ -141,9 +141,19 @@ class ImportUpdateTest extends BulkTestBase {
         new Uploader.Settings(createClientOptions(), Duration.ofMinutes(1), 1);
     Path mappingFile = directory.resolve("mapping.json");
     InputImporter importer =
-        new InputImporter(server, settings, mappingFile, Mapping.load(mappingFile), false, 100);
+        new InputImporter(
+            server,
+            settings,
+            mappingFile,
+            Mapping.load(mappingFile),
+            InputImporter.Options.DEFAULT,
+            100);
     UpdateTarget snapshot =
-        new UpdateTarget(server, target, /* fingerprint= */ 0, false, /* precedesResends= */ false);
+        new UpdateTarget(
+            server,
+            target,
+            /* fingerprint= */ 0,
+            new Updater.Options(false, DeletionLimit.DEFAULT, false));
     try (Device device = openDevice()) {
       device.transact(tx -> tx.set(tx.resolve(target + "/products/c"), "successor", "none"));
       syncDevice(device);

@@ -4,6 +4,7 @@ import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.DurationConverter;
 import io.nomadtree.cli.device.EndpointConnection;
 import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.importer.DeletionLimit;
 import io.nomadtree.importer.Importer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,10 +78,22 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean deletesMissing;
 
   @Option(
-      names = "--before-resends",
+      names = "--max-deletes",
+      paramLabel = "N|N%",
       description =
-          "With --update, do not wait for the devices to resend their work after a restore.")
-  private boolean precedesResends;
+          "With --delete-missing, write nothing if a file would delete more of its nodes (default: 10%%).")
+  private @Nullable String maxDeletes;
+
+  @Option(
+      names = "--expect-rows",
+      paramLabel = "N",
+      description = "Write nothing unless the files together have this many rows.")
+  private @Nullable Long expectedRowCount;
+
+  @Option(
+      names = "--dry-run",
+      description = "Check the input and print what would change, without writing.")
+  private boolean isDryRun;
 
   @Option(
       names = "--jobs",
@@ -125,7 +138,9 @@ public final class ImportCommand implements Callable<Integer> {
                 hasParts,
                 isUpdate,
                 deletesMissing,
-                precedesResends,
+                parseDeletionLimit(),
+                expectedRowCount,
+                isDryRun,
                 skipsBadRows,
                 jobCount,
                 parallelism,
@@ -135,6 +150,14 @@ public final class ImportCommand implements Callable<Integer> {
     return summary.errorCount() > 0 ? EXIT_CODE_SKIPPED_ROWS : ExitCode.OK;
   }
 
+  private DeletionLimit parseDeletionLimit() {
+    try {
+      return maxDeletes == null ? DeletionLimit.DEFAULT : DeletionLimit.parse(maxDeletes);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
   private void checkOptions() throws IOException {
     if (isUpdate && (hasParts || mappingFile == null)) {
       throw createUsageError("--update needs --mapping, and excludes --parts");
@@ -142,6 +165,15 @@ public final class ImportCommand implements Callable<Integer> {
     if (deletesMissing && (!isUpdate || skipsBadRows)) {
       throw createUsageError(
           "--delete-missing needs --update, and excludes --skip-bad-rows, since it would delete the nodes of bad rows");
+    }
+    if (maxDeletes != null && !deletesMissing) {
+      throw createUsageError("--max-deletes needs --delete-missing");
+    }
+    if (isDryRun && (hasParts || mappingFile == null)) {
+      throw createUsageError("--dry-run needs --mapping, and excludes --parts");
+    }
+    if (expectedRowCount != null && (inputs.size() > 1 || mappingFile == null)) {
+      throw createUsageError("--expect-rows needs --mapping and one INPUT");
     }
     checkRange("--parallelism", parallelism);
     checkRange("--jobs", jobCount);

@@ -91,38 +91,16 @@ class RepeatedImportTest extends RestoreTestBase {
     rep.commit(ORDER);
     restoreCluster(backup, LAYOUT);
 
-    assertThatThrownBy(() -> importRows("acme,A", "--update", "--delete-missing"))
-        .hasMessageContaining("--before-resends");
+    assertThatThrownBy(
+            () -> importRows("acme,A", "--update", "--delete-missing", "--max-deletes=1"))
+        .hasMessageContaining("have not resent their work");
     rep.sync();
     assertThatThrownBy(() -> importRows("acme,C", "--update"))
-        .hasMessageContaining("--before-resends");
-    importRows("acme,C", "--update", "--before-resends");
+        .hasMessageContaining("have not resent their work");
     runOnCluster(List.of("devices", "retire", "lost"));
-    importRows("acme,A", "--update", "--delete-missing");
+    importRows("acme,A", "--update", "--delete-missing", "--max-deletes=1");
 
     assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void keepsAnEditThatFollowedTheLostUpdate() throws IOException {
-    importRows("bolt,A");
-    JsonDevice rep = openDevice("rep");
-    Path backup = createBackup("backup");
-    rep.commit(ORDER);
-    importRows("bolt,B", "--update");
-    rep.sync();
-    rep.commit("{'op':'set','node':'/sales/bolt','field':'city','value':'C'}");
-    restoreCluster(backup, LAYOUT);
-    rep.sync();
-
-    importRows("bolt,B", "--update");
-
-    try (ServerClient server = createServerClient()) {
-      ReadRequest request = ReadRequest.newBuilder().setPath("/sales/bolt").build();
-      assertThat(server.readSubtree(request).getFirst().getFields(0).getValue().getText())
-          .isEqualTo("C");
-    }
   }
 
   @Test
@@ -135,7 +113,7 @@ class RepeatedImportTest extends RestoreTestBase {
       for (int updateIndex = 0; updateIndex < 3; updateIndex++) {
         importRows("bolt,B", "--update");
         ids.addAll(listNodeIds("/sales/bolt"));
-        importRows("acme,A", "--update", "--delete-missing");
+        importRows("acme,A", "--update", "--delete-missing", "--max-deletes=1");
       }
       office.sync();
       office.commit("{'op':'delete','node':'/sales'}");
@@ -157,7 +135,7 @@ class RepeatedImportTest extends RestoreTestBase {
 
     // The backup has no store, and the update still waits.
     assertThatThrownBy(() -> importRows("acme,Z", "--update"))
-        .hasMessageContaining("--before-resends");
+        .hasMessageContaining("have not resent their work");
     importRows("cole,C\nbolt,B", "--update");
     rep.sync();
 
