@@ -12,12 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class Claims {
   private Claims() {}
 
-  /** Returns whether {@code verdict} is the failure of work that was recovered after a restore. */
+  /** Returns whether {@code verdict} has left recovered work in the inbox. */
   public static boolean isWaiting(Verdict verdict) {
-    return verdict.getStatus() != VerdictStatus.COMMITTED
-        && (verdict.hasClaim()
-            || verdict.hasReceipt()
-            || verdict.getError().getCode() == ErrorCode.BASE_LOST);
+    return (verdict.getStatus() == VerdictStatus.INVALID && verdict.hasClaim())
+        || (verdict.getStatus() != VerdictStatus.COMMITTED && verdict.hasReceipt())
+        || verdict.getError().getCode() == ErrorCode.BASE_LOST;
   }
 
   /**

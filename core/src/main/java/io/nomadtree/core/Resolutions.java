@@ -96,12 +96,6 @@ public final class Resolutions {
         };
   }
 
-  /** Returns whether the failure is due to a restore, so that the work is retried automatically. */
-  public static boolean isBaseLost(Verdict verdict) {
-    return verdict.getError().getCode() == ErrorCode.BASE_LOST
-        || (verdict.hasReceipt() && verdict.getStatus() != VerdictStatus.COMMITTED);
-  }
-
   /**
    * Returns the latest attempt of each piece of work in {@code records} that no attempt has
    * committed and nobody has resolved, in the order of the earliest attempts' verdicts.

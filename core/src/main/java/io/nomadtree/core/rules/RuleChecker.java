@@ -30,9 +30,6 @@ public final class RuleChecker {
   /** Finds paths as they were at {@link #sourceTimestamp}. */
   private final RuleLocator sourceLocator;
 
-  /** Finds paths without the moves and renames of later resends. */
-  private final RuleLocator earlierLocator;
-
   private long sourceTimestamp;
 
   public RuleChecker(CompiledRules compiled, RuleTree tree) {
@@ -41,14 +38,12 @@ public final class RuleChecker {
     locator = new RuleLocator(compiled.root, tree::findPosition);
     sourceLocator =
         new RuleLocator(compiled.root, node -> tree.findPastPosition(node, sourceTimestamp));
-    earlierLocator = new RuleLocator(compiled.root, tree::findEarlierPosition);
   }
 
   /** Call it when the path of a node can have changed. */
   public void clearPaths() {
     locator.clearCache();
     sourceLocator.clearCache();
-    earlierLocator.clearCache();
   }
 
   /** Checks an insert, or an ensure that creates its node. */
@@ -60,8 +55,8 @@ public final class RuleChecker {
     }
     PathRules rules = parentRules.getChild(name);
     checkUnsealed(parent, parentRules);
-    checkDestination(node, parent, rules, /* checkedSeals= */ List.of());
-    checkPermittedAt(rules, kind, node, null, parent, name);
+    checkDestination(node, rules, /* checkedSeals= */ List.of());
+    checkPermitted(rules, kind, node, null);
     if (rules.fields.isEmpty() && !rules.isRestricted()) {
       return;
     }
@@ -70,7 +65,7 @@ public final class RuleChecker {
     for (InsertedFields.Cursor cursor = fields.openCursor(); cursor.nextField(); ) {
       FieldEntry entry = rules.findField(cursor);
       if (entry == null ? rules.isRestricted() : !entry.isInsertable) {
-        checkPermittedAt(rules, kind, node, cursor.decodeName(), parent, name);
+        checkPermitted(rules, kind, node, cursor.decodeName());
       }
       if (entry != null && entry.needsValue()) {
         values[entry.index] = cursor.decodeValue();
@@ -120,8 +115,7 @@ public final class RuleChecker {
       Value current = isImplied ? null : tree.readValue(node, field);
       // If the operation's own guard fails, it adds nothing.
       if (current != null
-          && FieldRules.checkGuard(OperationKind.ADD, delta, null, min, max, current) == null
-          && !tree.isAdditionSuperseded(node, field)) {
+          && FieldRules.checkGuard(OperationKind.ADD, delta, null, min, max, current) == null) {
         checkProblem(
             constraint,
             node,
@@ -156,8 +150,8 @@ public final class RuleChecker {
       if (kind != OperationKind.RENAME) {
         checkUnsealed(parent, parentRules);
       }
-      checkDestination(node, parent, destination, rules.seals);
-      checkPermittedAt(destination, kind, node, null, parent, name);
+      checkDestination(node, destination, rules.seals);
+      checkPermitted(destination, kind, node, null);
       checkSameRules(node, rules, destination);
     }
   }
@@ -229,58 +223,9 @@ public final class RuleChecker {
       PathRules rules, OperationKind kind, NodeId node, @Nullable String field) {
     Rule rule = rules.findDenyingRule(kind, field);
     if (rule != null) {
-      PathRules earlierRules = tree.wasRelocatedLater(node) ? earlierLocator.findRules(node) : null;
-      checkPermittedEarlier(rule, earlierRules, kind, node, field);
-    }
-  }
-
-  /**
-   * As {@link #checkPermitted}, for the {@code parent} and {@code name} that the node is to get.
-   */
-  private void checkPermittedAt(
-      PathRules rules,
-      OperationKind kind,
-      NodeId node,
-      @Nullable String field,
-      NodeId parent,
-      String name) {
-    Rule rule = rules.findDenyingRule(kind, field);
-    if (rule != null) {
-      checkPermittedEarlier(
-          rule, findEarlierDestination(kind, node, parent, name), kind, node, field);
-    }
-  }
-
-  private @Nullable PathRules findEarlierDestination(
-      OperationKind kind, NodeId node, NodeId parent, String name) {
-    // A later resend can have written the parent that a rename keeps, or the name that a move
-    // keeps.
-    boolean isRelocation = kind == OperationKind.RENAME || kind == OperationKind.MOVE;
-    RuleTree.Position position =
-        isRelocation && tree.wasRelocatedLater(node) ? tree.findEarlierPosition(node) : null;
-    if (kind == OperationKind.RENAME) {
-      return position == null ? null : earlierLocator.findChildRules(position.parent(), name);
-    }
-    RuleLocator parentLocator = tree.wasRelocatedLater(parent) ? earlierLocator : locator;
-    PathRules rules = parentLocator.findChildRules(parent, name);
-    // A superseded rename leaves no name, so the earlier one need not be the one that was moved.
-    return position == null || (rules != null && rules.findDenyingRule(kind, null) == null)
-        ? rules
-        : parentLocator.findChildRules(parent, position.name());
-  }
-
-  /** Throws a violation of {@code denyingRule} unless {@code earlierRules} permit the operation. */
-  private void checkPermittedEarlier(
-      Rule denyingRule,
-      @Nullable PathRules earlierRules,
-      OperationKind kind,
-      NodeId node,
-      @Nullable String field) {
-    if (earlierRules == null || earlierRules.findDenyingRule(kind, field) != null) {
       String target = field == null ? "node " + node : describeField(node, field);
       throw compiled.createViolation(
-          denyingRule,
-          "this token may not use " + kind.name().toLowerCase(Locale.ROOT) + " on " + target);
+          rule, "this token may not use " + kind.name().toLowerCase(Locale.ROOT) + " on " + target);
     }
   }
 
@@ -347,12 +292,9 @@ public final class RuleChecker {
   }
 
   /** A seal on a field does not keep a node from getting to its path. */
-  private void checkDestination(
-      NodeId node, NodeId parent, PathRules rules, List<Rule> checkedSeals) {
+  private void checkDestination(NodeId node, PathRules rules, List<Rule> checkedSeals) {
     for (Rule rule : rules.seals) {
-      if (PathRules.isAlwaysSealed(rule)
-          && !checkedSeals.contains(rule)
-          && !tree.wasRelocatedLater(parent)) {
+      if (PathRules.isAlwaysSealed(rule) && !checkedSeals.contains(rule)) {
         throw compiled.createViolation(rule, "node " + node + " is sealed");
       }
     }
@@ -361,7 +303,7 @@ public final class RuleChecker {
   private void checkSubtreeUnsealed(NodeId node, PathRules rules) {
     checkUnsealed(node, rules);
     Rule rule = rules.findSealBelow();
-    if (rule != null && !tree.wasRelocatedLater(node)) {
+    if (rule != null) {
       throw compiled.createViolation(rule, "node " + node + " can have sealed descendants");
     }
   }
@@ -371,7 +313,7 @@ public final class RuleChecker {
     PathRules rules = startRules;
     while (rules != null && rules.canBeSealed) {
       for (Rule rule : rules.seals) {
-        if (isSealed(node, rule.getSeal(), start)) {
+        if (isSealed(node, rule.getSeal())) {
           throw compiled.createViolation(rule, "node " + node + " is sealed");
         }
       }
@@ -384,14 +326,12 @@ public final class RuleChecker {
     }
   }
 
-  private boolean isSealed(NodeId node, Seal seal, NodeId writtenNode) {
+  private boolean isSealed(NodeId node, Seal seal) {
     if (seal.getField().isEmpty()) {
-      return !tree.wasRelocatedLater(writtenNode);
+      return true;
     }
     Value value = tree.isInsertedByTransaction(node) ? null : tree.readValue(node, seal.getField());
-    return value != null
-        && FieldConstraint.containsValue(seal.getValuesList(), value)
-        && !tree.keepsOriginalRead(node, seal.getField());
+    return value != null && FieldConstraint.containsValue(seal.getValuesList(), value);
   }
 
   private void checkProblem(FieldConstraint constraint, NodeId node, @Nullable String problem) {

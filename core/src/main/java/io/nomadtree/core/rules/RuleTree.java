@@ -26,35 +26,6 @@ public interface RuleTree {
 
   boolean isInsertedByTransaction(NodeId node);
 
-  /**
-   * Returns whether a resend has passed a seal on the field, and no work since the restore wrote
-   * it.
-   */
-  default boolean keepsOriginalRead(NodeId node, String field) {
-    return false;
-  }
-
-  /**
-   * Returns whether later resends have changed the path of {@code node} since the first commit of a
-   * signed resend, and no work since the restore has.
-   */
-  default boolean wasRelocatedLater(NodeId node) {
-    return false;
-  }
-
-  /**
-   * Returns the position that the backup and the earlier resends give {@code node}, or null if it
-   * is unknown. Only for a resend for which {@link #wasRelocatedLater} holds.
-   */
-  default @Nullable Position findEarlierPosition(NodeId node) {
-    return null;
-  }
-
-  /** Returns whether a resent addition to the field has no effect, because of a later set. */
-  default boolean isAdditionSuperseded(NodeId node, String field) {
-    return false;
-  }
-
   /** Returns the value of a field, which then stays unchanged until the commit. */
   @Nullable Value readValue(NodeId node, String field);
 
@@ -67,7 +38,7 @@ public interface RuleTree {
   long getSourceTimestamp(Reference reference, boolean isAtBase);
 
   /**
-   * If a restore has lost the base of the work, returns timestamps since the backup at which {@code
+   * If a restore has lost the base of the work, returns timestamps since the cut at which {@code
    * field} of the target of {@code reference} had {@code value}. Otherwise the list is empty.
    */
   default @Nullable List<Long> findSubstituteTimestamps(

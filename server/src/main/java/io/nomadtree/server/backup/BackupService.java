@@ -53,11 +53,6 @@ public final class BackupService {
     return ByteString.copyFrom(new Hmac(serviceKey).deriveKey("receipts"));
   }
 
-  /** Returns the key with which a receipt proves its grants. Nothing stores it. */
-  public static Hmac deriveGrantKey(byte[] serviceKey) {
-    return new Hmac(new Hmac(serviceKey).deriveKey("receipt grants"));
-  }
-
   /**
    * Sends an administrator's request to its shard. Thread-safe.
    *

@@ -1,19 +1,12 @@
 package io.nomadtree.server.commit;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.commit.PathGrants.Position;
-import io.nomadtree.server.proto.DeviceRecord;
-import io.nomadtree.server.proto.GrantSet;
-import io.nomadtree.server.proto.RecordedGrants;
-import io.nomadtree.server.proto.StoredOriginalCommit;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -21,10 +14,7 @@ import io.nomadtree.server.validation.AccessCheck;
 import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,21 +48,12 @@ final class Authorizer implements AccessCheck {
   /** The recorded grants on the tree at the base. Null also if they equal the token's. */
   private @Nullable PathGrants recordedAtBase;
 
-  /** For a retry that presents a {@link Receipt#getPinnedBase}, that of its first attempt. */
   private long base = -1;
-
-  private boolean isPinProven;
-
-  /** The base that the work was made on, if a restore can have lost it, or else 0. */
-  private long lostBase;
-
   private int structureVersion;
 
   /** Of the transaction that last began. A rejected one, whose base can be invalid, does not. */
   private long transactionTimestamp;
 
-  private boolean isSignedResend;
-  private boolean hasProvenGrants;
   private boolean usedRecordedGrants;
   private boolean isLimitedToOwnWrites;
 
@@ -89,23 +70,12 @@ final class Authorizer implements AccessCheck {
   }
 
   @SuppressWarnings("ReferenceEquality") // PinnedGrants returns the token's instance if it can.
-  void begin(QueuedTransaction queued, boolean hasSignedReceipt) {
-    Receipt pending =
-        Objects.requireNonNullElse(queued.pendingReceipt(), Receipt.getDefaultInstance());
-    boolean hasProof = pending.getPinnedBase() != 0;
-    long transactionBase = hasProof ? pending.getPinnedBase() : queued.base();
-    lostBase =
-        hasProof
-            ? pending.getPendingBase()
-            : chain.hasLostView() ? queued.getEnvelope().getBase() : 0;
+  void begin(QueuedTransaction queued) {
     transactionTimestamp = chain.getCurrent().timestamp;
-    isSignedResend = hasSignedReceipt;
-    hasProvenGrants = ReceiptSigner.provesGrants(queued.receipt());
     usedRecordedGrants = false;
-    if (transactionBase != base || hasProof != isPinProven) {
-      base = transactionBase;
-      isPinProven = hasProof;
-      pinned = upload.getPinnedGrants(base, isPinProven);
+    if (queued.base() != base) {
+      base = queued.base();
+      pinned = upload.getPinnedGrants(base);
       Grants recorded = pinned.grants();
       currentAtBase =
           recorded == null ? null : new PathGrants(upload.grants(), this::getPositionAtBase);
@@ -131,19 +101,12 @@ final class Authorizer implements AccessCheck {
 
   @Override
   public boolean isLimitedToOwnWrites() {
-    return isLimitedToOwnWrites && !hasProvenGrants;
+    return isLimitedToOwnWrites;
   }
 
   @Override
   public void check(NodeId node, String childName, Grants.Right right) {
-    boolean wasLimited = isLimitedToOwnWrites;
-    boolean isAllowed = allows(node, childName, right);
-    if ((!isAllowed || isLimitedToOwnWrites)
-        && isSignedResend
-        && (hasProvenGrants || wasGrantedSinceRecorded(node, childName, right))) {
-      usedRecordedGrants |= !isAllowed;
-      isLimitedToOwnWrites = wasLimited;
-    } else if (!isAllowed) {
+    if (!allows(node, childName, right)) {
       String target =
           childName.isEmpty() ? "node " + node : "child \"" + childName + "\" of node " + node;
       String problem =
@@ -156,104 +119,12 @@ final class Authorizer implements AccessCheck {
     }
   }
 
-  /**
-   * Stands in for the grants of a first commit under another cluster key. The time of its base is
-   * unknown, so the token's and all recorded grants count, on each tree since the first record.
-   */
-  private boolean wasGrantedSinceRecorded(NodeId node, String childName, Grants.Right right) {
-    DeviceRecord device = upload.device();
-    if (device == null) {
-      return false;
-    }
-    long firstTimestamp = NodeHistory.LATEST;
-    // Concatenated messages parse as their union.
-    ByteString union = upload.request().getGrants();
-    for (RecordedGrants entry : device.getGrantsList()) {
-      if (!entry.getIsEnded()) {
-        firstTimestamp = Math.min(firstTimestamp, entry.getSince());
-        union = union.concat(entry.getGrants());
-      }
-    }
-    Grants grants = Grants.of(Messages.parse(GrantSet.parser(), union));
-    for (long next = NodeHistory.LATEST; next >= firstTimestamp; ) {
-      long timestamp = next;
-      List<Header> path = new ArrayList<>();
-      if (new PathGrants(grants, step -> collectPositionAt(step, timestamp, path))
-          .allows(node, childName, right)) {
-        return true;
-      }
-      next = path.stream().mapToLong(header -> header.writer().timestamp()).max().orElse(0) - 1;
-    }
-    return false;
-  }
-
-  /**
-   * Adds the header at {@code timestamp} to {@code path}. A node that was created later has none,
-   * and counts at its first position.
-   */
-  private @Nullable Position collectPositionAt(NodeId node, long timestamp, List<Header> path) {
-    NodeHistory history = tree.getHistory(node);
-    if (node.isEnsured() || history.isEmpty()) {
-      return getLastPosition(node, history);
-    }
-    Header header = history.getAt(timestamp);
-    if (header == null) {
-      header = history.headers().getFirst();
-    } else {
-      path.add(header);
-    }
-    return new Position(header.parent(), header.name());
-  }
-
   private boolean allows(NodeId node, String childName, Grants.Right right) {
     // A merge can have forwarded the authorized insert of this transaction out of the grants.
     return isGrantedAtBase(node, childName, right)
         || lockedCurrent.allows(node, childName, right)
         || isInsertedByCurrentTransaction(node)
-        || isAllowedAsOwnPendingNode(node, right)
-        || isGrantedAtLostBase(node, childName, right);
-  }
-
-  /** It comes last, because it takes locks on the ancestors. */
-  private boolean isGrantedAtLostBase(NodeId node, String childName, Grants.Right right) {
-    Grants recorded = pinned.grants();
-    if (lostBase == 0 || recorded == null) {
-      return false;
-    }
-    boolean isGranted =
-        new PathGrants(upload.grants(), this::getPositionAtLostBase).allows(node, childName, right)
-            || isAllowedByWithdrawnGrant(
-                new PathGrants(recorded, this::getPositionAtLostBase), node, childName, right);
-    usedRecordedGrants |= isGranted;
-    return isGranted;
-  }
-
-  /** Applies the signed resends that had committed at or below the lost base. */
-  private @Nullable Position getPositionAtLostBase(NodeId node) {
-    Position position = getPositionAtBase(node);
-    for (Header header : tree.getHistory(node).headers()) {
-      StoredOriginalCommit original = header.writer().original();
-      if (header.writer().timestamp() > base
-          && original != null
-          && original.getIsSigned()
-          && original.getTimestamp() <= lostBase) {
-        position = applyHeader(position, header);
-      }
-    }
-    return position;
-  }
-
-  /** A header repeats what its writer did not write, which can be from above the lost base. */
-  static Position applyHeader(@Nullable Position previous, Header header) {
-    if (previous == null || header.isCreation()) {
-      return new Position(header.parent(), header.name());
-    }
-    if (header.isTombstone()) {
-      return previous;
-    }
-    return header.writer().kind() == OperationKind.RENAME
-        ? new Position(previous.parent(), header.name())
-        : new Position(header.parent(), previous.name());
+        || isAllowedAsOwnPendingNode(node, right);
   }
 
   @Override
@@ -276,7 +147,7 @@ final class Authorizer implements AccessCheck {
     }
     boolean hadUsedRecordedGrants = usedRecordedGrants;
     try {
-      return (isSignedResend && hasProvenGrants) || allows(node, "", Grants.Right.READ);
+      return allows(node, "", Grants.Right.READ);
     } finally {
       usedRecordedGrants = hadUsedRecordedGrants;
     }

@@ -3,7 +3,6 @@ package io.nomadtree.server.commit;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.Finish;
@@ -60,7 +59,7 @@ public final class Coordinator {
   private final ShardRouter router;
   private final AncestorCache ancestors;
   private final SourceCache sources;
-  private final Hmac grantKey;
+
   private final DecisionListeners listeners;
   private final EvaluationMemory memory;
   private final DecisionFinisher finisher;
@@ -80,7 +79,6 @@ public final class Coordinator {
       ShardRouter router,
       AncestorCache ancestors,
       SourceCache sources,
-      Hmac grantKey,
       DecisionListeners listeners,
       EvaluationMemory memory) {
     this.leadership = leadership;
@@ -88,7 +86,7 @@ public final class Coordinator {
     this.router = router;
     this.ancestors = ancestors;
     this.sources = sources;
-    this.grantKey = grantKey;
+
     this.listeners = listeners;
     this.memory = memory;
     batcher = new AttemptBatcher(leadership, leadership.getEnvironment()::getMonotonicMillis);
@@ -159,8 +157,7 @@ public final class Coordinator {
         () -> {
           long timestamp = leadership.getTime().getCurrentTimestamp();
           UploadContext context =
-              UploadContext.load(
-                  request, leadership.getState(), ancestors, sources, grantKey, timestamp);
+              UploadContext.load(request, leadership.getState(), ancestors, sources, timestamp);
           start(Upload.load(context), result);
         };
     try {
@@ -311,10 +308,7 @@ public final class Coordinator {
         attempt.getResult(),
         leadership.getExecutor(),
         proposal -> {
-          if (upload.context().hasStaleReceiptSecret()) {
-            abort(key, attempt);
-            loadUpload(request, estimateHeapBytes(request, 0, 0), result);
-          } else if (Trials.isDiscarded(request, proposal.outcomes())) {
+          if (Trials.isDiscarded(request, proposal.outcomes())) {
             abort(key, attempt);
             result.complete(upload.createResponse(proposal.outcomes(), null).build());
           } else if (proposal.entry().getSerializedSize() <= MAX_ENTRY_BYTES) {

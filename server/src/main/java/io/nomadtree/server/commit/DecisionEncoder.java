@@ -105,12 +105,12 @@ final class DecisionEncoder {
                     getWrites(resolution.getTransaction().getHomeKey()),
                     resolution,
                     verdictTimestamp));
-    ResolutionTracker.FailedResend failed = outcome.failedResend();
-    if (failed != null) {
+    ResolutionTracker.WaitingRetry waiting = outcome.waitingRetry();
+    if (waiting != null) {
       TransactionIndexer.addFailedResend(
-          getWrites(failed.marker().getTransaction().getHomeKey()),
-          failed.marker(),
-          failed.firstAttempt());
+          getWrites(waiting.marker().getTransaction().getHomeKey()),
+          waiting.marker(),
+          waiting.firstAttempt());
     }
   }
 

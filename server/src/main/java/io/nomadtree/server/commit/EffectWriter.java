@@ -146,8 +146,8 @@ final class EffectWriter {
         .addFixed64(StoredWriter.TIMESTAMP_FIELD_NUMBER, writer.timestamp())
         .addField(
             StoredWriter.AUTHOR_FIELD_NUMBER, writer.author().getBytes(StandardCharsets.UTF_8));
-    if (writer.original() != null) {
-      transaction.addField(StoredWriter.ORIGINAL_FIELD_NUMBER, writer.original().toByteArray());
+    if (writer.stamp() != null) {
+      transaction.addField(StoredWriter.STAMP_FIELD_NUMBER, writer.encodeStamp().toByteArray());
     }
     openPartitionsByKey.clear();
     parts.clear();

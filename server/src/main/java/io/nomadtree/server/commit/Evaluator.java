@@ -1,8 +1,6 @@
 package io.nomadtree.server.commit;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Receipts;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
@@ -11,16 +9,13 @@ import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.RenamedField;
 import io.nomadtree.protocol.Resolution;
-import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.NodeHistory;
@@ -30,10 +25,9 @@ import io.nomadtree.server.validation.FailedGuard;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.Guards;
 import io.nomadtree.server.validation.MissingFact;
-import io.nomadtree.server.validation.Resend;
-import io.nomadtree.server.validation.ResendOrder;
+import io.nomadtree.server.validation.RecoveredWork;
 import io.nomadtree.server.validation.TreeEffects;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +53,7 @@ final class Evaluator {
       Verdict verdict,
       List<EffectWriter.Part> effects,
       Map<Resolution, Long> verdictTimestampsByResolution,
-      ResolutionTracker.@Nullable FailedResend failedResend,
+      ResolutionTracker.@Nullable WaitingRetry waitingRetry,
       String author,
       boolean usedRecordedGrants,
       boolean isConflictHidden) {}
@@ -73,9 +67,8 @@ final class Evaluator {
   private final Authorizer authorizer;
   private final TreeEffects treeEffects;
   private final Guards guards;
-  private final Resend resend;
-  private final Map<TransactionId, TransactionFact> chunkVerdicts = new HashMap<>();
-  private final ResolutionTracker resolutions = new ResolutionTracker();
+  private final ResolutionTracker resolutions;
+  private final ClaimResolver claims;
 
   Evaluator(UploadContext upload, List<QueuedTransaction> chunk, Facts facts) {
     this.upload = upload;
@@ -102,24 +95,27 @@ final class Evaluator {
 
     chain = new Chain(upload::loadTransaction, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
-    resend = new Resend(chain, upload.epochs(), upload.state().getCommutingRuns());
-    ResendOrder order = new ResendOrder(tree, chain, resend);
-    treeEffects = selectEffects(order);
-    guards = new Guards(tree, treeEffects, chain, authorizer, order);
+    treeEffects = selectEffects();
+    guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());
+    resolutions = new ResolutionTracker(upload, tree, chain);
+    claims = new ClaimResolver(upload, chain, resolutions);
   }
 
   /**
    * Takes the rules only now, when the attempt has its locks and timestamps. So whatever follows
    * the installation of new rules also follows each commit that the old ones judged.
    */
-  private TreeEffects selectEffects(ResendOrder order) {
+  private TreeEffects selectEffects() {
     CompiledRules rules = upload.getRules();
     if (rules.isEmpty()) {
       return tree;
     }
 
     return new RuleEnforcer(
-        rules, new RuleFacts(tree, chain, authorizer, needs, upload.sources(), order), tree, chain);
+        rules,
+        new RuleFacts(tree, chain, authorizer, needs, upload.sources(), upload.epochs()),
+        tree,
+        chain);
   }
 
   private boolean isTaken(long nonce) {
@@ -132,10 +128,12 @@ final class Evaluator {
   }
 
   Outcome evaluate(QueuedTransaction queued, long timestamp) {
-    Transaction transaction = queued.getEnvelope();
-    TransactionId id = transaction.getId();
-    resend.beginTransaction(
-        queued.receipt(), queued.pendingBase(), queued.pendingReceipt() != null);
+    TransactionId id = queued.getEnvelope().getId();
+    String author = findAuthor(queued.getEnvelope());
+    chain.begin(queued.transaction(), timestamp, upload.request().getSubject(), author);
+    ClaimResolver.Result claimed = resolveClaim(queued);
+    RecoveredWork recovered = claimed.work();
+    chain.setRecoveredWork(recovered);
     Writer writer =
         new Writer(
             id.getHomeKey(),
@@ -143,56 +141,79 @@ final class Evaluator {
             timestamp,
             0,
             OperationKind.OPERATION_KIND_UNSPECIFIED,
-            findAuthor(transaction),
-            resend.findOriginalCommit(queued.transaction()));
-    Chain.Link link =
-        chain.begin(
-            queued.transaction(), timestamp, upload.request().getSubject(), writer.author());
+            author,
+            recovered == null ? null : recovered.stamp());
     guards.beginTransaction();
     tree.begin(writer);
     resolutions.beginTransaction();
 
-    Failure failure =
-        queued.rejection() != null ? queued.rejection() : evaluateOperations(queued, writer);
-    List<EffectWriter.Part> effects = failure == null ? tree.commit() : List.of();
+    Failure failure = queued.rejection() != null ? queued.rejection() : claimed.amendment();
+    failure = failure != null ? failure : evaluateOperations(queued, writer);
+    if (failure != null) {
+      return failTransaction(queued, failure);
+    }
+    List<EffectWriter.Part> effects = tree.commit();
     long effectByteCount = 0;
     for (EffectWriter.Part part : effects) {
       effectByteCount += part.serialized().size();
     }
     if (effectByteCount > MAX_EFFECT_BYTES) {
-      failure =
+      return failTransaction(
+          queued,
           Failure.createInvalid(
               ErrorCode.LIMIT_EXCEEDED,
-              "the transaction writes more than " + MAX_EFFECT_BYTES + " bytes");
+              "the transaction writes more than " + MAX_EFFECT_BYTES + " bytes"));
     }
+    return commitTransaction(queued, effects, author);
+  }
 
-    Verdict.Builder verdict =
-        failure == null ? createCommittedVerdict(link) : failure.getVerdict().toBuilder();
-    verdict.setTransaction(id).setTimestamp(timestamp).setEpoch(upload.epochs().getCurrent());
-    addReceipt(queued, verdict.clearReceipt());
-    if (failure == null) {
-      if (upload.epochs().isRestored()) {
-        // Only a resolve from another epoch tells a committed target from a missing one.
-        recordVerdict(verdict, writer.author());
-      }
-      return new Outcome(
-          queued,
-          verdict.build(),
-          effects,
-          resolutions.commit(),
-          null,
-          writer.author(),
-          authorizer.hasUsedRecordedGrants(),
-          false);
+  private ClaimResolver.Result resolveClaim(QueuedTransaction queued) {
+    try {
+      return claims.resolveClaim(queued);
+    } catch (MissingFact _) {
+      // It causes another round.
+      return ClaimResolver.Result.NOT_RECOVERED;
     }
+  }
+
+  private Outcome commitTransaction(
+      QueuedTransaction queued, List<EffectWriter.Part> effects, String author) {
+    Verdict.Builder outcomes = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
+    chain.getCurrent().addOutcomes(outcomes);
+    Verdict verdict = completeVerdict(outcomes).build();
+    chain.commit(verdict);
+    if (upload.epochs().isRestored()) {
+      // Only a resolve from another epoch tells a committed target from a missing one.
+      resolutions.recordVerdict(queued, verdict, author);
+    }
+    return new Outcome(
+        queued,
+        verdict,
+        effects,
+        resolutions.commit(),
+        null,
+        author,
+        authorizer.hasUsedRecordedGrants(),
+        false);
+  }
+
+  private Outcome failTransaction(QueuedTransaction queued, Failure cause) {
+    Transaction transaction = queued.getEnvelope();
+    ResolutionTracker.WaitingRetry waitingRetry = recordWaitingRetry();
+    Failure failure = chain.getRecoveredWork() == null ? cause : cause.toBaseLost();
+    if (waitingRetry != null && cause.getVerdict().getStatus() == VerdictStatus.REFUSED) {
+      failure =
+          cause.toBaseLost("the work had committed before a restore, and was dismissed since");
+    }
+    Verdict.Builder verdict = completeVerdict(failure.getVerdict().toBuilder());
     if (chain.getEffectiveBase() < transaction.getBase()) {
       verdict.setEffectiveBase(chain.getEffectiveBase());
     }
     tree.rollBack();
     guards.addDependencies(verdict);
     // This verdict changes what a concurrent resolve of the transaction has read.
-    needs.addLock(LockKey.ofResolution(id), Lock.EXCLUSIVE);
-    recordVerdict(verdict, upload.request().getSubject());
+    needs.addLock(LockKey.ofResolution(transaction.getId()), Lock.EXCLUSIVE);
+    resolutions.recordVerdict(queued, verdict.build(), upload.request().getSubject());
     chain.fail(verdict.build());
     boolean isConflictHidden = isHidden(verdict.getConflict());
     if (isConflictHidden || authorizer.hasUsedRecordedGrants()) {
@@ -203,65 +224,34 @@ final class Evaluator {
         verdict.build(),
         List.of(),
         Map.of(),
-        resolutions.recordFailure(transaction, verdict),
+        waitingRetry,
         upload.request().getSubject(),
         false,
         isConflictHidden);
   }
 
-  private void addReceipt(QueuedTransaction queued, Verdict.Builder verdict) {
-    ReceiptSigner signer = upload.receipts();
-    boolean isCommitted = verdict.getStatus() == VerdictStatus.COMMITTED;
-    Receipt presented =
-        queued.receipt() == null || isCommitted
-            ? queued.receipt()
-            : upload.addOrigin(queued.receipt());
-    if (presented != null && resend.isSigned()) {
-      verdict.setReceipt(
-          isCommitted
-              ? signer.signCommit(presented, queued.transaction())
-              : signer.signFailure(presented, queued.transaction()));
-    } else if (presented != null) {
-      verdict.setReceipt(presented);
-    } else if (isCommitted && signer.canSign()) {
-      Receipt created = resend.createReceipt(verdict, upload.listMissingOrigins());
-      verdict.setReceipt(signer.signCommit(created, queued.transaction()));
-    } else if (!isCommitted && queued.pendingReceipt() != null) {
-      verdict.setReceipt(
-          queued.pendingReceipt().getPinnedBase() != 0
-              ? queued.pendingReceipt()
-              : Receipt.newBuilder().setPendingBase(queued.pendingBase()).build());
-    } else if (!isCommitted && awaitsOtherResends(queued, verdict)) {
-      verdict.setReceipt(createPendingReceipt(queued));
+  private ResolutionTracker.@Nullable WaitingRetry recordWaitingRetry() {
+    RecoveredWork recovered = chain.getRecoveredWork();
+    boolean hasOwnClaim =
+        recovered != null && recovered.stamp().getSequence() == chain.getCurrent().timestamp;
+    try {
+      return recovered != null && hasOwnClaim ? resolutions.recordWaitingRetry(recovered) : null;
+    } catch (MissingFact _) {
+      // It causes another round.
+      return null;
     }
   }
 
-  /** The device's pin advances before the retries, so the receipt records what it covers now. */
-  private Receipt createPendingReceipt(QueuedTransaction queued) {
-    Receipt pending = Receipt.newBuilder().setPendingBase(queued.pendingBase()).build();
-    return queued.rejection() == null
-            && upload.receipts().canSign()
-            && authorizer.getPinnedBase() != 0
-        ? upload
-            .receipts()
-            .signPinnedBase(pending, authorizer.getPinnedBase(), queued.transaction())
-        : pending;
-  }
-
-  /** Returns whether work that has never committed is retried automatically. */
-  private boolean awaitsOtherResends(QueuedTransaction queued, Verdict.Builder verdict) {
-    ErrorCode code = verdict.getError().getCode();
-    if ((verdict.hasDependsOn() || code == ErrorCode.HISTORY_PRUNED)
-        && chain.hasWaitingPredecessor(verdict.getDependsOn())) {
-      return true;
+  private Verdict.Builder completeVerdict(Verdict.Builder verdict) {
+    Chain.Link link = chain.getCurrent();
+    RecoveredWork recovered = chain.getRecoveredWork();
+    if (recovered != null) {
+      recovered.addOutcomes(verdict);
     }
-    return switch (code) {
-      case BASE_LOST -> true;
-      case RULE_VIOLATED, NOT_FOUND -> chain.hasLostView();
-      case FAILED_BEFORE_RESTORE ->
-          upload.request().containsReceipts(queued.getEnvelope().getId().getNonce());
-      default -> false;
-    };
+    return verdict
+        .setTransaction(link.envelope.getId())
+        .setTimestamp(link.timestamp)
+        .setEpoch(upload.epochs().getCurrent());
   }
 
   /** A retry keeps the author of its first attempt. Its resolve fails unless that is permitted. */
@@ -282,10 +272,11 @@ final class Evaluator {
               + TransactionIds.format(transaction.getId())
               + " is part of the ID of an existing node");
     }
-    authorizer.begin(queued, resend.isSigned());
+    authorizer.begin(queued);
     boolean isIncomplete = false;
+    Failure firstFailure = null;
+    List<Integer> conflictingIndexes = new ArrayList<>(0);
     for (int index = 0; index < queued.operations().size(); index++) {
-
       DecodedOperation operation = queued.operations().get(index);
       Writer writer = transactionWriter.withOperation(index, operation.kind());
       try {
@@ -294,12 +285,20 @@ final class Evaluator {
       } catch (MissingFact _) {
         isIncomplete = true;
       } catch (Failure failure) {
-        if (!isIncomplete) {
-          return addRenamedFields(failure, queued, writer).atOperation(index);
+        if (isIncomplete) {
+          continue;
         }
+        if (firstFailure == null) {
+          firstFailure = addRenamedFields(failure, queued, writer).atOperation(index);
+        }
+        if (failure.getVerdict().getGuardFailure() != GuardFailure.SUCCESSOR_CONFLICT) {
+          break;
+        }
+        // The operation has had no effect, so the later ones are judged as if it were skipped.
+        conflictingIndexes.add(index);
       }
     }
-    return null;
+    return firstFailure == null ? null : firstFailure.withConflictingIndexes(conflictingIndexes);
   }
 
   /**
@@ -333,7 +332,7 @@ final class Evaluator {
   /** After a missing fact a guard can fail for no other reason, so it is not worth a search. */
   private void evaluateOperation(DecodedOperation operation, Writer writer, boolean isIncomplete) {
     if (operation instanceof DecodedOperation.Other other && other.operation().hasResolve()) {
-      resolve(other.operation().getResolve(), writer);
+      resolutions.evaluateResolve(other.operation().getResolve(), writer);
       return;
     }
     authorizer.beginOperation();
@@ -348,83 +347,11 @@ final class Evaluator {
     }
   }
 
-  private void recordVerdict(Verdict.Builder verdict, String author) {
-    chunkVerdicts.put(
-        verdict.getTransaction(),
-        TransactionFact.newBuilder().setVerdict(verdict).setAuthor(author).build());
-  }
-
-  private void resolve(Resolve resolve, Writer writer) {
-    TransactionId id = resolve.getTransaction();
-    TransactionFact original = chunkVerdicts.getOrDefault(id, tree.getTransaction(id));
-    boolean isVisible =
-        upload.isAdministrator()
-            || upload.claims().getIsDelegate()
-            || original.getAuthor().equals(upload.request().getSubject());
-    if (isVisible
-        && original.getVerdict().getStatus() == VerdictStatus.COMMITTED
-        && isFromOtherEpoch()) {
-      // It had failed only in the epoch of the resolve.
-      throw Failure.createRefusal(
-          GuardFailure.ALREADY_RESOLVED,
-          CommittedOperation.newBuilder()
-              .setTransaction(id)
-              .setCommitTimestamp(original.getVerdict().getTimestamp())
-              .build());
-    }
-    if (!isVisible
-        || !original.hasVerdict()
-        || original.getVerdict().getStatus() == VerdictStatus.COMMITTED) {
-      throw Failure.createInvalid(
-          ErrorCode.NOT_FOUND,
-          "transaction "
-              + TransactionIds.format(id)
-              + " is not a refused or invalid one that this token may resolve");
-    }
-    resolutions.checkUnresolved(id, original, resend.isSigned() && !resolve.getDismissed());
-    boolean hasFailedResend =
-        resolutions.hasFailedResend(id, original, upload.epochs().getCurrent());
-    boolean hadCommitted = Receipts.isSigned(original.getVerdict().getReceipt());
-    if (resolve.getDismissed() && hasFailedResend && !hadCommitted && isFromOtherEpoch()) {
-      throw Failure.createInvalid(
-          ErrorCode.BASE_LOST,
-          "a retry of transaction "
-              + TransactionIds.format(id)
-              + " had committed before a restore, and the dismissal predates that restore");
-    }
-    Transaction retry = chain.getCurrent().envelope;
-    Resolution resolution =
-        Resolution.newBuilder()
-            .setTransaction(id)
-            // The other operations of a retry have the first attempt's author.
-            .setResolvedBy(
-                writer.toCommittedOperation(ByteString.EMPTY).toBuilder()
-                    .setAuthor(upload.request().getSubject()))
-            .setDismissed(resolve.getDismissed())
-            .setIsProvisional(resolve.getDismissed() && !hasFailedResend && !hadCommitted)
-            .addAllRedirects(
-                id.equals(retry.getFirstAttempt()) ? retry.getRedirectsList() : List.of())
-            .build();
-    resolutions.addResolution(resolution, original);
-  }
-
-  private boolean isFromOtherEpoch() {
-    return upload.epochs().getSharedThrough(chain.getCurrent().envelope.getEpoch())
-        != Epochs.UNLIMITED;
-  }
-
   private boolean isHidden(CommittedOperation conflict) {
     try {
       return !conflict.getNode().isEmpty() && !authorizer.mayReveal(conflict);
     } catch (MissingFact | Failure _) {
       return true;
     }
-  }
-
-  private Verdict.Builder createCommittedVerdict(Chain.Link link) {
-    Verdict.Builder verdict = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
-    link.addOutcomes(verdict);
-    resend.addOutcomes(verdict);
-    return verdict;
   }
 }

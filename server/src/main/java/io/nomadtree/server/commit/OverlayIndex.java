@@ -10,12 +10,13 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Finds what the overlay of a {@link WorkingTree} has touched, by parent and by node. Writes only
- * append to lists, which are indexed when a guard asks. Nothing is removed when a transaction
- * fails, so every answer can hold more than is true.
+ * append to lists, which are indexed when a guard asks. Only references are removed when a
+ * transaction fails, so the other answers can hold more than is true.
  */
 final class OverlayIndex {
   private final WorkingTree tree;
@@ -46,6 +47,10 @@ final class OverlayIndex {
   void addReference(TreeFacts.Reference reference) {
     referencesByTarget.computeIfAbsent(reference.target(), _ -> new ArrayList<>(1)).add(reference);
     addNode(reference.target());
+  }
+
+  void removeLastReference(NodeId target) {
+    Objects.requireNonNull(referencesByTarget.get(target)).removeLast();
   }
 
   Set<NodeId> listChildren(NodeId parent) {

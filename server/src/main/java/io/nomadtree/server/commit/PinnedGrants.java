@@ -18,19 +18,14 @@ import org.jspecify.annotations.Nullable;
 record PinnedGrants(@Nullable Grants grants, boolean hasEnded) {
   static final PinnedGrants NONE = new PinnedGrants(null, false);
 
-  /**
-   * The result has the instance {@code tokenGrants} if the recorded grants equal the token's.
-   *
-   * @param isPinProven whether a receipt shows that the pin covered {@code base} for this work
-   */
+  /** The result has the instance {@code tokenGrants} if the recorded grants equal the token's. */
   static PinnedGrants find(
       @Nullable DeviceRecord device,
       long base,
-      boolean isPinProven,
       long horizon,
       ByteString serializedTokenGrants,
       Grants tokenGrants) {
-    if (device == null || (base < device.getPin() && !isPinProven)) {
+    if (device == null || base < device.getPin()) {
       return NONE;
     }
 

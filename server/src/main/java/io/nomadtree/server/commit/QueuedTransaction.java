@@ -9,9 +9,8 @@ import io.nomadtree.core.codec.FormatDefect;
 import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param base the base in the current epoch
  * @param operations empty if it is rejected
  * @param rejection why it is invalid whatever the tree holds, or null
- * @param receipt the verified receipt of a commit that a restore has lost, or null
- * @param pendingReceipt the verified receipt that an earlier attempt got without a commit, or null
- * @param pendingBase as in {@link Receipt}, or 0 unless the work was pending at a restore
  * @param omitsOptionalFacts whether an attempt that could read optional facts has passed a limit
  */
 record QueuedTransaction(
@@ -33,9 +29,6 @@ record QueuedTransaction(
     long base,
     List<DecodedOperation> operations,
     @Nullable Failure rejection,
-    @Nullable Receipt receipt,
-    @Nullable Receipt pendingReceipt,
-    long pendingBase,
     boolean omitsOptionalFacts) {
 
   /** Throws {@code MALFORMED} if {@code serialized} is no transaction. */
@@ -44,29 +37,27 @@ record QueuedTransaction(
     DecodedTransaction transaction = reader.read(serialized);
     long base = context.epochs().getBase(transaction.envelope());
     Failure rejection = findRejection(transaction, base, context);
-    Transaction envelope = transaction.envelope();
-    Receipt presented = context.request().getReceiptsMap().get(envelope.getId().getNonce());
-    boolean isOfLostEpoch =
-        context.epochs().getSharedThrough(envelope.getEpoch()) != Epochs.UNLIMITED;
-    Receipt pending =
-        presented == null || presented.getTimestamp() != 0 || !context.epochs().isRestored()
-            ? null
-            : context.receipts().verifyPending(presented, transaction);
     return new QueuedTransaction(
         transaction,
         base,
         rejection == null ? transaction.operations() : List.of(),
         rejection,
-        context.receipts().verifyReceipt(presented, transaction),
-        pending,
-        Math.max(
-            isOfLostEpoch ? envelope.getBase() : 0, pending == null ? 0 : pending.getPendingBase()),
         /* omitsOptionalFacts= */ false);
   }
 
   /** Returns the transaction without its operations. */
   Transaction getEnvelope() {
     return transaction.envelope();
+  }
+
+  Transaction parseTransaction() {
+    return Messages.parse(Transaction.parser(), transaction.serialized());
+  }
+
+  /** Returns whether it is a result of {@link #rejectAgain}. */
+  boolean hasFailedBeforeRestore() {
+    return rejection != null
+        && rejection.getVerdict().getError().getCode() == ErrorCode.FAILED_BEFORE_RESTORE;
   }
 
   static int countOperations(List<QueuedTransaction> chunk) {
@@ -78,20 +69,11 @@ record QueuedTransaction(
   }
 
   QueuedTransaction reject(Failure failure) {
-    return new QueuedTransaction(
-        transaction,
-        base,
-        List.of(),
-        failure,
-        receipt,
-        pendingReceipt,
-        pendingBase,
-        omitsOptionalFacts);
+    return new QueuedTransaction(transaction, base, List.of(), failure, omitsOptionalFacts);
   }
 
   QueuedTransaction withoutOptionalFacts() {
-    return new QueuedTransaction(
-        transaction, base, operations, rejection, receipt, pendingReceipt, pendingBase, true);
+    return new QueuedTransaction(transaction, base, operations, rejection, true);
   }
 
   /** Its author may have repeated the work since it failed, so it must not commit now. */

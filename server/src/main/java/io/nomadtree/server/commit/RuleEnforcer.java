@@ -6,7 +6,6 @@ import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.RuleChecker;
-import io.nomadtree.core.rules.RuleViolationException;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.RenamedField;
@@ -144,41 +143,12 @@ final class RuleEnforcer implements TreeEffects {
 
   @Override
   public void writeField(Cell cell, Writer writer, Value operand) {
-    if (renamedFields == null
-        && chain.getCurrentOperation() instanceof DecodedOperation.FieldAccess access
-        && access.isOverwrite()
-        && !access.operand().equals(operand)
-        && !isExempt(cell.node())) {
-      // A resent set writes its value with the later relative writes applied.
-      try {
-        checker.checkWrite(access.kind(), cell.node(), cell.name(), operand);
-      } catch (RuleViolationException violation) {
-        if (!isCheckedByLaterOperation(access)) {
-          throw violation;
-        }
-      }
-    }
     tree.writeField(cell, writer, operand);
   }
 
   @Override
   public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
     tree.addReferences(target, sources, writer);
-  }
-
-  /**
-   * Returns whether the transaction goes on to write the field, and the rules judge that result.
-   */
-  private boolean isCheckedByLaterOperation(DecodedOperation.FieldAccess set) {
-    List<DecodedOperation> operations = chain.getCurrent().operations;
-    return operations.subList(chain.getOperationIndex() + 1, operations.size()).stream()
-        .anyMatch(
-            operation ->
-                operation instanceof DecodedOperation.FieldAccess later
-                    && later.node().equals(set.node())
-                    && later.field().equals(set.field())
-                    && (later.isOverwrite() || later.kind() == OperationKind.ADD)
-                    && later.otherwise().isEmpty());
   }
 
   private boolean isRenamed(Cell cell) {

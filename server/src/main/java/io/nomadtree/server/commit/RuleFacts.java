@@ -6,17 +6,16 @@ import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.Chain;
-import io.nomadtree.server.validation.LaterWrites;
 import io.nomadtree.server.validation.MissingFact;
-import io.nomadtree.server.validation.ResendOrder;
+import io.nomadtree.server.validation.RecoveredWork;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ record RuleFacts(
     Authorizer authorizer,
     Needs needs,
     SourceLoader sources,
-    ResendOrder order)
+    Epochs epochs)
     implements RuleTree {
   @Override
   public @Nullable Position findPosition(NodeId node) {
@@ -55,58 +54,6 @@ record RuleFacts(
     } catch (MissingFact _) {
       return null;
     }
-  }
-
-  @Override
-  public boolean keepsOriginalRead(NodeId node, String field) {
-    try {
-      return order.keepsRead(new Cell(node, field));
-    } catch (MissingFact _) {
-      return true;
-    }
-  }
-
-  @Override
-  public boolean wasRelocatedLater(NodeId node) {
-    if (!order.isSigned()) {
-      return false;
-    }
-    try {
-      List<Header> headers = new ArrayList<>();
-      Set<NodeId> visited = new HashSet<>();
-      for (NodeId step = node;
-          !step.isRoot() && visited.add(step);
-          step = headers.getLast().parent()) {
-        NodeHistory history = authorizer.getLockedHistory(step);
-        headers.addAll(history.isEmpty() ? List.of(tree.getHeader(step)) : history.headers());
-      }
-      return new LaterWrites(order).includesRelocation(headers);
-    } catch (MissingFact _) {
-      return true;
-    }
-  }
-
-  @Override
-  public @Nullable Position findEarlierPosition(NodeId node) {
-    try {
-      NodeHistory history = authorizer.getLockedHistory(node);
-      if (history.isEmpty()) {
-        return null;
-      }
-      // A later resend can have created an ensured node, whose ID determines its position.
-      PathGrants.Position position = Authorizer.applyHeader(null, history.headers().getFirst());
-      for (Header header : new LaterWrites(order).listEarlierHeaders(history.headers())) {
-        position = Authorizer.applyHeader(position, header);
-      }
-      return new Position(position.parent(), position.name());
-    } catch (MissingFact _) {
-      return null;
-    }
-  }
-
-  @Override
-  public boolean isAdditionSuperseded(NodeId node, String field) {
-    return new LaterWrites(order).supersedesAddition(new Cell(node, field));
   }
 
   @Override
@@ -142,24 +89,43 @@ record RuleFacts(
   @Override
   public @Nullable List<Long> findSubstituteTimestamps(
       Reference reference, String field, Value value) {
+    RecoveredWork work = chain.getRecoveredWork();
+    if (work == null) {
+      return List.of();
+    }
+    Cell source = new Cell(NodeId.of(reference.getNode()), field);
     try {
-      if (order.findLostBackup() == Epochs.UNLIMITED) {
-        return List.of();
-      }
-      Cell source = new Cell(NodeId.of(reference.getNode()), field);
       tree.readLocked(source);
-      return order.listSubstituteTimestamps(source, value, sources.getKnownPast());
+      long cut = epochs.findCutBelow(work.stamp().getOrigin());
+      return listTimestampsWithValue(source, value, Math.max(cut, tree.getHorizon()));
     } catch (MissingFact _) {
       return null;
     }
   }
 
+  /**
+   * Returns the first and last timestamp of each interval above {@code since} in which {@code cell}
+   * had {@code value}. The current one has no last timestamp.
+   */
+  private List<Long> listTimestampsWithValue(Cell cell, Value value, long since) {
+    List<Long> timestamps = new ArrayList<>();
+    long limit = sources.getKnownPast();
+    long last = limit;
+    for (int age = 0; ; age++) {
+      FieldVersion version = tree.findVersion(cell, age);
+      if (version == null || version.writer().timestamp() <= since) {
+        return timestamps;
+      }
+      long first = version.writer().timestamp();
+      if (first <= last && TextDigests.areEqual(version.value(), value)) {
+        timestamps.addAll(last == limit ? List.of(first) : List.of(first, last));
+      }
+      last = Math.min(last, first - 1);
+    }
+  }
+
   @Override
   public @Nullable Source findSource(NodeId node, String field, long timestamp) {
-    if (order.isSigned()) {
-      // The first commit has compared the copy with a snapshot that the restore can have lost.
-      return null;
-    }
     Source source = sources.findSource(node, field, timestamp);
     needs.lacksSources |= source == null;
     return source;

@@ -2,12 +2,10 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Placeholders;
-import io.nomadtree.core.Receipts;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.Transaction;
@@ -86,8 +84,7 @@ record Upload(
 
   /**
    * Returns whether another transaction has taken the ID while a restore had freed it. The ID
-   * belongs to the work that a receipt proves to have committed with it first, and else to the
-   * store that the backup shows to have begun the home key.
+   * belongs to the store that the backup shows to have begun the home key.
    */
   private static boolean displacesStored(
       UploadContext context, QueuedTransaction queued, Map<Long, Long> secretsByHomeKey) {
@@ -99,34 +96,17 @@ record Upload(
     StoredTransaction stored = context.loadTransaction(envelope.getId().getNonce());
     if (stored == null
         || stored.getAuthor().equals(context.request().getSubject())
-        || TransactionStore.hasContent(
-            stored, Messages.parse(Transaction.parser(), queued.transaction().serialized()))) {
+        || TransactionStore.hasContent(stored, queued.parseTransaction())) {
       return false;
     }
-    Receipt receipt = queued.receipt();
-    if (receipt == null
-        || !ReceiptSigner.provesGrants(receipt)
-        || !context.receipts().isOfCommit(receipt, queued.transaction())) {
-      Transaction taker = TransactionStore.parseTransaction(stored);
-      return stored.getVerdict().getTimestamp()
-              > context.epochs().getSharedThrough(envelope.getEpoch())
-          && envelope.getStoreSecret() != 0
-          && envelope.getStoreSecret() != taker.getStoreSecret()
-          && envelope.getStoreSecret()
-              == secretsByHomeKey.computeIfAbsent(
-                  envelope.getId().getHomeKey(), context::loadOwnerSecret);
-    }
-    Verdict verdict = stored.getVerdict();
-    Receipt other =
-        Receipts.isSigned(verdict.getReceipt())
-                && !TransactionStore.parseTransaction(stored).hasFirstAttempt()
-            ? verdict.getReceipt()
-            : Receipt.newBuilder()
-                .setEpoch(verdict.getEpoch())
-                .setTimestamp(verdict.getTimestamp())
-                .build();
-    return other.getEpoch() == context.epochs().getCurrent()
-        || other.getTimestamp() > receipt.getTimestamp();
+    Transaction taker = TransactionStore.parseTransaction(stored);
+    return stored.getVerdict().getTimestamp()
+            > context.epochs().getSharedThrough(envelope.getEpoch())
+        && envelope.getStoreSecret() != 0
+        && envelope.getStoreSecret() != taker.getStoreSecret()
+        && envelope.getStoreSecret()
+            == secretsByHomeKey.computeIfAbsent(
+                envelope.getId().getHomeKey(), context::loadOwnerSecret);
   }
 
   private static @Nullable Verdict findVerdict(
@@ -190,21 +170,6 @@ record Upload(
     return storedVerdicts.size() + chunk.size() == context.request().getTransactionsCount();
   }
 
-  /** Returns the first attempts of the device's failed transactions that have a signed receipt. */
-  private Set<TransactionId> listResentFirstAttempts() {
-    Set<TransactionId> ids = new HashSet<>();
-    if (context.epochs().getState().getOriginsCount() == 0) {
-      return ids;
-    }
-    for (long nonce : context.request().getUnresolvedNoncesList()) {
-      StoredTransaction stored = context.loadTransaction(nonce);
-      if (stored != null && Receipts.isSigned(stored.getVerdict().getReceipt())) {
-        ids.add(TransactionStore.parseTransaction(stored).getFirstAttempt());
-      }
-    }
-    return ids;
-  }
-
   /** Builds the response once the decision for {@code outcomes} is durable. */
   UploadResponse.Builder createResponse(
       List<Evaluator.Outcome> outcomes, @Nullable DeviceRecord updatedDevice) {
@@ -213,16 +178,11 @@ record Upload(
         outcome ->
             batch.addVerdicts(getAuthorVerdict(outcome.verdict(), outcome.isConflictHidden())));
     int redirectCount = 0;
-    Set<TransactionId> resentIds = null;
+    // A resent retry that is yet to be decided can undo a dismissal.
+    boolean omitsDismissals = !isComplete() && context.request().getClaimsCount() > 0;
     for (long nonce : context.request().getUnresolvedNoncesList()) {
       Resolution resolution = context.loadResolution(nonce);
-      if (resolution != null && resolution.getIsProvisional()) {
-        resentIds = resentIds == null ? listResentFirstAttempts() : resentIds;
-        if (resentIds.contains(resolution.getTransaction())) {
-          continue; // The device would stop retrying the resend that can replace this dismissal.
-        }
-      }
-      if (resolution != null) {
+      if (resolution != null && !(omitsDismissals && resolution.getDismissed())) {
         batch.addResolutions(resolution);
         redirectCount += resolution.getRedirectsCount();
       }

@@ -3,13 +3,11 @@ package io.nomadtree.server.commit;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.CompiledRules;
-import io.nomadtree.protocol.EpochOrigin;
-import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
-import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -21,8 +19,6 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,7 +45,6 @@ record UploadContext(
     SourceLoader sources,
     Set<Integer> blockedShardIds,
     Epochs epochs,
-    ReceiptSigner receipts,
     long currentTimestamp) {
 
   /** A sync that changes nothing else is logged only if the recorded one is this old. */
@@ -60,14 +55,11 @@ record UploadContext(
       ShardState state,
       AncestorCache ancestors,
       SourceCache sources,
-      Hmac grantKey,
       long currentTimestamp) {
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
     GrantSet grants = Messages.parse(GrantSet.parser(), request.getGrants());
-    List<EpochOrigin> origins = new ArrayList<>(request.getEpochOriginsList());
-    request.getReceiptsMap().values().forEach(receipt -> origins.addAll(receipt.getOriginsList()));
-    Epochs epochs = state.getEpochs().withOrigins(origins);
+    Epochs epochs = state.getEpochs().withOrigins(request.getEpochOriginsList());
     epochs.checkSyncEpoch(request.getEpoch());
     return new UploadContext(
         request,
@@ -81,13 +73,12 @@ record UploadContext(
         new SourceLoader(sources, request.getKnownPast()),
         ConcurrentHashMap.newKeySet(),
         epochs,
-        new ReceiptSigner(epochs, request.getSubject(), grantKey),
         currentTimestamp);
   }
 
-  /** Returns whether the first backup has begun since the load. */
-  boolean hasStaleReceiptSecret() {
-    return !receipts.canSign() && !state.getEpochs().getState().getReceiptSecret().isEmpty();
+  /** Returns null if the request has no claim for the transaction, or no restore has happened. */
+  @Nullable Claim findClaim(Transaction envelope) {
+    return epochs.isRestored() ? request.getClaimsMap().get(envelope.getId().getNonce()) : null;
   }
 
   /** Returns a past timestamp that covers the commits from before the upload, up to clock skew. */
@@ -151,11 +142,10 @@ record UploadContext(
   }
 
   /** Returns what the device's pin recorded for {@code base}, as in {@link PinnedGrants#find}. */
-  PinnedGrants getPinnedGrants(long base, boolean isPinProven) {
+  PinnedGrants getPinnedGrants(long base) {
     return PinnedGrants.find(
         device == null ? null : GrantHistory.applyCursor(device, request),
         base,
-        isPinProven,
         state.getCounters().getHorizon(),
         request.getGrants(),
         grants);
@@ -191,30 +181,5 @@ record UploadContext(
       updated.setResentEpoch(epochs.getCurrent());
     }
     return Objects.equals(updated.build(), device) ? null : updated.build();
-  }
-
-  /**
-   * Returns {@code receipt} with what this request shows of its epoch, if the cluster does not know
-   * that epoch. A retry by the server has no device to send the origins.
-   */
-  Receipt addOrigin(Receipt receipt) {
-    if (state.getEpochs().getSharedThrough(receipt.getEpoch()) != 0) {
-      return receipt;
-    }
-    return receipt.toBuilder()
-        .clearOrigins()
-        .addOrigins(
-            EpochOrigin.newBuilder()
-                .setEpoch(receipt.getEpoch())
-                .setParentEpoch(epochs.getCurrent())
-                .setTimestamp(epochs.getSharedThrough(receipt.getEpoch())))
-        .build();
-  }
-
-  /** Returns the cluster's origins that the request lacks, oldest first. */
-  List<EpochOrigin> listMissingOrigins() {
-    List<EpochOrigin> origins = new ArrayList<>(epochs.getState().getOriginsList());
-    origins.removeAll(request.getEpochOriginsList());
-    return origins;
   }
 }

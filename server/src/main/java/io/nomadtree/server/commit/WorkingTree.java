@@ -704,7 +704,10 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
     // The root is live without a fact, so nothing else need have locked its partition.
     lockPartition(target, Lock.READ);
-    sources.forEach(source -> overlay.addReference(new Reference(target, source, writer)));
+    for (NodeId source : sources) {
+      overlay.addReference(new Reference(target, source, writer));
+      undoLog.add(() -> overlay.removeLastReference(target));
+    }
     effects.addReferences(target, sources, writer);
   }
 

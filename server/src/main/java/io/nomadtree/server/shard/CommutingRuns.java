@@ -9,19 +9,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Summaries of the histories of busy fields since a backup. Without them, each resent addition to a
- * counter would read all additions that were resent before it. Thread-safe.
+ * Summaries of the histories of busy fields since a restore. Without them, each resent addition to
+ * a counter would read all additions that were resent before it. Thread-safe.
  */
 public final class CommutingRuns {
   private static final int MAX_WRITER_COUNT = 20_000;
 
-  /**
-   * The versions of {@code cell} above {@code since} in {@code epoch}, for an operation of {@code
-   * kind}.
-   */
-  public record Key(int epoch, long since, Cell cell, OperationKind kind) {}
+  /** The versions of {@code cell} above {@code since}, for an operation of {@code kind}. */
+  public record Key(long since, Cell cell, OperationKind kind) {}
 
-  /** Up to the timestamp {@code through}, only {@code otherWriters} have another kind. */
+  /** Up to the timestamp {@code through}, {@code otherWriters} represent the other kinds. */
   public record Summary(long through, List<Writer> otherWriters) {}
 
   private final Cache<Key, Summary> summaries =

@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,18 +111,21 @@ public final class Epochs {
     }
   }
 
-  /** Returns the newest restored backup below {@code timestamp}, or else {@link #UNLIMITED}. */
-  public long findBackupBelow(long timestamp) {
-    return state.getOriginsList().stream()
-        .mapToLong(EpochOrigin::getTimestamp)
-        .filter(backup -> backup < timestamp)
+  /**
+   * Returns the cut of the restore that has lost {@code timestamp}: the highest one below it, or
+   * else the lowest. No stamp is at or below the lowest. Without a restore it returns 0.
+   */
+  public long findCutBelow(long timestamp) {
+    long[] cuts = state.getOriginsList().stream().mapToLong(EpochOrigin::getTimestamp).toArray();
+    return Arrays.stream(cuts)
+        .filter(cut -> cut < timestamp)
         .max()
-        .orElse(UNLIMITED);
+        .orElseGet(() -> Arrays.stream(cuts).min().orElse(0));
   }
 
-  /** Returns whether one shard can have lost its part of transactions that others have kept. */
-  public boolean hasForcedRejoin() {
-    return isRestored() && state.getOriginsList().stream().anyMatch(EpochOrigin::getIsForcedRejoin);
+  /** Returns whether {@code epoch} is the current one, or 0. */
+  public boolean isCurrent(int epoch) {
+    return getSharedThrough(epoch) == UNLIMITED;
   }
 
   /** Returns whether a restore or a forced rejoin has begun an epoch. */

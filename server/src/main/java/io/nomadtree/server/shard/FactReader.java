@@ -1,6 +1,7 @@
 package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
@@ -357,6 +358,9 @@ final class FactReader {
       Transaction transaction = TransactionStore.parseTransaction(stored);
       fact.setEnvelope(TransactionStore.copyEnvelope(transaction));
       fact.setIsRetry(Resolutions.isRetry(transaction));
+      if (Claims.isWaiting(stored.getVerdict())) {
+        fact.addAllOperationHashes(OperationHashes.computeHashes(transaction));
+      }
       fact.setHasMergeWithChildren(
           stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
               && transaction.getOperationsList().stream()

@@ -7,8 +7,8 @@ import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.core.codec.EncodedValues;
 import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Value;
-import io.nomadtree.server.proto.StoredOriginalCommit;
 import io.nomadtree.server.tree.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -70,18 +70,16 @@ public final class PackedReader {
     previousWriter =
         readBoolean()
             ? previousWriter.withOperation(index, kind)
-            : new Writer(
-                readLong(), readLong(), readLong(), index, kind, readText(), readOriginalCommit());
+            : new Writer(readLong(), readLong(), readLong(), index, kind, readText(), readStamp());
     return previousWriter;
   }
 
-  private @Nullable StoredOriginalCommit readOriginalCommit() {
+  private @Nullable Stamp readStamp() {
     return readBoolean()
-        ? StoredOriginalCommit.newBuilder()
-            .setEpoch(readInt())
-            .setTimestamp(readLong())
-            .setIsSigned(readBoolean())
-            .setBase(readLong())
+        ? Stamp.newBuilder()
+            .setHomeKey(readLong())
+            .setSequence(readLong())
+            .setOrigin(readLong())
             .build()
         : null;
   }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.BigEndian;
-import io.nomadtree.server.proto.StoredOriginalCommit;
+import io.nomadtree.protocol.Stamp;
 import io.nomadtree.server.tree.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -99,13 +99,12 @@ public final class PackedWriter {
       writeLong(writer.nonce());
       writeLong(writer.timestamp());
       writeText(writer.author());
-      StoredOriginalCommit original = writer.original();
-      writeBoolean(original != null);
-      if (original != null) {
-        writeInt(original.getEpoch());
-        writeLong(original.getTimestamp());
-        writeBoolean(original.getIsSigned());
-        writeLong(original.getBase());
+      Stamp stamp = writer.stamp();
+      writeBoolean(stamp != null);
+      if (stamp != null) {
+        writeLong(stamp.getHomeKey());
+        writeLong(stamp.getSequence());
+        writeLong(stamp.getOrigin());
       }
       previousTimestamp = writer.timestamp();
     }

@@ -84,7 +84,7 @@ public final class TransactionIndexer {
     List<ByteString> deletedKeys = new ArrayList<>(writes.getDeletedKeysList());
     deletedKeys.removeIf(ByteString.copyFrom(key)::equals);
     writes.clearDeletedKeys().addAllDeletedKeys(deletedKeys);
-    // A first attempt in the resend's own chunk gets its index entry from addDecided.
+    // A first attempt in the retry's own chunk gets its index entry from addDecided.
     if (!firstAttempt.getLocation().isEmpty()) {
       ShardState.addPut(
           writes, key, Messages.parse(TransactionLocation.parser(), firstAttempt.getLocation()));

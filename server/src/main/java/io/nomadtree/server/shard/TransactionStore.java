@@ -232,7 +232,7 @@ public final class TransactionStore {
     return record != null && record.hasResolvedBy() ? record : null;
   }
 
-  /** Returns the resolution, the marker of a failed resend, or null. */
+  /** Returns the resolution, the marker of a waiting retry, or null. */
   @Nullable Resolution loadResolutionRecord(TransactionId id) {
     return Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
   }

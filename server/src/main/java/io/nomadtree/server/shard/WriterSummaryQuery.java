@@ -1,9 +1,8 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.server.proto.StoredOriginalCommit;
+import io.nomadtree.protocol.Stamp;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.TreeReader;
@@ -15,41 +14,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks for representatives of the writers of a field in {@code (since, through]}. A busy counter
- * has more versions since a backup than a commit can load. For each condition of a resend that one
- * of the writers meets, a representative meets it too. The answer includes the oldest writer, which
- * shows whether pruning has reached the range.
+ * Asks for representatives of the writers of a field in {@code (since, through]}: the stamp with
+ * the highest origin, and for each store the one with the highest sequence. The answer includes the
+ * oldest writer, which shows whether pruning has reached the range.
  *
  * @param omittedKind no writer of this kind is needed
+ * @param homeKey that of the only store whose sequence is needed, or {@link #ALL_STORES}
  */
-public record WriterSummaryQuery(Cell cell, long since, long through, OperationKind omittedKind) {
-  /** A resend tells the writers of a group apart only by {@link #CLAIM_ORDER}. */
-  private record Group(
-      OperationKind kind, int epoch, boolean isSigned, boolean isPending, long homeKey) {
-    static Group of(Writer writer) {
-      StoredOriginalCommit original = getOriginal(writer);
-      boolean isPending = original.getBase() != 0;
-      return new Group(
-          writer.kind(),
-          original.getEpoch(),
-          original.getIsSigned(),
-          isPending,
-          isPending ? writer.homeKey() : 0);
-    }
-  }
+public record WriterSummaryQuery(
+    Cell cell, long since, long through, OperationKind omittedKind, long homeKey) {
+  public static final long ALL_STORES = 0;
 
-  private static final Comparator<Writer> CLAIM_ORDER =
-      Comparator.<Writer>comparingLong(writer -> getOriginal(writer).getTimestamp())
-          .thenComparingLong(writer -> getOriginal(writer).getBase());
+  private static final Comparator<Writer> ORIGIN_ORDER =
+      Comparator.comparingLong(writer -> Objects.requireNonNull(writer.stamp()).getOrigin());
+  private static final Comparator<Writer> SEQUENCE_ORDER =
+      Comparator.comparingLong(writer -> Objects.requireNonNull(writer.stamp()).getSequence());
 
   static WriterSummaryQuery read(PackedReader input) {
     return new WriterSummaryQuery(
         new Cell(input.readNode(), input.readText()),
         input.readLong(),
         input.readLong(),
-        OperationKind.forNumber(input.readInt()));
+        OperationKind.forNumber(input.readInt()),
+        input.readLong());
   }
 
   public void writeTo(PackedWriter output) {
@@ -58,34 +49,18 @@ public record WriterSummaryQuery(Cell cell, long since, long through, OperationK
     output.writeLong(since);
     output.writeLong(through);
     output.writeInt(omittedKind.getNumber());
+    output.writeLong(homeKey);
   }
 
   void writeAnswer(TreeReader reader, PackedWriter output) {
-    Map<Group, Writer> representatives = new LinkedHashMap<>();
-    List<Writer> writers = new ArrayList<>();
+    Summary summary = new Summary(this);
     reader.forEachVersion(
         cell,
         through,
         Integer.MAX_VALUE,
         since,
-        version -> {
-          Writer writer = FieldVersion.read(WireReader.of(version)).writer();
-          if (writer.timestamp() <= since) {
-            return;
-          }
-          writers.clear();
-          writers.add(writer);
-          if (writer.kind() != omittedKind) {
-            representatives.merge(Group.of(writer), writer, BinaryOperator.maxBy(CLAIM_ORDER));
-          }
-        });
-    writers.addAll(representatives.values());
-    // The value that an insert gave is no stored version.
-    reader.getHistory(cell.node()).headers().stream()
-        .limit(1)
-        .filter(header -> header.creator().timestamp() > since)
-        .filter(_ -> !Values.isAbsent(reader.getInitialValue(cell)))
-        .forEach(header -> writers.add(header.creator()));
+        version -> summary.addOlder(FieldVersion.read(WireReader.of(version)).writer()));
+    List<Writer> writers = summary.listWriters();
     output.writeInt(writers.size());
     writers.forEach(writer -> output.writeBytes(writer.toStored().toByteString()));
   }
@@ -98,7 +73,39 @@ public record WriterSummaryQuery(Cell cell, long since, long through, OperationK
     return writers;
   }
 
-  private static StoredOriginalCommit getOriginal(Writer writer) {
-    return Objects.requireNonNullElse(writer.original(), StoredOriginalCommit.getDefaultInstance());
+  private static final class Summary {
+    private final WriterSummaryQuery query;
+    private final Map<Long, Writer> highestSequencesByHomeKey = new LinkedHashMap<>();
+    private @Nullable Writer highestOrigin;
+    private @Nullable Writer oldest;
+
+    Summary(WriterSummaryQuery query) {
+      this.query = query;
+    }
+
+    void addOlder(Writer writer) {
+      if (writer.timestamp() <= query.since) {
+        return;
+      }
+      oldest = writer;
+      Stamp stamp = writer.stamp();
+      if (stamp == null || writer.kind() == query.omittedKind) {
+        return;
+      }
+      if (highestOrigin == null || ORIGIN_ORDER.compare(writer, highestOrigin) > 0) {
+        highestOrigin = writer;
+      }
+      if (query.homeKey == ALL_STORES || query.homeKey == stamp.getHomeKey()) {
+        highestSequencesByHomeKey.merge(
+            stamp.getHomeKey(), writer, BinaryOperator.maxBy(SEQUENCE_ORDER));
+      }
+    }
+
+    List<Writer> listWriters() {
+      return Stream.concat(
+              Stream.of(highestOrigin, oldest).filter(Objects::nonNull),
+              highestSequencesByHomeKey.values().stream())
+          .toList();
+    }
   }
 }

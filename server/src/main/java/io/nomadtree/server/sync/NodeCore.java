@@ -116,7 +116,6 @@ public final class NodeCore implements NodeService {
             services.clock(),
             new AncestorCache(router),
             new SourceCache(router),
-            BackupService.deriveGrantKey(clusterKey),
             listeners,
             new EvaluationMemory(Runtime.getRuntime().maxMemory() / 8),
             new StepCache(downloadCacheBytes / 2, pages),

@@ -8,7 +8,6 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ShardArchiver;
-import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
@@ -58,7 +57,6 @@ final class ShardLeader {
       ClusterClock clock,
       AncestorCache ancestors,
       SourceCache sources,
-      Hmac grantKey,
       DecisionListeners listeners,
       EvaluationMemory evaluationMemory,
       StepCache stepCache,
@@ -93,7 +91,6 @@ final class ShardLeader {
             router,
             shared.ancestors,
             shared.sources,
-            shared.grantKey,
             shared.listeners,
             shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant, router);

@@ -231,7 +231,7 @@ final class Sync {
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getEpochOriginsList())
             .addAllFailedNonces(request.getFailedNoncesList())
-            .putAllReceipts(request.getReceiptsMap())
+            .putAllClaims(request.getClaimsMap())
             // The verdict of a superseded retry must not precede the resolution.
             .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
             .setMinimumWatermark(start.minimumWatermark())

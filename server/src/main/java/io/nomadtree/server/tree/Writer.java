@@ -5,17 +5,19 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.server.proto.StoredOriginalCommit;
+import io.nomadtree.protocol.Stamp;
+import io.nomadtree.server.proto.StoredStamp;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
 import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The operation that wrote a version. Versions are ordered by commit timestamp, then by operation
  * index.
  *
- * @param original the first commit of a resend, or else null
+ * @param stamp null unless the operation is recovered work
  */
 public record Writer(
     long homeKey,
@@ -24,7 +26,7 @@ public record Writer(
     int operationIndex,
     OperationKind kind,
     String author,
-    @Nullable StoredOriginalCommit original) {
+    @Nullable Stamp stamp) {
 
   /** The writer of the root, which precedes every commit. */
   public static final Writer NONE = new Writer(0, 0, 0, 0, OperationKind.INSERT, "");
@@ -51,7 +53,9 @@ public record Writer(
         stored.getOperationIndex(),
         stored.getKind(),
         stored.getAuthor(),
-        stored.hasOriginal() ? stored.getOriginal() : null);
+        stored.hasStamp()
+            ? decodeStamp(stored.getStamp(), stored.getHomeKey(), stored.getTimestamp())
+            : null);
   }
 
   /** Reads a serialized {@link StoredWriter}. */
@@ -62,7 +66,7 @@ public record Writer(
     int index = 0;
     int kind = 0;
     String author = "";
-    StoredOriginalCommit original = null;
+    StoredStamp stamp = null;
     while (stored.nextField()) {
       switch (stored.getNumber()) {
         case StoredWriter.HOME_KEY_FIELD_NUMBER -> homeKey = stored.getScalar();
@@ -71,18 +75,42 @@ public record Writer(
         case StoredWriter.OPERATION_INDEX_FIELD_NUMBER -> index = (int) stored.getScalar();
         case StoredWriter.KIND_FIELD_NUMBER -> kind = (int) stored.getScalar();
         case StoredWriter.AUTHOR_FIELD_NUMBER -> author = stored.getText();
-        case StoredWriter.ORIGINAL_FIELD_NUMBER ->
-            original = Messages.parse(StoredOriginalCommit.parser(), stored.getBytes());
+        case StoredWriter.STAMP_FIELD_NUMBER ->
+            stamp = Messages.parse(StoredStamp.parser(), stored.getBytes());
         default -> {}
       }
     }
     return new Writer(
-        homeKey, nonce, timestamp, index, OperationKind.forNumber(kind), author, original);
+        homeKey,
+        nonce,
+        timestamp,
+        index,
+        OperationKind.forNumber(kind),
+        author,
+        stamp == null ? null : decodeStamp(stamp, homeKey, timestamp));
+  }
+
+  private static Stamp decodeStamp(StoredStamp stored, long homeKey, long timestamp) {
+    return Stamp.newBuilder()
+        .setHomeKey(stored.getHomeKey() == 0 ? homeKey : stored.getHomeKey())
+        .setSequence(stored.getSequence() == 0 ? timestamp : stored.getSequence())
+        .setOrigin(Math.max(stored.getOrigin(), stored.getBase()))
+        .build();
+  }
+
+  /** Returns the stored form of the stamp, which must not be null. */
+  public StoredStamp encodeStamp() {
+    Objects.requireNonNull(stamp);
+    return StoredStamp.newBuilder()
+        .setHomeKey(stamp.getHomeKey() == homeKey ? 0 : stamp.getHomeKey())
+        .setSequence(stamp.getSequence() == timestamp ? 0 : stamp.getSequence())
+        .setOrigin(stamp.getOrigin())
+        .build();
   }
 
   /** Returns another operation of the same transaction. */
   public Writer withOperation(int index, OperationKind operationKind) {
-    return new Writer(homeKey, nonce, timestamp, index, operationKind, author, original);
+    return new Writer(homeKey, nonce, timestamp, index, operationKind, author, stamp);
   }
 
   public boolean isAfter(Writer other) {
@@ -103,7 +131,7 @@ public record Writer(
             .setOperationIndex(operationIndex)
             .setKind(kind)
             .setAuthor(author);
-    return (original == null ? stored : stored.setOriginal(original)).build();
+    return (stamp == null ? stored : stored.setStamp(encodeStamp())).build();
   }
 
   /** Returns the form that a verdict names, for an operation on {@code node}. */

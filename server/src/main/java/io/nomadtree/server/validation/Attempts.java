@@ -17,17 +17,17 @@ record Attempts(TreeFacts tree, Chain chain) {
    *
    * @param timestamp that of its verdict, like {@code epoch}
    * @param isRetry as in {@link Resolutions#isRetry}
-   * @param hasWaited whether it has failed because of a restore
+   * @param claimedCommit the timestamp in the claim of its verdict, or 0
    */
   record Attempt(
-      Transaction envelope, long timestamp, int epoch, boolean isRetry, boolean hasWaited) {
+      Transaction envelope, long timestamp, int epoch, boolean isRetry, long claimedCommit) {
     Attempt(Transaction envelope, Verdict verdict, boolean isRetry) {
       this(
           envelope,
           verdict.getTimestamp(),
           verdict.getEpoch(),
           isRetry,
-          Resolutions.isBaseLost(verdict));
+          verdict.getClaim().getTimestamp());
     }
   }
 
@@ -35,15 +35,9 @@ record Attempts(TreeFacts tree, Chain chain) {
     return findAttempt(TransactionIds.create(writer.homeKey(), writer.nonce()));
   }
 
-  /** Returns null if a restore or a forced rejoin has lost the first attempt's verdict. */
-  @Nullable Attempt findFirstAttempt(Transaction envelope) {
-    return findAttempt(Resolutions.getFirstAttempt(envelope));
-  }
-
   /**
-   * As {@link #findFirstAttempt} for the current transaction, also through retries of SDK 0.1.0.
-   * Those resolve each earlier attempt, newest first. An amendment can resolve other work after
-   * them.
+   * Returns the first attempt of the current transaction, also through retries of SDK 0.1.0. Those
+   * resolve each earlier attempt, newest first. An amendment can resolve other work after them.
    */
   @Nullable Attempt findOldestAttempt() {
     Chain.Link current = chain.getCurrent();

@@ -111,32 +111,23 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
    * Throws unless the current operation may overwrite {@code fact}.
    *
    * @param current reads its {@code Verdict.found_value}, only if the guard fails
-   * @param hasObservation whether the operation recorded what the view showed
    * @param isObserved whether the fact equals what the operation observed
    * @param isNewValue whether it equals what the operation writes
    */
   void requireOverwritable(
       Fact fact,
       Supplier<@Nullable Value> current,
-      boolean hasObservation,
       boolean isObserved,
       boolean isNewValue,
       GuardFailure guard) {
-    if (isObserved) {
+    RecoveredWork recovered = chain.getRecoveredWork();
+    if (isObserved || (recovered != null && recovered.isExactOrder())) {
       return;
     }
-    if (!(isNewValue && !chain.isReplayed()) && !isUnchanged(fact, chain.getEffectiveBase())) {
+    if (!(isNewValue && chain.acceptsRepetition())
+        && !isUnchanged(fact, chain.getEffectiveBase())) {
       throw FailedGuard.ofEdit(
           guard, formatFact(fact) + " is not what the operation observed", fact, current.get());
-    }
-    // The waiting work may never commit, so an order waits only if that work would undo its edit.
-    OwnOperation waiting =
-        hasObservation && !chain.isReplayed() && (isNewValue || !chain.hasInsert())
-            ? chain.findWaitingWrite(fact)
-            : null;
-    if (waiting != null) {
-      throw new FailedGuard(
-          guard, "an automatic retry can still write " + formatFact(fact), waiting);
     }
   }
 
@@ -157,9 +148,7 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
           long creation = tree.getHeader(fact.node()).creator().timestamp();
           if (!isWrittenByChain(fact, creation - 1)) {
             String problem = "a withdrawn grant does not cover others' data in node " + fact.node();
-            throw chain.hasLostView()
-                ? Failure.createBaseLost(GuardFailure.GUARD_FAILURE_UNSPECIFIED, problem)
-                : Failure.createInvalid(ErrorCode.NOT_AUTHORIZED, problem);
+            throw Failure.createInvalid(ErrorCode.NOT_AUTHORIZED, problem);
           }
         });
   }

@@ -47,9 +47,6 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
    */
   Failure findCause(
       FailedGuard failed, List<NodeId> involvedNodes, List<EndingGuards.Expansion> expansions) {
-    if (chain.hasLostView()) {
-      return Failure.createBaseLost(failed.guard, failed.getMessage());
-    }
     Failure cause =
         failed.ownOperation == null
             ? searchFacts(failed, involvedNodes, expansions)
@@ -66,6 +63,43 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             failed.guard,
             ErrorCode.GUARD_FALSE_AT_BASE,
             failed.getMessage() + ", and no commit after the base caused that");
+  }
+
+  /**
+   * Returns the failure of recovered work. A lost base limits no search, so it names the newest
+   * change of the guard's facts since the cut, by whichever chain.
+   */
+  Failure findRecoveredCause(FailedGuard failed, RecoveredWork work) {
+    long since =
+        Math.min(chain.getBase(), chain.getEpochs().findCutBelow(work.stamp().getSequence()));
+    List<FactHistory.Version> changes = new ArrayList<>();
+    MissingFact.forEach(
+        failed.facts,
+        fact -> {
+          try {
+            FactHistory.Version change =
+                history.findVersion(
+                    fact,
+                    since,
+                    version ->
+                        version.writer().timestamp() != chain.getCurrent().timestamp
+                            && version.isChange());
+            if (change != null) {
+              changes.add(change);
+            }
+          } catch (Failure _) {
+            // The history of this fact is pruned. The work waits with or without a named write.
+          }
+        });
+    Failure failure =
+        Failure.createInvalid(
+            failed.guard, ErrorCode.GUARD_FALSE_AT_BASE, String.valueOf(failed.getMessage()));
+    return changes.stream()
+        .max(Comparator.comparing(FactHistory.Version::writer, Writer.ORDER))
+        .map(
+            last ->
+                failure.withConflict(last.writer().toCommittedOperation(last.subject().toBytes())))
+        .orElse(failure);
   }
 
   private @Nullable Failure searchFacts(

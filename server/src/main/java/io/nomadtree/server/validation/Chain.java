@@ -1,15 +1,13 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.core.codec.TransactionReader;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -29,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +66,7 @@ public final class Chain {
 
     final Set<Integer> fallbackIndexes = new LinkedHashSet<>();
 
-    /** The writes of a resend that later writes have superseded or recomputed. */
+    /** The writes of a resend that a release before 0.4.0 has superseded or recomputed. */
     final Set<Integer> alteredIndexes = new HashSet<>();
 
     final Map<Integer, Map<NodeId, NodeId>> redirects = new LinkedHashMap<>();
@@ -77,12 +74,13 @@ public final class Chain {
     /** Set if it was refused or invalid. */
     @Nullable Verdict failure;
 
+    /** The timestamp in its claim, or 0. It is set only in the chunk. */
+    private long claimedCommit;
+
     final DecodedTransaction transaction;
     private final String uploader;
     private final String author;
     private @Nullable Boolean hasEnding;
-    private @Nullable Boolean hasInsert;
-    private @Nullable Set<Fact> namedFacts;
 
     private Link(
         DecodedTransaction transaction,
@@ -110,28 +108,6 @@ public final class Chain {
 
     boolean isRetry() {
       return !Resolutions.listLeadingResolves(operations).isEmpty();
-    }
-
-    private boolean hasWaited() {
-      return failure != null && Resolutions.isBaseLost(failure);
-    }
-
-    /** Returns whether it is a failed resend whose lost commit is in the base of {@code other}. */
-    private boolean isInLostBaseOf(Link other) {
-      Receipt receipt = failure == null ? Receipt.getDefaultInstance() : failure.getReceipt();
-      return receipt.getTimestamp() != 0
-          && receipt.getEpoch() == other.envelope.getEpoch()
-          && receipt.getTimestamp() <= other.envelope.getBase();
-    }
-
-    private boolean namesFact(Fact fact) {
-      if (namedFacts == null) {
-        namedFacts = new HashSet<>();
-        for (int index = 0; index < operations.size(); index++) {
-          namedFacts.addAll(new OwnOperation(this, index).listNamedFacts());
-        }
-      }
-      return namedFacts.contains(fact);
     }
 
     public boolean isForwarded(int index) {
@@ -193,7 +169,7 @@ public final class Chain {
 
   private final Map<Long, Link> linksByNonce = new HashMap<>();
   private final Map<Long, Attempts.Attempt> storedAttemptsByNonce = new HashMap<>();
-  private final Map<TransactionId, List<Integer>> waitingPositionsByWork = new HashMap<>();
+
   private final OperationIndex allOperations = new OperationIndex(this, _ -> true);
 
   /** The operations that failed or can be mispredicted. A guard that passes scans no others. */
@@ -206,9 +182,11 @@ public final class Chain {
   private long lastPrunedTimestamp;
   private boolean isComplete;
 
-  /** The last result of {@link #loadFork}. */
-  private @Nullable Chain fork;
+  /** The newest loaded predecessor that waits after a restore, or has a new fallback. */
+  private @Nullable Link lastUnrepeatedLink;
 
+  private @Nullable RecoveredWork recoveredWork;
+  private Set<Integer> claimedFallbackIndexes = Set.of();
   private int operationIndex;
   private boolean hasLostView;
   private long effectiveBase;
@@ -233,9 +211,27 @@ public final class Chain {
     chunkLinks.add(link);
     linksByNonce.put(link.envelope.getId().getNonce(), link);
     operationIndex = 0;
+    setRecoveredWork(null);
     hasLostView = computeHasLostView();
     effectiveBase = hasLostView ? 0 : UNKNOWN;
     return link;
+  }
+
+  public void setRecoveredWork(@Nullable RecoveredWork work) {
+    recoveredWork = work;
+    getCurrent().claimedCommit = work == null ? 0 : work.claim().getTimestamp();
+    claimedFallbackIndexes =
+        work == null ? Set.of() : new HashSet<>(work.claim().getFallbackIndexesList());
+  }
+
+  /** Returns null unless the current transaction is recovered work. */
+  public @Nullable RecoveredWork getRecoveredWork() {
+    return recoveredWork;
+  }
+
+  /** Returns whether the current operation had run its {@code otherwise} at its first commit. */
+  boolean hasClaimedFallback() {
+    return !claimedFallbackIndexes.isEmpty() && claimedFallbackIndexes.contains(operationIndex);
   }
 
   /** Ends the current transaction with {@code verdict}, which is not a commit. */
@@ -246,11 +242,27 @@ public final class Chain {
     misleadingOperations.removeCurrentTransaction();
     divergentOperations.removeCurrentTransaction();
     link.fallbackIndexes.clear();
-    link.alteredIndexes.clear();
+
     link.redirects.clear();
     link.failure = verdict;
     failedLinks.addLast(link);
-    indexFailure(link);
+    if (isUnrepeated(verdict)) {
+      lastUnrepeatedLink = link;
+    }
+  }
+
+  /** Ends the current transaction with the {@code verdict} of its commit. */
+  public void commit(Verdict verdict) {
+    if (isUnrepeated(verdict)) {
+      lastUnrepeatedLink = getCurrent();
+    }
+  }
+
+  /** Returns whether recovered work lacks the effect that the later views of its store showed. */
+  private static boolean isUnrepeated(Verdict verdict) {
+    return verdict.getStatus() == VerdictStatus.COMMITTED
+        ? verdict.getNewFallbackIndexesCount() > 0
+        : verdict.hasClaim() || Claims.isWaiting(verdict);
   }
 
   public Link getCurrent() {
@@ -270,6 +282,10 @@ public final class Chain {
     return position < 0 ? storedLinks.get(-1 - position) : chunkLinks.get(position);
   }
 
+  Epochs getEpochs() {
+    return epochs;
+  }
+
   public long getBase() {
     return getCurrent().base;
   }
@@ -282,31 +298,36 @@ public final class Chain {
     operationIndex = index;
   }
 
-  /** Returns whether a restore has lost a snapshot or a verdict that the author's view showed. */
+  /** Returns whether a restore has lost a snapshot or an effect that the author's view showed. */
   public boolean hasLostView() {
     return hasLostView;
   }
 
   private boolean computeHasLostView() {
-    long sharedThrough = epochs.getSharedThrough(getCurrent().envelope.getEpoch());
-    if (sharedThrough == Epochs.UNLIMITED) {
+    long cut = epochs.getSharedThrough(getCurrent().envelope.getEpoch());
+    if (cut == Epochs.UNLIMITED && !epochs.isRestored()) {
       return false;
     }
-    if (getCurrent().envelope.getBase() > sharedThrough) {
+    if (getCurrent().envelope.getBase() > cut) {
       return true;
     }
-    loadWhile(this::isPending);
-    for (Link link : links.reversed()) {
-      if (!isPending(link)) {
-        return link.timestamp > sharedThrough;
-      }
-    }
-    return links.getFirst().envelope.getPredecessorNonce() != 0;
+    loadPending();
+    loadWhile(oldest -> oldest.timestamp > cut);
+    Link oldest = links.getFirst();
+    boolean lacksPredecessor = oldest.timestamp > cut && oldest.envelope.getPredecessorNonce() != 0;
+    return lacksPredecessor
+        || (lastUnrepeatedLink != null
+            && (isPending(lastUnrepeatedLink) || lastUnrepeatedLink.timestamp > cut));
   }
 
   /** Returns whether the current operation was made on another state than its base. */
   boolean isReplayed() {
     return hasLostView || getCurrentOperation().isReplayed();
+  }
+
+  /** Returns whether the current operation may commit because another has had its effect. */
+  boolean acceptsRepetition() {
+    return recoveredWork == null && !isReplayed();
   }
 
   /** Returns the lowest base of the current transaction and of the work that hid values from it. */
@@ -370,39 +391,6 @@ public final class Chain {
   }
 
   /**
-   * Returns whether a failed pending predecessor awaits other resends. Unless {@code id} is the
-   * default instance, it must be that transaction.
-   */
-  public boolean hasWaitingPredecessor(TransactionId id) {
-    loadPending();
-    return failedLinks.reversed().stream()
-        .takeWhile(this::isPending)
-        .filter(link -> id.getNonce() == 0 || link.envelope.getId().equals(id))
-        .anyMatch(Link::hasWaited);
-  }
-
-  /** Returns the last write of {@code fact} in the view that an automatic retry can repeat. */
-  @Nullable OwnOperation findWaitingWrite(Fact fact) {
-    return findLastFailed(
-        fact,
-        own -> {
-          Verdict failure = Objects.requireNonNull(own.link().failure);
-          return Resolutions.isBaseLost(failure)
-              && failure.getGuardFailure() != GuardFailure.ALREADY_RESOLVED;
-        });
-  }
-
-  /** Returns whether the current transaction has an {@code insert}, as an order does. */
-  boolean hasInsert() {
-    Link link = getCurrent();
-    if (link.hasInsert == null) {
-      link.hasInsert =
-          link.operations.stream().anyMatch(each -> each.kind() == OperationKind.INSERT);
-    }
-    return link.hasInsert;
-  }
-
-  /**
    * Returns the failed predecessors that were to insert a node which the current transaction names.
    * Each was pending, or had committed in its lost view.
    */
@@ -423,7 +411,7 @@ public final class Chain {
       }
       Verdict resend = hasLostView ? findCreatorFailure(node) : null;
       if (resend != null
-          && resend.getReceipt().getTimestamp() != 0
+          && resend.getClaim().getTimestamp() != 0
           && resend.getEpoch() == epochs.getCurrent()) {
         ids.add(resend.getTransaction());
       }
@@ -449,7 +437,7 @@ public final class Chain {
     Link link = linksByNonce.get(nonce);
     if (link != null && link.position >= 0) {
       return new Attempts.Attempt(
-          link.envelope, link.timestamp, epochs.getCurrent(), link.isRetry(), link.hasWaited());
+          link.envelope, link.timestamp, epochs.getCurrent(), link.isRetry(), link.claimedCommit);
     }
     StoredTransaction stored =
         storedAttemptsByNonce.containsKey(nonce) ? null : store.loadTransaction(nonce);
@@ -524,79 +512,11 @@ public final class Chain {
     if (writer.timestamp() == current.timestamp) {
       return current;
     }
-    return findLink(TransactionIds.create(writer.homeKey(), writer.nonce()), writer.timestamp());
-  }
-
-  @Nullable Link findLink(Attempts.Attempt attempt) {
-    return findLink(attempt.envelope().getId(), attempt.timestamp());
-  }
-
-  /** As {@link #findLink(Writer)}, for a transaction whose verdict has {@code timestamp}. */
-  private @Nullable Link findLink(TransactionId id, long timestamp) {
-    if (id.getHomeKey() != getCurrent().envelope.getId().getHomeKey()) {
+    if (writer.homeKey() != current.envelope.getId().getHomeKey()) {
       return null;
     }
-    loadWhile(oldest -> oldest.timestamp > timestamp);
-    return linksByNonce.get(id.getNonce());
-  }
-
-  /**
-   * Returns whether the view of {@code later}, which has this chain's home key, showed a write of
-   * {@code fact} by a waiting attempt of the work that began with {@code first}.
-   */
-  boolean wasWaitingInView(Attempts.Attempt first, Fact fact, Attempts.Attempt later) {
-    Chain owner = findLink(later) != null ? this : loadFork(later);
-    Link link = owner == null ? null : owner.findLink(later);
-    if (owner == null || link == null) {
-      return false;
-    }
-    long oldestPosition =
-        link.position - Integer.toUnsignedLong(link.envelope.getPendingPredecessorCount());
-    owner.loadWhile(oldest -> oldest.position > oldestPosition);
-    if (link.base < link.envelope.getBase()) {
-      long since = Math.max(first.timestamp(), epochs.getRestoredTimestamp());
-      owner.loadWhile(oldest -> oldest.timestamp > since);
-    }
-    return owner.waitingPositionsByWork.getOrDefault(first.envelope().getId(), List.of()).stream()
-        .filter(position -> position < link.position)
-        .map(owner::getLink)
-        .filter(waiting -> waiting.position >= oldestPosition || waiting.isInLostBaseOf(link))
-        .anyMatch(waiting -> waiting.namesFact(fact) && !isRedirectedTo(waiting, fact));
-  }
-
-  /**
-   * Returns whether the current retry redirects an operation of {@code waiting} to {@code fact}.
-   */
-  private boolean isRedirectedTo(Link waiting, Fact fact) {
-    return getCurrent().envelope.getRedirectsList().stream()
-        .filter(each -> each.getTo().equals(fact.node().toBytes()))
-        .filter(each -> each.getFrom().size() == NodeId.BYTE_COUNT)
-        .map(each -> new Fact(fact.kind(), NodeId.of(each.getFrom()), fact.field(), fact.child()))
-        .anyMatch(source -> !source.equals(fact) && waiting.namesFact(source));
-  }
-
-  /**
-   * Returns another chain of this home key that has {@code attempt}, or null if it is not stored.
-   */
-  private @Nullable Chain loadFork(Attempts.Attempt attempt) {
-    if (fork == null || fork.findLink(attempt) == null) {
-      StoredTransaction stored = store.loadTransaction(attempt.envelope().getId().getNonce());
-      if (stored == null) {
-        return null;
-      }
-      fork = new Chain(store, epochs);
-      fork.begin(
-          readWithoutValues(stored), attempt.timestamp(), stored.getAuthor(), stored.getAuthor());
-    }
-    return fork;
-  }
-
-  private void indexFailure(Link link) {
-    if (link.hasWaited()) {
-      waitingPositionsByWork
-          .computeIfAbsent(Resolutions.getFirstAttempt(link.envelope), _ -> new ArrayList<>())
-          .add(link.position);
-    }
+    loadWhile(oldest -> oldest.timestamp > writer.timestamp());
+    return linksByNonce.get(writer.nonce());
   }
 
   /** Returns the operation of {@code writer} if it is in the chain, or else null. */
@@ -750,7 +670,6 @@ public final class Chain {
       }
       if (link.failure != null) {
         failedLinks.addFirst(link);
-        indexFailure(link);
       } else if (link.operations.isEmpty()) {
         lastPrunedTimestamp = Math.max(lastPrunedTimestamp, link.timestamp);
       }
@@ -794,6 +713,9 @@ public final class Chain {
           redirect.getOperationIndex(), NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
     }
     link.failure = verdict.getStatus() == VerdictStatus.COMMITTED ? null : verdict;
+    if (lastUnrepeatedLink == null && isUnrepeated(verdict)) {
+      lastUnrepeatedLink = link;
+    }
     return link;
   }
 

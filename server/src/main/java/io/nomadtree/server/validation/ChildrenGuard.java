@@ -11,23 +11,13 @@ import java.util.List;
 import java.util.Set;
 
 /** The guard of expectChildren. */
-record ChildrenGuard(
-    TreeFacts tree, Chain chain, AuthorHistory author, NodeResolver resolver, ResendOrder order) {
+record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeResolver resolver) {
 
   void check(ExpectChildren expect) {
     NodeId parent = NodeId.of(expect.getNode());
-    if (order.isSigned()
-        && resolver.findEnd(parent, Grants.Right.READ, "") != null
-        && order.isEndedLater(parent)) {
-      return;
-    }
     resolver.requireLive(parent, Grants.Right.READ);
     ByteString observedHash = expect.getObservedHash();
     if (!observedHash.isEmpty() && observedHash.equals(tree.hashChildren(parent))) {
-      return;
-    }
-
-    if (order.keepsChildrenRead(parent)) {
       return;
     }
 

@@ -97,9 +97,8 @@ record DependencyFinder(
               true)) {
         ids.add(failed.link().envelope.getId());
       }
-    } catch (Failure | RuleViolationException | IllegalStateException _) {
-      // The history is pruned, a rule forbids the operation, or a forced rejoin has lost an
-      // ancestor.
+    } catch (Failure | RuleViolationException _) {
+      // The history is pruned, or a rule forbids the operation.
       // The verdict is already decided.
     }
   }

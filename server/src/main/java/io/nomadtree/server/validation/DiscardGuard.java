@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +27,7 @@ import org.jspecify.annotations.Nullable;
  * only what changed after the base, so it comes first where a subtree can be large.
  */
 record DiscardGuard(
-    TreeFacts tree,
-    FactHistory history,
-    Chain chain,
-    AuthorHistory author,
-    AccessCheck access,
-    Resend resend) {
+    TreeFacts tree, FactHistory history, Chain chain, AuthorHistory author, AccessCheck access) {
   private static final GuardFailure GUARD = GuardFailure.UNSEEN_CHANGE;
   private static final ByteString HASH_OF_NOTHING = new DiscardedFacts(List.of()).computeHash();
 
@@ -45,7 +39,7 @@ record DiscardGuard(
 
   void checkSubtree(NodeId root, Observed observed) {
     try {
-      requireHistoryIntact();
+
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
       boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
       requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
@@ -54,17 +48,9 @@ record DiscardGuard(
         throw failure;
       }
     }
-    recordHash(() -> readSubtree(root, 0), observed);
+
     if (access.isLimitedToOwnWrites()) {
       author.requireOwnWrites(listFacts(readSubtree(root, 0)));
-    }
-  }
-
-  /** A restore has lost the history that a signed resend had passed, so only its hash counts. */
-  private void requireHistoryIntact() {
-    if (resend.isSigned()) {
-      throw new FailedGuard(
-          GUARD, "it would discard other data than at the first commit", List.of());
     }
   }
 
@@ -74,19 +60,6 @@ record DiscardGuard(
     } catch (Failure _) {
       // The subtree is larger than any that a commit can compare.
       return false;
-    }
-  }
-
-  /** A resend has no history to complete its hash, so its receipt says what was discarded. */
-  private void recordHash(Supplier<DiscardedFacts> discarded, Observed observed) {
-    try {
-      ByteString hash =
-          resend.isRecording() ? tree.readOptionalFacts(() -> computeHash(discarded.get())) : null;
-      if (hash != null && !hash.equals(observed.hash())) {
-        resend.recordDiscardedHash(hash);
-      }
-    } catch (Failure _) {
-      // The subtree is larger than any that a commit can compare.
     }
   }
 
@@ -171,11 +144,11 @@ record DiscardGuard(
 
   void checkPlan(MergePlan plan, DiscardedFacts discarded, Observed observed) {
     if (!hasHash(discarded, observed.hash())) {
-      requireHistoryIntact();
+
       requireListedNamesakes(plan, discarded, observed);
       requireShown(plan.pairs().getFirst().source(), discarded, observed);
     }
-    recordHash(() -> discarded, observed);
+
     if (access.isLimitedToOwnWrites()) {
       author.requireOwnWrites(listFacts(discarded));
     }

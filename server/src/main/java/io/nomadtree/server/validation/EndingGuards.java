@@ -1,6 +1,5 @@
 package io.nomadtree.server.validation;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
@@ -40,7 +39,7 @@ final class EndingGuards {
   private final PositionGuards positions;
   private final DiscardGuard discards;
   private final ReferenceGuard references;
-  private final ResendOrder order;
+  private final SuccessorGuard successors;
   private final List<Expansion> expansions = new ArrayList<>(0);
 
   /** No operation of the current transaction below this index sets a field of an ensured node. */
@@ -54,8 +53,8 @@ final class EndingGuards {
       PositionGuards positions,
       DiscardGuard discards,
       ReferenceGuard references,
-      ResendOrder order) {
-    this.order = order;
+      SuccessorGuard successors) {
+    this.successors = successors;
     this.tree = tree;
     this.effects = effects;
     this.chain = chain;
@@ -78,27 +77,18 @@ final class EndingGuards {
     NodeId node = NodeId.of(delete.getNode());
     effects.lockStructure(node);
     Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
-    if (hadNoEffect() || order.isDeletedLater(node)) {
-      order.resend.recordSuperseded();
-      return;
-    }
     if (end == null) {
       if (delete.getRejectsMergeSurvivors()) {
         rejectMergeSurvivors(node);
       }
       endSubtree(
-          node, null, getObserved(delete.getObservedHash(), delete.getObservedNodesList()), writer);
+          node,
+          null,
+          new DiscardGuard.Observed(delete.getObservedHash(), delete.getObservedNodesList()),
+          writer);
     } else {
-      acceptRepetition(node, end);
+      checkRepetition(node);
     }
-  }
-
-  /**
-   * A merge changes no fact of its survivor. It leaves the record of a reference from that node to
-   * itself, which no device sees, and which the guard of references passes because no field has it.
-   */
-  private void recordSurvivor(NodeId survivor, Writer merge) {
-    effects.addReferences(survivor, List.of(survivor), merge);
   }
 
   private void rejectMergeSurvivors(NodeId root) {
@@ -108,33 +98,17 @@ final class EndingGuards {
       Writer writer = reference.writer();
       if (writer.kind() == OperationKind.MERGE
           && writer.timestamp() > base
-          && reference.source().equals(reference.target())) {
+          && reference.isPresenceMark()) {
         throw Failure.createRefusal(
             GuardFailure.UNSEEN_CHANGE, writer.toCommittedOperation(reference.target().toBytes()));
       }
     }
   }
 
-  /** Returns whether the operation of a resend had found its node ended at the first commit. */
-  private boolean hadNoEffect() {
-    return ByteString.EMPTY.equals(order.resend.findDiscardedHash());
-  }
-
-  /** A later merge has kept data elsewhere that a resend was to discard. */
-  private void acceptRepetition(NodeId node, Header end) {
-    if (chain.isReplayed() || order.isEndedLater(node)) {
+  private void checkRepetition(NodeId node) {
+    if (!chain.acceptsRepetition()) {
       throw FailedGuard.ofEndedNode(node);
     }
-    // If a restore loses that tombstone for good, the resend has to end the node itself.
-    if (Resend.isRetained(end)) {
-      order.resend.recordEndedNode(node, end);
-      order.resend.recordDiscardedHash(ByteString.EMPTY);
-    }
-  }
-
-  private DiscardGuard.Observed getObserved(ByteString hash, List<ByteString> nodes) {
-    return new DiscardGuard.Observed(
-        Objects.requireNonNullElse(order.resend.findDiscardedHash(), hash), nodes);
   }
 
   void merge(Merge merge, Writer writer) {
@@ -142,10 +116,6 @@ final class EndingGuards {
     NodeId into = NodeId.of(merge.getInto());
     effects.lockStructure(node);
     Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
-    if (hadNoEffect()) {
-      order.resend.recordSuperseded();
-      return;
-    }
     if (end != null) {
       boolean isRepetition =
           !end.isForwarding()
@@ -155,7 +125,7 @@ final class EndingGuards {
       if (!isRepetition) {
         throw FailedGuard.ofEndedNode(node);
       }
-      acceptRepetition(node, end);
+      checkRepetition(node);
       expansions.add(new Expansion(writer, node, List.of()));
       return;
     }
@@ -163,7 +133,7 @@ final class EndingGuards {
     resolver.requireLive(into, Grants.Right.WRITE);
     positions.requireOutside(into, node);
     DiscardGuard.Observed observed =
-        getObserved(merge.getObservedHash(), merge.getObservedNodesList());
+        new DiscardGuard.Observed(merge.getObservedHash(), merge.getObservedNodesList());
     if (merge.getWithChildren()) {
       mergeWithChildren(node, into, observed, writer);
       return;
@@ -175,7 +145,7 @@ final class EndingGuards {
               + " merge the nodes again");
     }
     endSubtree(node, into, observed, writer);
-    recordSurvivor(into, writer);
+    effects.addPresenceMark(into, writer);
   }
 
   /** Released SDKs expanded mergeWithChildren on the device, and copied fields with sets. */
@@ -194,13 +164,13 @@ final class EndingGuards {
   /** Writes one tombstone for each partition, so the effects do not grow with the subtree. */
   private void endSubtree(
       NodeId root, @Nullable NodeId into, DiscardGuard.Observed observed, Writer writer) {
+    successors.checkSubtree(root);
     TreeFacts.Subtree subtree = tree.getSubtree(root, references.getOldestUnseenTimestamp());
     Set<Long> partitions = new HashSet<>();
     subtree.partitionTops().forEach(top -> partitions.add(top.placementKey()));
     references.check(subtree.references(), source -> isInside(source, root, partitions));
     discards.checkSubtree(root, observed);
-    order.requireNotReopened(root);
-    order.recordFormerDescendants(root);
+
     for (NodeId top : subtree.partitionTops()) {
       effects.replaceHeader(top, tree.getHeader(top).toTombstone(writer, root, into));
     }
@@ -219,7 +189,7 @@ final class EndingGuards {
   private void mergeWithChildren(
       NodeId node, NodeId into, DiscardGuard.Observed observed, Writer writer) {
     MergePlan plan = BatchingTree.compute(tree, live -> MergePlan.create(live, node, into));
-    order.resend.checkNamesakes(plan);
+
     Map<NodeId, Map<String, Value>> fieldsBySource = new HashMap<>();
     List<TreeFacts.Reference> incoming = new ArrayList<>();
     Set<NodeId> combined = new HashSet<>();
@@ -240,6 +210,7 @@ final class EndingGuards {
                               pair.source(), references.getOldestUnseenTimestamp()))),
               Runnable::run);
         });
+    successors.checkPlan(plan);
     references.check(incoming, combined::contains);
     loadCopiedTargets(plan, fieldsBySource);
     discards.checkPlan(
@@ -251,7 +222,7 @@ final class EndingGuards {
           pair.source(),
           tree.getHeader(pair.source()).toCombined(writer, pair.source(), pair.destination()));
       if (!pair.isCopy()) {
-        recordSurvivor(pair.destination(), writer);
+        effects.addPresenceMark(pair.destination(), writer);
       }
     }
     copyNodes(plan, fieldsBySource, writer);
@@ -298,16 +269,6 @@ final class EndingGuards {
       String name = tree.getHeader(pair.source()).name();
       positions.checkDepth(parent);
       NodeHistory history = positions.getEnsuredHistory(parent, name, copy);
-      Header end =
-          order.resend.isRecording() && !history.isEmpty()
-              ? tree.findEnd(copy, NodeHistory.LATEST)
-              : null;
-      if (end != null) {
-        order.resend.recordEndedNode(copy, end);
-      }
-      if (order.isEndedLater(copy)) {
-        throw FailedGuard.ofEndedNode(copy);
-      }
       effects.open(copy, history, Header.createLive(writer, parent, name));
       Objects.requireNonNull(fieldsBySource.get(pair.source()))
           .forEach(

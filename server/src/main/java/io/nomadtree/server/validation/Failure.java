@@ -1,5 +1,6 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
@@ -8,7 +9,9 @@ import io.nomadtree.protocol.RenamedField;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.tree.Writer;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the evaluation of a transaction with a verdict other than committed. */
@@ -44,14 +47,26 @@ public final class Failure extends RuntimeException {
             .setError(ErrorDetail.newBuilder().setCode(code).setMessage(message)));
   }
 
-  /** For a guard or grant that fails in a transaction whose view a restore has lost. */
-  static Failure createBaseLost(GuardFailure guard, @Nullable String problem) {
+  /** For an operation of recovered work that conflicts with the write of {@code node}. */
+  static Failure createSuccessorConflict(Writer successor, NodeId node) {
     return createInvalid(
-        guard,
+            GuardFailure.SUCCESSOR_CONFLICT,
+            ErrorCode.BASE_LOST,
+            "work that had followed this one before a restore has already written the same data")
+        .withConflict(successor.toCommittedOperation(node.toBytes()));
+  }
+
+  static Failure createPrunedSuccessorConflict(NodeId node) {
+    return createInvalid(
+        GuardFailure.SUCCESSOR_CONFLICT,
         ErrorCode.BASE_LOST,
-        problem
-            + "; a restore lost the state that the transaction was made on, and another device"
-            + " may still resend what it needs");
+        "the history of node " + node + " since the restore is pruned, and can hold later work");
+  }
+
+  public static Failure createAmendmentRefusal() {
+    return createInvalid(
+        ErrorCode.AMENDMENT_REFUSED,
+        "a retry of work that waits after a restore can only apply or skip its operations; dismiss the work and enter it again instead");
   }
 
   static Failure createHistoryPruned() {
@@ -65,6 +80,10 @@ public final class Failure extends RuntimeException {
             .clearEffectiveBase()
             .clearFoundValue()
             .clearRenamedFields()
+            .clearClaim()
+            .clearStamp()
+            .clearConflictingIndexes()
+            .clearReceipt()
             .setGuardFailure(guard)
             .setDependsOn(predecessor.getTransaction()));
   }
@@ -77,6 +96,34 @@ public final class Failure extends RuntimeException {
             && !verdict.hasDependsOn()
         ? new Failure(verdict.toBuilder().setFoundValue(value))
         : this;
+  }
+
+  Failure withConflict(CommittedOperation conflict) {
+    return new Failure(verdict.toBuilder().setConflict(conflict));
+  }
+
+  public Failure withConflictingIndexes(List<Integer> indexes) {
+    return new Failure(verdict.toBuilder().addAllConflictingIndexes(indexes));
+  }
+
+  /**
+   * Returns the form that this failure has in recovered work, if other work can remove its cause.
+   */
+  public Failure toBaseLost() {
+    return switch (verdict.getError().getCode()) {
+      case GUARD_FALSE_AT_BASE, NOT_AUTHORIZED, RULE_VIOLATED, NOT_FOUND, HISTORY_PRUNED ->
+          toBaseLost(
+              verdict.getError().getMessage()
+                  + "; a restore has lost the state that the transaction was made on");
+      default -> this;
+    };
+  }
+
+  public Failure toBaseLost(String message) {
+    return new Failure(
+        verdict.toBuilder()
+            .setStatus(VerdictStatus.INVALID)
+            .setError(ErrorDetail.newBuilder().setCode(ErrorCode.BASE_LOST).setMessage(message)));
   }
 
   public Failure withRenamedFields(Collection<RenamedField> fields) {

@@ -15,7 +15,6 @@ import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ record FieldGuards(
     AuthorHistory author,
     NodeResolver resolver,
     AccessCheck access,
-    ResendOrder order) {
+    SuccessorGuard successors) {
 
   void evaluate(DecodedOperation.FieldAccess field, Writer writer) {
     for (DecodedOperation.FieldAccess fallback : field.otherwise()) {
@@ -36,68 +35,48 @@ record FieldGuards(
         throw FailedGuard.ofMissingNode(fallback.node());
       }
     }
-    if (order.resend.hasReceipt() && isSettled(field)) {
-      repeatFallback(field, writer);
-      return;
-    }
     Cell cell = resolveCell(field);
     effects.lockField(cell, field);
-    ResendOrder.Position position =
-        field.kind() == OperationKind.EXPECT
-            ? ResendOrder.Position.LAST
-            : order.locateFieldWrite(cell, field.kind());
-    // No view showed a forwarded write, or an addition in place of its predicted fallback.
-    boolean isSuperseded =
-        field.kind() != OperationKind.EXPECT
-            && cell.node().equals(field.node())
-            && !Objects.equals(field.predictsFallback(), true)
-            && order.queue.isSuperseded(Fact.ofField(cell.node(), cell.name()));
-    if (position == ResendOrder.Position.SUPERSEDED || (isSuperseded && field.isOverwrite())) {
-      order.resend.recordSuperseded();
+    if (chain.hasClaimedFallback() && !field.otherwise().isEmpty()) {
+      runFallback(field.otherwise(), writer);
       return;
     }
     Value operand = resolver.resolveReference(field.operand());
     Value current = readValue(field, cell);
+    GuardFailure failure = checkGuard(field, cell, current);
+    boolean runsFallback =
+        failure != null && FieldRules.allowsFallback(failure) && !field.otherwise().isEmpty();
+    if (field.kind() != OperationKind.EXPECT && !runsFallback) {
+      successors.checkField(cell, field.kind());
+      if (!cell.node().equals(field.node())) {
+        successors.checkForwardedAddition(resolver.getFormerTargets(), cell.name());
+      }
+    }
     if (field.isOverwrite()) {
       Fact fact = Fact.ofField(cell.node(), cell.name());
-      if (position == ResendOrder.Position.ORIGINAL) {
-        Value requested = operand;
-        operand = order.applyLaterWrites(cell, requested);
-        if (!operand.equals(requested)) {
-          order.resend.recordRecomputed();
-        }
-      } else {
-        author.requireOverwritable(
-            fact,
-            () ->
-                TextDigests.getReplacedBytes(current) > Failure.MAX_FOUND_VALUE_BYTES
-                    ? null
-                    : tree.getValue(cell),
-            field.expected() != null || !field.observedHash().isEmpty(),
-            hasObserved(field, current),
-            TextDigests.areEqual(current, operand),
-            GuardFailure.VALUE_CHANGED);
-      }
+      author.requireOverwritable(
+          fact,
+          () ->
+              TextDigests.getReplacedBytes(current) > Failure.MAX_FOUND_VALUE_BYTES
+                  ? null
+                  : tree.getValue(cell),
+          hasObserved(field, current),
+          TextDigests.areEqual(current, operand),
+          GuardFailure.VALUE_CHANGED);
       if (access.isLimitedToOwnWrites()) {
         author.requireOwnWrites(List.of(fact));
       }
     }
 
-    GuardFailure failure = checkGuard(field, cell, current);
     if (failure == null) {
-      if (isSuperseded) {
-        order.resend.recordSuperseded();
-      } else if (field.kind() != OperationKind.EXPECT) {
-        if (order.resend.hasReceipt() && changesValue(field, current, operand)) {
-          order.requireNoSuccessor(cell, field.kind());
-        }
+      if (field.kind() != OperationKind.EXPECT) {
         effects.writeField(cell, writer, operand);
       }
       if (Values.isLiveReference(operand)) {
         effects.addReferences(
             NodeId.of(operand.getReference().getNode()), List.of(cell.node()), writer);
       }
-    } else if (FieldRules.allowsFallback(failure) && !field.otherwise().isEmpty()) {
+    } else if (runsFallback) {
       runFallback(field.otherwise(), writer);
     } else {
       throw new FailedGuard(
@@ -115,12 +94,6 @@ record FieldGuards(
         && expected.getReference().getPinned()
         && expected.getReference().getPinnedTimestamp() != 0
         && !expected.getReference().getIsObserved();
-  }
-
-  private static boolean changesValue(
-      DecodedOperation.FieldAccess write, Value current, Value operand) {
-    return !TextDigests.areEqual(
-        current, write.isOverwrite() ? operand : FieldRules.apply(write.kind(), current, operand));
   }
 
   /** Returns whether {@code current} is what a set observed, or what an expect must equal. */
@@ -149,43 +122,8 @@ record FieldGuards(
         : failure;
   }
 
-  /**
-   * Returns whether an operation of a resend holds without a guard, and leaves its field as it is.
-   */
-  private boolean isSettled(DecodedOperation.FieldAccess field) {
-    boolean isLive = resolver.isLive(field.node(), getRight(field), "");
-    if (order.areFieldsDiscardedLater(field.node())) {
-      return field.kind() != OperationKind.EXPECT || order.isSigned();
-    }
-    if (order.resend.hasRunFallback()) {
-      return true;
-    }
-    if (field.kind() != OperationKind.EXPECT || !order.isSigned()) {
-      return false;
-    }
-    if (!isLive) {
-      return order.isEndedLater(field.node());
-    }
-    Cell cell = new Cell(field.node(), field.field());
-    effects.lockField(cell, field);
-    if (checkGuard(field, cell, readValue(field, cell)) == null) {
-      return true;
-    }
-    // A lock that it shares with additions would hide those that are in progress.
-    effects.lockStructure(cell.node());
-    return order.keepsRead(cell);
-  }
-
   private Value readValue(DecodedOperation.FieldAccess field, Cell cell) {
     return field.testsOnlyEquality() ? tree.getValueOrDigest(cell) : tree.getValue(cell);
-  }
-
-  private void repeatFallback(DecodedOperation.FieldAccess field, Writer writer) {
-    if (order.resend.hasRunFallback()) {
-      runFallback(field.otherwise(), writer);
-    } else if (field.kind() != OperationKind.EXPECT) {
-      order.resend.recordSuperseded();
-    }
   }
 
   private static Grants.Right getRight(DecodedOperation.FieldAccess field) {
@@ -203,8 +141,7 @@ record FieldGuards(
       throw FailedGuard.ofEndedNode(field.node());
     }
     if (field.kind() == OperationKind.ADD || !field.otherwise().isEmpty()) {
-      return new Cell(
-          resolver.forward(field.node(), right, "", ResendForwarding.Effect.FIELD), field.field());
+      return new Cell(resolver.forward(field.node(), right, ""), field.field());
     }
     resolver.requireLive(field.node(), right);
     return new Cell(field.node(), field.field());

@@ -6,7 +6,6 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.shard.CommutingRuns;
-import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -19,7 +18,7 @@ import java.util.Set;
  */
 public final class Guards {
   private final Chain chain;
-  private final ResendOrder order;
+
   private final NodeResolver resolver;
   private final FieldGuards fields;
   private final PositionGuards positions;
@@ -29,25 +28,16 @@ public final class Guards {
   private final RedirectGuard redirects;
   private final DependencyFinder dependencies;
 
-  public Guards(TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access) {
-    this(
-        tree,
-        effects,
-        chain,
-        access,
-        new ResendOrder(tree, chain, new Resend(chain, Epochs.INITIAL, new CommutingRuns())));
-  }
-
   public Guards(
-      TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access, ResendOrder order) {
-    this.order = order;
-    Resend resend = order.resend;
+      TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access, CommutingRuns runs) {
     this.chain = chain;
     FactHistory history = new FactHistory(tree);
     AuthorHistory author = new AuthorHistory(tree, history, chain);
-    resolver = new NodeResolver(tree, chain, access, order);
-    fields = new FieldGuards(tree, effects, chain, author, resolver, access, order);
-    positions = new PositionGuards(tree, effects, chain, author, resolver, access, order);
+    SuccessorGuard successors =
+        new SuccessorGuard(tree, history, chain, new StampedFieldWriters(tree, chain, runs));
+    resolver = new NodeResolver(tree, chain, access, successors);
+    fields = new FieldGuards(tree, effects, chain, author, resolver, access, successors);
+    positions = new PositionGuards(tree, effects, chain, author, resolver, access, successors);
     endings =
         new EndingGuards(
             tree,
@@ -55,12 +45,12 @@ public final class Guards {
             chain,
             resolver,
             positions,
-            new DiscardGuard(tree, history, chain, author, access, resend),
-            new ReferenceGuard(tree, history, chain, author, resend),
-            order);
-    children = new ChildrenGuard(tree, chain, author, resolver, order);
+            new DiscardGuard(tree, history, chain, author, access),
+            new ReferenceGuard(tree, history, chain, author),
+            successors);
+    children = new ChildrenGuard(tree, chain, author, resolver);
     causes = new CauseFinder(tree, history, chain);
-    redirects = new RedirectGuard(tree, chain, resend);
+    redirects = new RedirectGuard(tree, chain);
     dependencies = new DependencyFinder(tree, effects, chain, author, access);
   }
 
@@ -82,8 +72,7 @@ public final class Guards {
     chain.setOperationIndex(writer.operationIndex());
     resolver.beginOperation();
     redirects.checkOperation();
-    order.requireEndings();
-    order.requireFormerNodes();
+
     switch (operation) {
       case DecodedOperation.Insertion insertion -> positions.insert(insertion, writer);
       case DecodedOperation.Ensuring ensure -> positions.ensure(ensure, writer);
@@ -127,8 +116,9 @@ public final class Guards {
    * @throws MissingFact if the search needs another round
    */
   public Failure findCause(FailedGuard failed) {
-    if (order.resend.hasReceipt()) {
-      return Failure.createBaseLost(failed.guard, failed.getMessage());
+    RecoveredWork recovered = chain.getRecoveredWork();
+    if (recovered != null) {
+      return causes.findRecoveredCause(failed, recovered);
     }
     List<NodeId> involvedNodes = new ArrayList<>(chain.getCurrentOperation().listNamedNodes());
     involvedNodes.addAll(resolver.getPassedNodes());

@@ -2,7 +2,6 @@ package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
@@ -22,17 +21,16 @@ final class NodeResolver {
   private final TreeFacts tree;
   private final Chain chain;
   private final AccessCheck access;
-  private final ResendOrder order;
-  private final Resend resend;
-  final ResendForwarding resendForwarding;
+  private final SuccessorGuard successors;
 
   /** The ended nodes that forwarding has passed for the current operation. */
   private final List<NodeId> passedNodes = new ArrayList<>(0);
 
-  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, ResendOrder order) {
-    this.order = order;
-    resend = order.resend;
-    resendForwarding = new ResendForwarding(tree, order);
+  /** Those of {@link #passedNodes} that stood for a named node, and not for its ancestor. */
+  private final List<NodeId> formerTargets = new ArrayList<>(0);
+
+  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, SuccessorGuard successors) {
+    this.successors = successors;
     this.tree = tree;
     this.chain = chain;
     this.access = access;
@@ -40,6 +38,11 @@ final class NodeResolver {
 
   void beginOperation() {
     passedNodes.clear();
+    formerTargets.clear();
+  }
+
+  List<NodeId> getFormerTargets() {
+    return formerTargets;
   }
 
   List<NodeId> getPassedNodes() {
@@ -54,7 +57,8 @@ final class NodeResolver {
     if (hasNeverExisted(node)) {
       throw FailedGuard.ofMissingNode(node);
     }
-    checkGrant(node, right, childName);
+    access.check(node, childName, right);
+    successors.checkNotEnded(node);
     return findTombstone(node);
   }
 
@@ -64,17 +68,6 @@ final class NodeResolver {
    */
   boolean isLive(NodeId node, Grants.Right right, String childName) {
     return findUnstoredForwarding(node) == null && findEnd(node, right, childName) == null;
-  }
-
-  private void checkGrant(NodeId node, Grants.Right right, String childName) {
-    try {
-      access.check(node, childName, right);
-    } catch (Failure failure) {
-      throw chain.hasLostView()
-          ? Failure.createBaseLost(
-              GuardFailure.GUARD_FAILURE_UNSPECIFIED, failure.getVerdict().getError().getMessage())
-          : failure;
-    }
   }
 
   boolean hasNeverExisted(NodeId node) {
@@ -99,16 +92,15 @@ final class NodeResolver {
   }
 
   /** Returns the live node that an operation on {@code node} goes to, and records a redirect. */
-  NodeId forward(
-      NodeId node, Grants.Right right, String childName, ResendForwarding.Effect effect) {
+  NodeId forward(NodeId node, Grants.Right right, String childName) {
     OwnOperation ensure = findUnstoredForwarding(node);
     if (ensure != null) {
-      NodeId target = forward(ensure.getSubject(), right, childName, effect);
+      NodeId target = forward(ensure.getSubject(), right, childName);
       chain.addRedirect(node, target);
       return target;
     }
     if (findEnd(node, right, childName) == null) {
-      resendForwarding.checkTarget(node, List.of(), node, effect);
+
       return node;
     }
     int firstPassedIndex = passedNodes.size();
@@ -117,11 +109,10 @@ final class NodeResolver {
       throw FailedGuard.ofEndedNode(node);
     }
     List<NodeId> path = passedNodes.subList(firstPassedIndex, passedNodes.size());
-    resendForwarding.checkTarget(node, path, target, effect);
-    requireReopening(node);
+
     NodeId unseen = findFirstUnseenMerge(path);
     if (unseen == null || !access.allowsUnseenMerge(unseen, childName, right)) {
-      checkGrant(target, right, childName);
+      access.check(target, childName, right);
     }
     chain.addRedirect(node, target);
     return target;
@@ -180,22 +171,6 @@ final class NodeResolver {
     return end;
   }
 
-  /**
-   * Throws if a lost view can have shown the merged {@code node} only because an ensure had
-   * reopened it. That ensure has not been resent yet.
-   */
-  private void requireReopening(NodeId node) {
-    Header end = node.isEnsured() && chain.isReplayed() ? findMerge(node) : null;
-    if (end != null
-        && end.getEndedRoot().isEnsured()
-        && !end.isCombined()
-        && resend.isSuccessorOf(end.writer())) {
-      throw Failure.createBaseLost(
-          GuardFailure.GUARD_FAILURE_UNSPECIFIED,
-          "the ensure that reopened node " + node + " has not been resent");
-    }
-  }
-
   /** Returns the live node at the same relative path as {@code start}, or null. */
   private @Nullable NodeId followMerges(NodeId start) {
     Deque<String> names = new ArrayDeque<>();
@@ -206,6 +181,7 @@ final class NodeResolver {
         // This waits for a node that a commit has linked, and its shard has yet to create.
         tree.getHeader(current);
       }
+      successors.checkNotEnded(current);
       Header end = findTombstone(current);
       if (end == null && names.isEmpty()) {
         return current;
@@ -215,7 +191,10 @@ final class NodeResolver {
         continue;
       }
       passedNodes.add(current);
-      resend.recordEndedNode(current, end);
+      if (names.isEmpty()) {
+        formerTargets.add(current);
+      }
+
       if (end.mergedInto() == null || ++mergeCount > MAX_MERGE_COUNT) {
         return null;
       }
@@ -247,13 +226,15 @@ final class NodeResolver {
    * create it is no pending predecessor of a retry. A resend repeats the pins of its first commit.
    */
   boolean requiresPinTargets() {
-    return chain.getCurrent().envelope.hasFirstAttempt() && !resend.hasReceipt();
+    RecoveredWork recovered = chain.getRecoveredWork();
+    return chain.getCurrent().envelope.hasFirstAttempt()
+        && (recovered == null || !recovered.isResend());
   }
 
   /** A restore can have lost the target for good, which a first attempt would have ignored. */
   private boolean requiresPinTarget(NodeId target) {
     return requiresPinTargets()
-        && (!resend.wasPendingAtRestore() || chain.hasFailedCreator(target));
+        && (chain.getRecoveredWork() == null || chain.hasFailedCreator(target));
   }
 
   /** Returns {@code value} with a live reference forwarded, after checking its target. */
@@ -277,18 +258,13 @@ final class NodeResolver {
       }
       return Values.ofPinnedReference(target, value.getReference().getPinnedTimestamp());
     }
-    boolean hasEnded = (isCopy || resend.hasReceipt()) && !isLive(target, Grants.Right.READ, "");
+    boolean hasEnded = isCopy && !isLive(target, Grants.Right.READ, "");
     Header end = hasEnded && !hasNeverExisted(target) ? findTombstone(target) : null;
     boolean staysDangling =
         end != null
-            && ((order.isEndedLater(target) && !resend.wasForwarded(target))
-                || (isCopy
-                    && !end.isForwarding()
-                    && (end.writer().timestamp() <= chain.getBase()
-                        || chain.findLink(end.writer()) != null)));
-    return Values.ofLiveReference(
-        staysDangling
-            ? target
-            : forward(target, Grants.Right.READ, "", ResendForwarding.Effect.REFERENCE));
+            && !end.isForwarding()
+            && (end.writer().timestamp() <= chain.getBase()
+                || chain.findLink(end.writer()) != null);
+    return Values.ofLiveReference(staysDangling ? target : forward(target, Grants.Right.READ, ""));
   }
 }

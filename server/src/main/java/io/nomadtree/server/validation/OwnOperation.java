@@ -46,8 +46,8 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
   }
 
   /**
-   * Returns whether its {@code otherwise} had another outcome than the view predicted, or the rules
-   * for resends altered its effect. That counts only for later transactions, and so does an {@code
+   * Returns whether its {@code otherwise} had another outcome than the view predicted, or a release
+   * before 0.4.0 altered its effect. That counts only for later transactions, and so does an {@code
    * otherwise} without a prediction.
    */
   boolean hasUnexpectedOutcome(boolean isCurrent) {

@@ -30,7 +30,7 @@ record PositionGuards(
     AuthorHistory author,
     NodeResolver resolver,
     AccessCheck access,
-    ResendOrder order) {
+    SuccessorGuard successors) {
 
   void insert(DecodedOperation.Insertion insertion, Writer writer) {
     NodeId node = insertion.node();
@@ -56,7 +56,7 @@ record PositionGuards(
   }
 
   private NodeId forwardParent(NodeId parent, String childName) {
-    return resolver.forward(parent, Grants.Right.WRITE, childName, ResendForwarding.Effect.CHILD);
+    return resolver.forward(parent, Grants.Right.WRITE, childName);
   }
 
   private InsertedFields resolveReferences(InsertedFields requested) {
@@ -73,39 +73,28 @@ record PositionGuards(
   void ensure(DecodedOperation.Ensuring ensure, Writer writer) {
     String name = ensure.name();
     NodeId requestedParent = ensure.parent();
-    if (order.resend.hasReceipt()) {
-      // This throws unless the parent has existed and has the grant.
-      var _ = resolver.isLive(requestedParent, Grants.Right.WRITE, name);
-      tree.getEnsuredHistory(requestedParent, ensure.node());
-      if (order.isEnsureSuperseded(ensure.node())) {
-        order.resend.recordSuperseded();
-        return;
-      }
-    }
     NodeId parent = forwardParent(requestedParent, name);
     boolean isForwarded = !parent.equals(requestedParent);
     NodeId node = isForwarded ? NodeId.ofEnsured(parent, name) : ensure.node();
     NodeHistory history = getEnsuredHistory(parent, name, node);
-    Header end = history.isEmpty() ? null : tree.findEnd(node, NodeHistory.LATEST);
-    if (history.isEmpty() || end != null) {
+    successors.checkNotEnded(node);
+    if (isForwarded) {
+      successors.checkForwardedEnsure(resolver.getFormerTargets(), name);
+    }
+    boolean isLive = !history.isEmpty() && tree.findEnd(node, NodeHistory.LATEST) == null;
+    if (!isLive) {
       TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ true);
       if (isForwarded && slot.isPresent()) {
-        // Until that end is resent, the resend would find the derived node live, and take it.
-        if (end != null && Resend.isRetained(end)) {
-          order.resend.recordEndedNode(node, end);
-        }
         node = Objects.requireNonNull(slot.child());
       } else {
-        if (end != null) {
-          order.resend.recordEndedNode(node, end);
-        }
         checkDepth(parent);
         requireFreeName(parent, name, node);
         effects.open(node, history, Header.createLive(writer, parent, name));
       }
+    } else if (writer.stamp() != null) {
+      effects.addPresenceMark(node, writer);
     }
     if (isForwarded) {
-      resolver.resendForwarding.checkEnsured(ensure.node(), requestedParent, parent, node);
       forwardEnsuredId(requestedParent, name, node, writer);
     }
   }
@@ -143,29 +132,20 @@ record PositionGuards(
   void move(Move move, Writer writer) {
     NodeId node = NodeId.of(move.getNode());
     effects.lockStructure(node);
-    ResendOrder.Position position = locateWrite(Fact.ofParent(node), writer);
-    if (position == ResendOrder.Position.SUPERSEDED) {
-      order.resend.recordSuperseded();
-      return;
-    }
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     NodeId parent = forwardParent(NodeId.of(move.getParent()), header.name());
+    successors.checkStructure(Fact.ofParent(node));
     boolean isInPlace = header.parent().equals(parent);
     author.requireOverwritable(
         Fact.ofParent(node),
         () -> Values.ofLiveReference(header.parent()),
-        !move.getObservedParent().isEmpty(),
-        position == ResendOrder.Position.ORIGINAL
-            || header.parent().toBytes().equals(move.getObservedParent()),
+        header.parent().toBytes().equals(move.getObservedParent()),
         isInPlace,
         GuardFailure.POSITION_CHANGED);
     if (!isInPlace) {
-      order.requireNoSuccessor(Fact.ofParent(node));
+
       requireOutside(parent, node);
       checkDepth(parent);
-    }
-    // A forced rejoin can have lost the node's edge, and so have freed its name.
-    if (!isInPlace || order.resend.epochs.hasForcedRejoin()) {
       requireFreeName(parent, header.name(), node);
     }
     if (access.isLimitedToOwnWrites()) {
@@ -177,47 +157,24 @@ record PositionGuards(
   void rename(Rename rename, Writer writer) {
     NodeId node = NodeId.of(rename.getNode());
     effects.lockStructure(node);
-    ResendOrder.Position position = locateWrite(Fact.ofName(node), writer);
-    if (position == ResendOrder.Position.SUPERSEDED) {
-      order.resend.recordSuperseded();
-      return;
-    }
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     boolean hasName = header.name().equals(rename.getName());
     authorizeNewName(node, header, rename.getName());
+    successors.checkStructure(Fact.ofName(node));
     author.requireOverwritable(
         Fact.ofName(node),
         () -> Values.ofText(header.name()),
-        rename.hasObservedName(),
-        position == ResendOrder.Position.ORIGINAL
-            || (rename.hasObservedName() && rename.getObservedName().equals(header.name())),
+        rename.hasObservedName() && rename.getObservedName().equals(header.name()),
         hasName,
         GuardFailure.POSITION_CHANGED);
     if (!hasName) {
-      order.requireNoSuccessor(Fact.ofName(node));
+
       requireFreeName(header.parent(), rename.getName(), node);
     }
     if (access.isLimitedToOwnWrites()) {
       author.requireOwnWrites(List.of(Fact.ofName(node)));
     }
     effects.replaceHeader(node, header.withPosition(writer, header.parent(), rename.getName()));
-  }
-
-  private ResendOrder.Position locateWrite(Fact fact, Writer writer) {
-    if (!order.resend.hasReceipt()
-        && !order.resend.canHaveWaited()
-        && !order.queue.canHaveFollowers()) {
-      return ResendOrder.Position.LAST;
-    }
-    boolean isLive = resolver.findEnd(fact.node(), Grants.Right.WRITE, "") == null;
-    if (isLive) {
-      return order.queue.isSuperseded(fact)
-          ? ResendOrder.Position.SUPERSEDED
-          : order.locatePositionWrite(fact, writer.kind());
-    }
-    return order.isEndedLater(fact.node())
-        ? ResendOrder.Position.SUPERSEDED
-        : ResendOrder.Position.LAST;
   }
 
   /**
@@ -230,7 +187,7 @@ record PositionGuards(
     if (atBase.parent().equals(header.parent())
         || history.headers().stream().map(Header::writer).anyMatch(this::isOwnMoveAboveBase)
         || !access.allowsAtBase(atBase.parent(), name, Grants.Right.WRITE)) {
-      resolver.findEnd(header.parent(), Grants.Right.WRITE, name);
+      access.check(header.parent(), name, Grants.Right.WRITE);
     }
   }
 
@@ -268,9 +225,6 @@ record PositionGuards(
       facts.add(Fact.ofName(claimant));
       throw new FailedGuard(
           GuardFailure.NAME_TAKEN, "name \"" + name + "\" is taken under node " + parent, facts);
-    }
-    if (slot.child() != null && !claimant.equals(slot.child())) {
-      order.recordFormerHolder(Objects.requireNonNull(slot.child()));
     }
   }
 

@@ -7,7 +7,6 @@ import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
@@ -31,15 +30,15 @@ final class RedirectGuard {
 
   private final TreeFacts tree;
   private final Chain chain;
-  private final Resend resend;
+
   private final Attempts attempts;
   private final Map<NodeId, MissedRedirect> redirectsBySource = new LinkedHashMap<>();
   private boolean isCollected;
 
-  RedirectGuard(TreeFacts tree, Chain chain, Resend resend) {
+  RedirectGuard(TreeFacts tree, Chain chain) {
     this.tree = tree;
     this.chain = chain;
-    this.resend = resend;
+
     attempts = new Attempts(tree, chain);
   }
 
@@ -68,8 +67,11 @@ final class RedirectGuard {
     }
   }
 
+  /** Recovered work gets none, because its retries cannot be redirected. */
   List<Redirect> listMissedRedirects() {
-    return redirectsBySource.values().stream().map(MissedRedirect::redirect).toList();
+    return chain.getRecoveredWork() != null
+        ? List.of()
+        : redirectsBySource.values().stream().map(MissedRedirect::redirect).toList();
   }
 
   private void collectRedirects() {
@@ -149,10 +151,8 @@ final class RedirectGuard {
       return List.of();
     }
     Transaction work = first.envelope();
-    long firstCommit = insert.original() == null ? 0 : insert.original().getTimestamp();
-    if (insert.timestamp() <= resend.epochs.getBase(work)
-        || (firstCommit != 0 && firstCommit <= work.getBase())
-        || resend.getRelation(insert) == Resend.Relation.EARLIER
+
+    if (insert.timestamp() <= chain.getEpochs().getBase(work)
         || !(isRetriedOrRestored() || chain.hasFailedPendingPredecessor())) {
       return List.of();
     }
@@ -161,7 +161,8 @@ final class RedirectGuard {
       return List.of();
     }
     boolean isSeen =
-        (retry.epoch() == work.getEpoch() && retry.timestamp() <= work.getBase())
+        precededFirstCommit(retry, work)
+            || (retry.epoch() == work.getEpoch() && retry.timestamp() <= work.getBase())
             || (work.getStoreSecret() != 0
                 && work.getStoreSecret() == retry.envelope().getStoreSecret()
                 && retry.timestamp() < first.timestamp());
@@ -176,7 +177,17 @@ final class RedirectGuard {
             .toList();
   }
 
+  /** Returns whether {@code retry} had committed before {@code work}, in a lost history. */
+  private boolean precededFirstCommit(Attempts.Attempt retry, Transaction work) {
+    RecoveredWork recovered = chain.getRecoveredWork();
+    long firstCommit = recovered == null ? 0 : recovered.claim().getTimestamp();
+    if (retry.claimedCommit() != 0) {
+      return retry.claimedCommit() <= work.getBase() || retry.claimedCommit() < firstCommit;
+    }
+    return firstCommit != 0 && retry.timestamp() <= chain.getEpochs().findCutBelow(firstCommit);
+  }
+
   private boolean isFromOtherEpoch(Transaction envelope) {
-    return resend.epochs.getSharedThrough(envelope.getEpoch()) != Epochs.UNLIMITED;
+    return !chain.getEpochs().isCurrent(envelope.getEpoch());
   }
 }

@@ -13,8 +13,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Keeps a delete or merge from ending the target of a live reference that its author missed. */
-record ReferenceGuard(
-    TreeFacts tree, FactHistory history, Chain chain, AuthorHistory author, Resend resend) {
+record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHistory author) {
   /** Each source costs a lock on its partition, so a round at most doubles those read. */
   private static final int MIN_SOURCES_PER_ROUND = 256;
 
@@ -41,11 +40,6 @@ record ReferenceGuard(
   private List<Fact> listNewestUnseen(
       List<TreeFacts.Reference> references, Predicate<NodeId> isDiscarded) {
     List<TreeFacts.Reference> newestFirst = new ArrayList<>(references);
-    if (resend.isSigned()) {
-      // The first commit has passed this guard for them.
-      newestFirst.removeIf(
-          reference -> resend.getRelation(reference.writer()) == Resend.Relation.EARLIER);
-    }
     newestFirst.sort(Comparator.comparing(TreeFacts.Reference::writer, Writer.ORDER).reversed());
     List<Fact> unseen = new ArrayList<>();
     Map<NodeId, Map<NodeId, List<Fact>>> fieldsBySource = new HashMap<>();

@@ -34,4 +34,13 @@ public interface TreeEffects {
 
   /** Records all live references to {@code target} that one operation writes. */
   void addReferences(NodeId target, List<NodeId> sources, Writer writer);
+
+  /**
+   * Records that a merge or ensure relied on the live {@code node} without changing it. The record
+   * is that of a reference from the node to itself. No device sees it, and the guard of references
+   * passes it because no field has it.
+   */
+  default void addPresenceMark(NodeId node, Writer writer) {
+    addReferences(node, List.of(node), writer);
+  }
 }

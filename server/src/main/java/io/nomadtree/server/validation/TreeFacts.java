@@ -3,6 +3,7 @@ package io.nomadtree.server.validation;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.view.ObservedHash;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.TransactionFact;
@@ -45,7 +46,13 @@ public interface TreeFacts extends Ancestry {
   record Children(Collection<NodeId> live, Collection<NodeId> changed) {}
 
   /** An operation wrote a live reference into {@code source}, which may no longer hold it. */
-  record Reference(NodeId target, NodeId source, Writer writer) {}
+  record Reference(NodeId target, NodeId source, Writer writer) {
+    /** Returns whether it is from {@link TreeEffects#addPresenceMark}. */
+    boolean isPresenceMark() {
+      return source.equals(target)
+          && (writer.kind() == OperationKind.MERGE || writer.kind() == OperationKind.ENSURE);
+    }
+  }
 
   /**
    * The part of a live subtree that changed after a timestamp.
@@ -107,7 +114,7 @@ public interface TreeFacts extends Ancestry {
 
   /** Returns the answer for a {@code range} of stored versions. It can have further writers. */
   default List<Writer> summarizeWriters(WriterSummaryQuery range) {
-    throw new UnsupportedOperationException("this tree holds no resends");
+    throw new UnsupportedOperationException("this tree holds no recovered work");
   }
 
   /** The result has no verdict if the transaction has none. */

@@ -25,6 +25,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Cell;
 import java.math.BigDecimal;
@@ -85,7 +86,7 @@ class GuardsTest {
   private final class Author {
     final long homeKey;
     final Chain chain = new Chain(_ -> null, Epochs.INITIAL);
-    final Guards guards = new Guards(tree, tree, chain, allowAll);
+    final Guards guards = new Guards(tree, tree, chain, allowAll, new CommutingRuns());
     long base = clock;
     int pendingCount;
 

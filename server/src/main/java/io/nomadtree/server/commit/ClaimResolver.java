@@ -1,0 +1,158 @@
+package io.nomadtree.server.commit;
+
+import io.nomadtree.core.Claims;
+import io.nomadtree.core.Placeholders;
+import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.Resolve;
+import io.nomadtree.protocol.Stamp;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.OperationHashes;
+import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.Failure;
+import io.nomadtree.server.validation.MissingFact;
+import io.nomadtree.server.validation.RecoveredWork;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the chain's current transaction is recovered work, and with which claim and
+ * stamp. See "Recovered work" in docs/validation.md.
+ */
+record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolutions) {
+
+  /**
+   * The result for one transaction.
+   *
+   * @param work null if the transaction is not recovered
+   * @param amendment set if it retries waiting work with other operations
+   */
+  record Result(@Nullable RecoveredWork work, @Nullable Failure amendment) {
+    static final Result NOT_RECOVERED = new Result(null, null);
+  }
+
+  /** Throws {@link MissingFact} if it needs another round. */
+  Result resolveClaim(QueuedTransaction queued) {
+    Transaction envelope = queued.getEnvelope();
+    Claim presented = upload.findClaim(envelope);
+    boolean hasFailed = queued.hasFailedBeforeRestore();
+    boolean claimsCommit = presented != null && presented.getTimestamp() != 0;
+    if (hasFailed ? presented == null : Placeholders.isPlaceholder(envelope) && !claimsCommit) {
+      return Result.NOT_RECOVERED;
+    }
+    boolean canInherit =
+        envelope.hasFirstAttempt() && upload.epochs().isRestored() && (hasFailed || !claimsCommit);
+    TransactionFact waiting =
+        canInherit ? resolutions.findWaitingAttempt(envelope.getFirstAttempt()) : null;
+    if (waiting != null) {
+      return inheritClaim(queued, waiting);
+    }
+    if (presented != null && claimsCommit) {
+      return createOwn(presented, presented.getTimestamp());
+    }
+    if (hasFailed || (presented == null && !upload.epochs().isCurrent(envelope.getEpoch()))) {
+      return createUnclaimed(envelope);
+    }
+    return chain.hasLostView()
+        ? createOwn(Claim.getDefaultInstance(), envelope.getBase())
+        : Result.NOT_RECOVERED;
+  }
+
+  /**
+   * For work that can have committed at any timestamp above the cut and its base: its SDK sends no
+   * claims, or it had waited, and the server can have retried it in the lost history.
+   */
+  private Result createUnclaimed(Transaction envelope) {
+    Epochs epochs = upload.epochs();
+    long cut =
+        epochs.isCurrent(envelope.getEpoch())
+            ? epochs.getRestoredTimestamp()
+            : epochs.getSharedThrough(envelope.getEpoch());
+    return createOwn(createClaimAbove(Math.max(cut, envelope.getBase())), envelope.getBase());
+  }
+
+  private static Claim createClaimAbove(long timestamp) {
+    return Claim.newBuilder().setTimestamp(timestamp + 1).build();
+  }
+
+  private Result createOwn(Claim claim, long origin) {
+    Chain.Link link = chain.getCurrent();
+    Stamp stamp = createStamp(link.envelope, link.timestamp, origin);
+    return new Result(createWork(claim, stamp), null);
+  }
+
+  private static Stamp createStamp(Transaction envelope, long verdictTimestamp, long origin) {
+    return Stamp.newBuilder()
+        .setHomeKey(envelope.getId().getHomeKey())
+        .setSequence(verdictTimestamp)
+        .setOrigin(origin)
+        .build();
+  }
+
+  private RecoveredWork createWork(Claim claim, Stamp stamp) {
+    return RecoveredWork.create(claim, stamp, upload.epochs(), upload.request().getIsExactOrder());
+  }
+
+  private Result inheritClaim(QueuedTransaction retry, TransactionFact waiting) {
+    Transaction envelope = waiting.getEnvelope();
+    Verdict verdict = waiting.getVerdict();
+    Claim claim = Objects.requireNonNull(Claims.findClaim(envelope, verdict));
+    // A verdict from before 0.4.0 has no stamp.
+    Stamp stamp =
+        verdict.hasStamp()
+            ? verdict.getStamp()
+            : createStamp(
+                envelope,
+                verdict.getTimestamp(),
+                Math.max(claim.getTimestamp(), envelope.getBase()));
+    long cut = upload.epochs().getSharedThrough(verdict.getEpoch());
+    Claim.Builder inherited =
+        claim.getTimestamp() == 0 && cut != Epochs.UNLIMITED
+            ? createClaimAbove(cut).toBuilder()
+            : claim.toBuilder().clearFallbackIndexes();
+    // Only its device has the operations of a placeholder.
+    Failure amendment =
+        Placeholders.isPlaceholder(envelope)
+            ? null
+            : matchOperations(
+                retry, waiting, Set.copyOf(claim.getFallbackIndexesList()), inherited);
+    return new Result(createWork(inherited.build(), stamp), amendment);
+  }
+
+  /**
+   * Finds the operations of {@code retry} among those of {@code waiting}, in order, and adds the
+   * indexes that {@code claimedFallbacks} have in the retry to {@code inherited}.
+   *
+   * @return the failure of the first operation without a match, or null
+   */
+  private static @Nullable Failure matchOperations(
+      QueuedTransaction retry,
+      TransactionFact waiting,
+      Set<Integer> claimedFallbacks,
+      Claim.Builder inherited) {
+    Transaction transaction = retry.parseTransaction();
+    Resolve ownResolve = Resolve.newBuilder().setTransaction(transaction.getFirstAttempt()).build();
+    List<Long> hashes = OperationHashes.computeHashes(transaction);
+    List<Long> waitingHashes = waiting.getOperationHashesList();
+    int waitingIndex = -1;
+    for (int index = 0; index < hashes.size(); index++) {
+      if (transaction.getOperations(index).getResolve().equals(ownResolve)) {
+        continue;
+      }
+      int offset =
+          waitingHashes.subList(waitingIndex + 1, waitingHashes.size()).indexOf(hashes.get(index));
+      if (offset < 0) {
+        return Failure.createAmendmentRefusal().atOperation(index);
+      }
+      waitingIndex += offset + 1;
+      if (claimedFallbacks.contains(waitingIndex)) {
+        inherited.addFallbackIndexes(index);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,151 @@
+package io.nomadtree.server.validation;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.core.view.MergePlan;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.Writer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Stops an operation of recovered work that would commit on top of a successor's write. Each check
+ * throws a {@link Failure} with {@code SUCCESSOR_CONFLICT}, and precedes the operation's effects.
+ * For other work it reads nothing.
+ */
+record SuccessorGuard(
+    TreeFacts tree, FactHistory history, Chain chain, StampedFieldWriters fieldWriters) {
+
+  /** Checks a write of {@code kind} to a field. */
+  void checkField(Cell cell, OperationKind kind) {
+    if (!canHaveSuccessors()) {
+      return;
+    }
+    long since = getSince();
+    for (Writer writer : fieldWriters.listConflicting(cell, kind, since)) {
+      checkWriter(writer, cell.node());
+    }
+  }
+
+  /** Checks an addition against {@code field} of the nodes that it was forwarded from. */
+  void checkForwardedAddition(List<NodeId> formerTargets, String field) {
+    if (canHaveSuccessors()) {
+      MissingFact.forEach(
+          formerTargets.stream().filter(node -> !tree.getHistory(node).isEmpty()).toList(),
+          node -> checkField(new Cell(node, field), OperationKind.ADD));
+    }
+  }
+
+  /** Checks an ensure against the children of the parents that it was forwarded from. */
+  void checkForwardedEnsure(List<NodeId> formerParents, String name) {
+    if (canHaveSuccessors()) {
+      MissingFact.forEach(formerParents, parent -> checkNotEnded(NodeId.ofEnsured(parent, name)));
+    }
+  }
+
+  /** Checks a write of an existence, parent, name or edge. */
+  void checkStructure(Fact fact) {
+    checkVersions(fact, _ -> true);
+  }
+
+  /** Checks the use of a node, which commutes with all writes but a delete or merge. */
+  void checkNotEnded(NodeId node) {
+    if (canHaveSuccessors()) {
+      checkVersions(Fact.ofExistence(node), version -> Values.isAbsent(version.after()));
+    }
+  }
+
+  /** Checks a delete or plain merge of the live {@code root}. */
+  void checkSubtree(NodeId root) {
+    if (canHaveSuccessors()) {
+      TreeFacts.Subtree subtree = tree.getSubtree(root, 0);
+      checkEnsures(subtree.references());
+      MissingFact.forEach(
+          subtree.fieldsByNode().entrySet(),
+          entry -> checkEnding(entry.getKey(), entry.getValue()));
+    }
+  }
+
+  /** Checks a merge with children. */
+  void checkPlan(MergePlan plan) {
+    if (!canHaveSuccessors()) {
+      return;
+    }
+    MissingFact.forEach(
+        plan.pairs(),
+        pair -> {
+          Set<String> fields = tree.listFieldNames(pair.source());
+          checkEnsures(tree.listReferences(pair.source(), getSince()));
+          checkEnding(pair.source(), fields);
+          checkNotEnded(pair.destination());
+          if (pair.isCopy() && !tree.getHistory(pair.destination()).isEmpty()) {
+            checkFields(pair.destination(), fields);
+          }
+        });
+    MissingFact.forEach(plan.moves(), move -> checkStructure(Fact.ofParent(move.child())));
+  }
+
+  private void checkEnding(NodeId node, Set<String> fields) {
+    if (node.isEnsured() && getSince() < tree.getHorizon()) {
+      throw Failure.createPrunedSuccessorConflict(node);
+    }
+    Fact.listPosition(node).forEach(this::checkStructure);
+    MissingFact.forEach(
+        List.<Runnable>of(() -> checkFields(node, fields), () -> checkEdges(node)), Runnable::run);
+  }
+
+  private void checkFields(NodeId node, Set<String> fields) {
+    MissingFact.forEach(fields, field -> checkField(new Cell(node, field), OperationKind.DELETE));
+  }
+
+  private void checkEdges(NodeId parent) {
+    Collection<NodeId> children = tree.getChildren(parent, getSince()).changed();
+    tree.requireHistories(children);
+    MissingFact.forEach(children, child -> checkStructure(Fact.ofEdge(parent, child)));
+  }
+
+  private void checkEnsures(List<TreeFacts.Reference> references) {
+    for (TreeFacts.Reference reference : references) {
+      if (reference.isPresenceMark()) {
+        checkWriter(reference.writer(), reference.target());
+      }
+    }
+  }
+
+  private void checkVersions(Fact fact, Predicate<FactHistory.Version> isConflicting) {
+    FactHistory.Version version =
+        canHaveSuccessors()
+            ? history.findVersion(
+                fact, getSince(), each -> isConflicting.test(each) && isSuccessor(each.writer()))
+            : null;
+    if (version != null) {
+      throw Failure.createSuccessorConflict(version.writer(), version.subject());
+    }
+  }
+
+  private void checkWriter(Writer writer, NodeId node) {
+    if (isSuccessor(writer)) {
+      throw Failure.createSuccessorConflict(writer, node);
+    }
+  }
+
+  private boolean isSuccessor(Writer writer) {
+    return writer.timestamp() > getSince()
+        && writer.timestamp() != chain.getCurrent().timestamp
+        && Objects.requireNonNull(chain.getRecoveredWork()).hasSuccessor(writer);
+  }
+
+  private boolean canHaveSuccessors() {
+    return chain.getRecoveredWork() != null && getSince() < chain.getCurrent().timestamp;
+  }
+
+  /** The author of an operation that is not replayed has seen the writes up to the base. */
+  private long getSince() {
+    long bound = Objects.requireNonNull(chain.getRecoveredWork()).successorBound();
+    return chain.getCurrentOperation().isReplayed() ? bound : Math.max(bound, chain.getBase());
+  }
+}
