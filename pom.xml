@@ -33,6 +33,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- The number of test classes in progress. Each has its own JVM and ports. -->
+    <forkCount>1</forkCount>
     <protobuf.version>4.36.2</protobuf.version>
     <okhttp.version>5.5.1</okhttp.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.options>
@@ -220,6 +222,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -311,6 +318,10 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <nomadtree.forkCount>${forkCount}</nomadtree.forkCount>
+            <nomadtree.forkNumber>fork-${surefire.forkNumber}</nomadtree.forkNumber>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -9,6 +9,11 @@
   </parent>
   <artifactId>nomadtree-integration-tests</artifactId>
 
+  <properties>
+    <!-- Most nodes live for seconds, so the optimizing compiler and many threads only cost time. -->
+    <nomadtree.nodeJvmOptions>-Xms128m,-XX:TieredStopAtLevel=1,-XX:ActiveProcessorCount=4</nomadtree.nodeJvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.nomadtree</groupId>
@@ -37,4 +42,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <nomadtree.nodeJvmOptions>${nomadtree.nodeJvmOptions}</nomadtree.nodeJvmOptions>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -20,6 +20,12 @@ import java.util.stream.Stream;
 record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, String> environment) {
   static final String MAIN_CLASS = NodeMain.class.getName();
 
+  /** Options, separated by commas, for each node that this JVM starts. The test suites set them. */
+  private static final List<String> COMMON_JVM_OPTIONS =
+      Stream.of(System.getProperty("nomadtree.nodeJvmOptions", "").split(","))
+          .filter(option -> !option.isEmpty())
+          .toList();
+
   /** A new process, and the length that its output file had before it started. */
   record StartedNode(int nodeId, Process process, Path outputFile, long outputOffset) {
     /** Throws, with the process's own error message, if it has exited. */
@@ -82,6 +88,7 @@ record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, Strin
     // Most local clusters are short-lived, and would only pay for a warm-up and a resident heap.
     command.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=0");
     command.add("-XX:-AlwaysPreTouch");
+    command.addAll(COMMON_JVM_OPTIONS);
     command.addAll(launch.jvmOptions());
     command.add("-D" + NodeMain.EXIT_ON_END_OF_INPUT_PROPERTY + "=" + !launch.detached());
     command.add(MAIN_CLASS);

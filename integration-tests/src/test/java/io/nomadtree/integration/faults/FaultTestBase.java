@@ -37,9 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -51,22 +49,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Gives each test its own cluster of node processes with the {@link SalesTree}. After the test it
  * drains every outbox, reads the whole tree, and checks the history against all promises. The
  * directory of a failed test is kept, with the nodes' logs and the history.
  */
-@Execution(ExecutionMode.CONCURRENT)
 abstract class FaultTestBase {
-  /** A test starts many short-lived nodes, so start-up time matters more than peak speed. */
-  static final List<String> JVM_OPTIONS = List.of("-Xms128m", "-XX:TieredStopAtLevel=1");
-
-  /** The port of a killed node looks free, so the tests of one JVM never share a port. */
-  private static final Set<Integer> USED_PORTS = new HashSet<>();
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -108,9 +97,7 @@ abstract class FaultTestBase {
       JsonFiles.write(file, configuration.putPOJO("limits", getLimits()));
     }
     cluster =
-        LocalCluster.start(
-            files.path(),
-            LocalClusterOptions.createDefault().withShardCount(6).withJvmOptions(JVM_OPTIONS));
+        LocalCluster.start(files.path(), LocalClusterOptions.createDefault().withShardCount(6));
     cluster.awaitHealthy();
     history = HistoryFile.create(createHistoryPath("test"));
     office = openDevice("office", Principal.createAdministrator("office"), new MemoryStore());
@@ -276,20 +263,9 @@ abstract class FaultTestBase {
     return future;
   }
 
-  static synchronized ClusterLayout createLayout(int nodeCount) throws IOException {
+  static ClusterLayout createLayout(int nodeCount) throws IOException {
     List<String> hosts = Collections.nCopies(nodeCount, "127.0.0.1");
-    while (true) {
-      ClusterLayout candidate =
-          Ports.createLayout(hosts, Ports.findFreeBasePort(nodeCount), nodeCount, 3);
-      List<Integer> ports =
-          candidate.nodes().stream()
-              .flatMap(member -> Stream.of(member.apiPort(), member.peerPort()))
-              .toList();
-      if (Collections.disjoint(USED_PORTS, ports)) {
-        USED_PORTS.addAll(ports);
-        return candidate;
-      }
-    }
+    return Ports.createLayout(hosts, Ports.findFreeBasePort(nodeCount), nodeCount, 3);
   }
 
   private boolean isRunning(int nodeId) {

@@ -118,10 +118,7 @@ final class LinkFaultTest {
       ApiLimits limits = new ApiLimits(0, 0, 0, 0, 0, 0, (int) STALL_TIMEOUT.toMillis(), 0);
       JsonFiles.write(file, configuration.putPOJO("limits", limits));
     }
-    cluster =
-        LocalCluster.start(
-            files.path(),
-            LocalClusterOptions.createDefault().withJvmOptions(FaultTestBase.JVM_OPTIONS));
+    cluster = LocalCluster.start(files.path(), LocalClusterOptions.createDefault());
     cluster.awaitHealthy();
     socketFactory = createSocketFactory(cluster.getEndpoint().caFile());
   }

@@ -58,6 +58,7 @@ abstract class LargeDataTestBase {
             List.of(
                 "-Xms" + heapMegabytes + "m",
                 "-Xmx" + heapMegabytes + "m",
+                "-XX:TieredStopAtLevel=4",
                 "-XX:ActiveProcessorCount=4"));
   }
 

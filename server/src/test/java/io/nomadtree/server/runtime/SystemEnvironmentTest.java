@@ -15,10 +15,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@Tag("slow")
 class SystemEnvironmentTest {
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   @AutoClose private final SystemEnvironment environment = new SystemEnvironment(failures::add);

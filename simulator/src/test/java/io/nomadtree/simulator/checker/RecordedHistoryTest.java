@@ -25,10 +25,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the history of a real cluster, and then copies of it with one event changed. */
+@Tag("slow")
 class RecordedHistoryTest {
   private static List<HistoryEvent> events;
 
