@@ -23,6 +23,7 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
   const { author, uploader, metadata, verdict } = event;
   const isCommitted = verdict.status === "committed";
   const operations = isCommitted ? event.effects : event.operations;
+  const isUnresolvedPath = verdict.error?.code === "NOT_FOUND" && operations.length === 0;
   const emptyResolution = findEmptyResolution(event);
   const nodeIds = listMainNodes(operations);
   const [visibleCount, setVisibleCount] = useState(OPERATIONS_PER_PAGE);
@@ -49,7 +50,7 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
             {event.resolution ? (
               <Outcome resolution={event.resolution} />
             ) : (
-              <InboxLink event={event} />
+              !isUnresolvedPath && <InboxLink event={event} />
             )}
           </p>
           {verdict.conflict && <FailureSides refusal={event} />}

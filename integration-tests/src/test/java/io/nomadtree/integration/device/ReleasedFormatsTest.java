@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Today's code reads every {@linkplain FormatFixtures released format}, with the same content. */
 class ReleasedFormatsTest {
@@ -148,16 +147,11 @@ class ReleasedFormatsTest {
 
   @Test
   void resendReturnsNullOnlyForAPrunedNodeThatItCannotIdentify() throws Exception {
-    JsonNode nodes = resendPrunedRequest().get("nodes");
+    JsonNode reply = resendPrunedRequest();
 
-    assertThat(nodes)
+    assertThat(reply.get("unknownLabels")).extracting(JsonNode::asText).containsExactly("unnamed");
+    assertThat(reply.get("nodes"))
         .isEqualTo(readClusterFile("verdict.json").withObject("/nodes").putNull("unnamed"));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void resendReturnsAPrunedUnnamedNodeWithSpreadPlacement() throws Exception {
-    assertThat(resendPrunedRequest()).isEqualTo(readClusterFile("verdict.json"));
   }
 
   private JsonNode resendPrunedRequest() throws Exception {

@@ -65,6 +65,22 @@ record ApiCaller(String url, String token, String topPath) {
     return verdict.get("commitTimestamp").textValue();
   }
 
+  String fetchSequence(String target) {
+    return post("/v1/sequence", "{'target':'%s'}", target).get("sequence").asText();
+  }
+
+  void deleteConsumer(String name) {
+    post("/v1/consumers/delete", "{'name':'%s','sequence':'%s'}", name, fetchSequence("CONSUMERS"));
+  }
+
+  void reinstateSubject(String subject) {
+    post(
+        "/v1/devices/update",
+        "{'subject':'%s','action':'REINSTATE','sequence':'%s'}",
+        subject,
+        fetchSequence("DEVICES"));
+  }
+
   String getId(String path) {
     return get("/v1/tree?node=%s&depth=0", path).requiredAt("/node/id").textValue();
   }

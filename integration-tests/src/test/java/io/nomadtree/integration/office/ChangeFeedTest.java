@@ -261,7 +261,7 @@ class ChangeFeedTest extends OfficeTestBase {
     assertFails(() -> admin.post("/v1/consumers/create", "{'name':'%s'}", testName), "ID_REUSED");
     assertThat(admin.summarize(admin.get("/v1/consumers").get("consumers"), "/name"))
         .contains(testName);
-    admin.post("/v1/consumers/delete", "{'name':'%s'}", testName);
+    admin.deleteConsumer(testName);
     assertFails(() -> admin.get("/v1/feed?consumer=%s", testName), "NOT_FOUND");
   }
 

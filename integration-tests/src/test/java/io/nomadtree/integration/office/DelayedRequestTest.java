@@ -30,14 +30,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DelayedRequestTest extends OfficeTestBase {
-  /** A 404 does not fence the copies of its request that are in flight. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void commitsNoEarlierCopyAfterAResendGotNotFound() throws IOException {
     assertEarlierCopyFails("latest");
+  }
+
+  @Test
+  void notFoundUsesUpTheKeyAndStaysOutOfTheInbox() {
+    String order = formatInsert("~/west/cole", "4711", "{}");
+    assertFails(() -> west.transact("order", order), "NOT_FOUND", "cole does not exist", "new key");
+    admin.commit(formatInsert("~/west", "cole", "{}"));
+
+    assertFails(() -> west.transact("order", order), "NOT_FOUND", "new key");
+    assertFails(() -> west.transact("order", formatSet("~/west", "a", 1)), "ID_REUSED");
+    assertThat(west.transact("repeated", order).get("status").asText()).isEqualTo("committed");
+    assertThat(admin.get("/v1/inbox?author=%swest", testName).get("transactions")).isEmpty();
   }
 
   @Test
@@ -69,38 +79,30 @@ class DelayedRequestTest extends OfficeTestBase {
     assertThatCode(() -> replacement.getId("~/west")).doesNotThrowAnyException();
   }
 
-  /** Without a sequence, the late copy has the bytes of a new request. */
+  /** Its late copy would have the bytes of a new request. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void lateCopyOfReinstateDoesNotUndoALaterRevocation() throws IOException {
-    String body = admin.expand("{'subject':'%swest','action':'REINSTATE'}".formatted(testName));
-    delayRequest(
-        "/v1/devices/update",
-        body,
-        () -> {
-          admin.post("/v1/devices/update", body);
-          admin.post("/v1/devices/update", body.replace("REINSTATE", "REVOKE"));
-        });
+  void refusesAReinstatementWithoutASequence() {
+    String body = "{'subject':'%swest','action':'%s'}";
+    admin.post("/v1/devices/update", body, testName, "REVOKE");
 
+    assertFails(
+        () -> admin.post("/v1/devices/update", body, testName, "REINSTATE"),
+        "MALFORMED",
+        "/v1/sequence");
     assertFails(() -> west.getId("~/west"), "DEVICE_REVOKED");
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void lateCopyOfDeleteLeavesARecreatedConsumer() throws IOException {
-    String create = "{'name':'%s','from':'%s'}".formatted(testName, start);
-    String delete = admin.expand("{'name':'%s'}".formatted(testName));
-    admin.post("/v1/consumers/create", create);
-    delayRequest(
-        "/v1/consumers/delete",
-        delete,
-        () -> {
-          admin.post("/v1/consumers/delete", delete);
-          admin.post("/v1/consumers/create", create);
-        });
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'sequence':''"})
+  void refusesTheDeleteOfAConsumerWithoutASequence(String sequence) {
+    admin.post("/v1/consumers/create", "{'name':'%s','from':'%s'}", testName, start);
 
+    assertFails(
+        () -> admin.post("/v1/consumers/delete", "{'name':'%s'%s}", testName, sequence),
+        "MALFORMED",
+        "sequence");
     assertThat(admin.get("/v1/consumers").findValuesAsText("name")).contains(testName);
-    admin.post("/v1/consumers/delete", delete);
+    admin.deleteConsumer(testName);
   }
 
   @ParameterizedTest
@@ -129,7 +131,7 @@ class DelayedRequestTest extends OfficeTestBase {
         path,
         "{'balances':%s,'sequence':'%s'}",
         expected.get("balances"),
-        fetchSequence("CLUSTER"));
+        admin.fetchSequence("CLUSTER"));
 
     assertThat(ApiCaller.exchange(delayed).statusCode()).isEqualTo(409);
 
@@ -138,7 +140,7 @@ class DelayedRequestTest extends OfficeTestBase {
 
   @Test
   void lateDrainDoesNotUndoItsCancellation() {
-    String sequence = fetchSequence("CLUSTER");
+    String sequence = admin.fetchSequence("CLUSTER");
     admin.post("/v1/cluster/drain", "{'nodeId':1,'cancel':true}");
 
     assertFails(
@@ -153,7 +155,8 @@ class DelayedRequestTest extends OfficeTestBase {
     admin.commit(formatSet("~/west/acme", "stock", 1));
     HttpRequest acknowledgement =
         interceptRequest(directory, "/v1/consumers/acknowledge", "feed", "--consumer", testName);
-    String delete = "{'name':'%s','sequence':'%s'}".formatted(testName, fetchSequence("CONSUMERS"));
+    String delete =
+        "{'name':'%s','sequence':'%s'}".formatted(testName, admin.fetchSequence("CONSUMERS"));
     admin.post("/v1/consumers/delete", delete);
     admin.post("/v1/consumers/delete", delete);
     assertFails(() -> admin.post("/v1/consumers/create", delete), "SEQUENCE_EXPIRED");
@@ -164,7 +167,7 @@ class DelayedRequestTest extends OfficeTestBase {
     assertThat(ApiCaller.exchange(acknowledgement).statusCode()).isEqualTo(409);
 
     assertThat(admin.get("/v1/consumers").get("consumers")).contains(expected);
-    admin.post("/v1/consumers/delete", "{'name':'%s'}", testName);
+    admin.deleteConsumer(testName);
   }
 
   @Test
@@ -173,10 +176,6 @@ class DelayedRequestTest extends OfficeTestBase {
     assertFails(() -> west.post("/v1/sequence", "{'target':'DEVICES'}"), "NOT_AUTHORIZED");
     assertFails(
         () -> admin.post("/v1/consumers/delete", "{'name':'a','sequence':'?'}"), "MALFORMED");
-  }
-
-  private String fetchSequence(String target) {
-    return admin.post("/v1/sequence", "{'target':'%s'}", target).get("sequence").asText();
   }
 
   private static void runSharedCommand(String command, String action, String subject) {

@@ -151,7 +151,7 @@ class InboxTest extends OfficeTestBase {
     }
     assertFails(() -> west.post("/v1/inbox/bulk", "{'action':'retry'}"), "NOT_AUTHORIZED");
     for (String path : List.of("consumers/create", "consumers/delete")) {
-      assertFails(() -> west.post("/v1/" + path, "{'name':'erp'}"), "NOT_AUTHORIZED");
+      assertFails(() -> west.post("/v1/" + path, "{'name':'erp','sequence':''}"), "NOT_AUTHORIZED");
     }
   }
 }

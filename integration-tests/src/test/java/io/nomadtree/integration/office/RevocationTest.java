@@ -69,7 +69,7 @@ class RevocationTest {
       assertRejected(nodeId, routes);
     }
 
-    admin.post("/v1/devices/update", "{'subject':'revoked','action':'REINSTATE'}");
+    admin.reinstateSubject("revoked");
     for (int nodeId : cluster.getNodeIds()) {
       assertThat(sendRequest(nodeId, revokedToken, "POST /v1/status")).contains("replicas");
     }

@@ -64,7 +64,7 @@ class SmallHeapTest extends LargeDataTestBase {
             device, transaction -> photos.forEach(photo -> transaction.set(photo, "edited", null)));
 
     closeDevices();
-    admin.post("/v1/consumers/delete", "{'name':'erp'}");
+    admin.deleteConsumer("erp");
     admin.post("/v1/devices/update", "{'subject':'rep','action':'RETIRE'}");
     awaitHorizon(end);
     assertThat(countItems("/v1/nodes?node=~", "nodes", "pageToken", "nextPageToken"))

@@ -43,7 +43,7 @@ class TokenEndingTest extends OfficeTestBase {
       assertThatThrownBy(() -> rep.sync(SYNC_TIMEOUT)).hasMessageContaining("has ended");
     }
     admin.post("/v1/devices/update", "{'subject':'%swest','action':'REVOKE'}", testName);
-    admin.post("/v1/devices/update", "{'subject':'%swest','action':'REINSTATE'}", testName);
+    admin.reinstateSubject(testName + "west");
     assertEnded(west.token());
 
     try (Device rep = Device.open(store, ClientOptions.of(cluster.getUrls(), replacement))) {

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceResponse;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.rpc.ClientSequences;
 import io.nomadtree.server.sync.NodeService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,10 @@ public record Endpoint<T extends Message>(
   /** Completes once a revocation or reinstatement holds on every node. */
   private static CompletableFuture<UpdateDeviceResponse> updateDevice(
       NodeService service, Principal principal, UpdateDeviceRequest request) {
+    if (principal.isAdministrator()
+        && request.getAction() == UpdateDeviceRequest.Action.REINSTATE) {
+      ClientSequences.requireSequence(request.getSequence(), "DEVICES");
+    }
     CompletableFuture<UpdateDeviceResponse> logged = service.updateDevice(principal, request);
     return request.getAction() == UpdateDeviceRequest.Action.RETIRE
         ? logged

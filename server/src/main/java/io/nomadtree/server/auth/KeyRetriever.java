@@ -1,10 +1,12 @@
 package io.nomadtree.server.auth;
 
+import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jose.util.ResourceRetriever;
 import java.io.IOException;
 import java.net.URL;
+import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -21,6 +23,7 @@ final class KeyRetriever implements ResourceRetriever {
       new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
   private final InstantSource clock;
   private volatile Instant lastFetchStart = Instant.EPOCH;
+  private volatile boolean isFailing;
 
   KeyRetriever(InstantSource clock) {
     this.clock = clock;
@@ -29,9 +32,21 @@ final class KeyRetriever implements ResourceRetriever {
   @Override
   public Resource retrieveResource(URL url) throws IOException {
     Instant start = clock.instant();
+    isFailing = true;
     Resource resource = delegate.retrieveResource(url);
+    try {
+      JWKSet.parse(resource.getContent());
+    } catch (ParseException e) {
+      throw new IOException("the reply of " + url + " is no JWK set", e);
+    }
+    isFailing = false;
     lastFetchStart = start;
     return resource;
+  }
+
+  /** Returns whether the last fetch has failed or is in progress. */
+  boolean isFailing() {
+    return isFailing;
   }
 
   /** Returns whether the cached keys are recent, and from after {@code instant}. */

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.RateLimitReachedException;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Date;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +191,17 @@ public final class TokenVerifier {
     try {
       JWKSource<SecurityContext> keys =
           JWKSourceBuilder.create(oidc.jwksUrl().toURL(), retriever).outageTolerant(true).build();
-      return createProcessor(keys, oidc, clock);
+      // During an outage the library answers from its last keys, which can lack a newer one.
+      JWKSource<SecurityContext> checkedKeys =
+          (selector, context) -> {
+            List<JWK> matches = keys.get(selector, context);
+            if (matches.isEmpty() && retriever.isFailing()) {
+              throw new KeySourceException(
+                  "the keys of the last successful fetch lack the token's");
+            }
+            return matches;
+          };
+      return createProcessor(checkedKeys, oidc, clock);
     } catch (MalformedURLException e) {
       throw new UncheckedIOException(e);
     }

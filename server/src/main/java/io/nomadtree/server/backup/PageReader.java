@@ -109,6 +109,7 @@ final class PageReader {
                   (key, value) -> page.addRecords(createRecord(key, value))),
               Span.ofPrefix(ShardKeys.getConsumerPrefix(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getIdempotencySecretKey(), this::copyRootRecord),
+              Span.ofPrefix(ShardKeys.getNoLegacyIdsKey(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getTimelineKey(), this::copyRootRecord));
       case BACKUP_SECTION_UNSPECIFIED, UNRECOGNIZED ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "section " + section + " is unknown");

@@ -95,6 +95,10 @@ record QueuedTransaction(
           ErrorCode.LIMIT_EXCEEDED,
           "the transaction exceeds the size limit of a proxy; only its device has its operations");
     }
+    if (transaction.envelope().getOmission() == Omission.UNRESOLVED_PATH) {
+      return Failure.createInvalid(
+          ErrorCode.NOT_FOUND, "a path or node of the request did not exist; its sender was told");
+    }
     if (Placeholders.isPlaceholder(transaction.envelope())) {
       return Failure.createInvalid(
           ErrorCode.MALFORMED,

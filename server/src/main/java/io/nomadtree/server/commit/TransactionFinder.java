@@ -8,6 +8,7 @@ import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -218,6 +219,7 @@ public final class TransactionFinder {
         stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
             && !transaction.hasFirstAttempt()
             && !Resolutions.isDismissal(transaction)
+            && transaction.getOmission() != Omission.UNRESOLVED_PATH
             && resolution == null;
     boolean isMatch =
         stored.getVerdict().getTimestamp() > request.getAfterTimestamp()

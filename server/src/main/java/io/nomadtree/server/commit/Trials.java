@@ -20,11 +20,16 @@ public final class Trials {
   /**
    * Completes with the verdict of {@code transaction}, which is stored only as {@code trial} says.
    *
-   * @param transaction has the current epoch, and a base that the caller has confirmed as past
    * @param grants a serialized {@link GrantSet}
+   * @param knownPast a recent timestamp that the caller has confirmed as past
    */
   public static CompletableFuture<Verdict> uploadTrial(
-      ShardRouter router, String subject, ByteString grants, Transaction transaction, Trial trial) {
+      ShardRouter router,
+      String subject,
+      ByteString grants,
+      Transaction transaction,
+      long knownPast,
+      Trial trial) {
     long homeKey = transaction.getId().getHomeKey();
     UploadRequest.Builder upload =
         UploadRequest.newBuilder()
@@ -33,7 +38,7 @@ public final class Trials {
             .setGrants(grants)
             .addTransactions(transaction.toByteString())
             .setOperationCount(transaction.getOperationsCount())
-            .setKnownPast(transaction.getBase())
+            .setKnownPast(knownPast)
             .setEpoch(transaction.getEpoch())
             .setTrial(trial);
     return router

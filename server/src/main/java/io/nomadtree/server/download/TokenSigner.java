@@ -58,8 +58,7 @@ public final class TokenSigner {
 
   public ByteString sign(Purpose purpose, MessageLite message) {
     ByteString content = message.toByteString();
-    Hmac hmac = purpose.isEncrypted ? encryptedTokenHmac : plaintextTokenHmac;
-    byte[] signature = computeSignature(hmac, purpose, content);
+    byte[] signature = computeSignature(purpose, content);
     return ByteString.copyFrom(signature)
         .concat(purpose.isEncrypted ? applyKeystream(signature, content) : content);
   }
@@ -68,24 +67,17 @@ public final class TokenSigner {
     if (token.size() >= SIGNATURE_BYTES) {
       byte[] signature = token.substring(0, SIGNATURE_BYTES).toByteArray();
       ByteString body = token.substring(SIGNATURE_BYTES);
-      if (purpose.isEncrypted) {
-        ByteString content = applyKeystream(signature, body);
-        if (MessageDigest.isEqual(
-            signature, computeSignature(encryptedTokenHmac, purpose, content))) {
-          return Messages.parse(parser, content);
-        }
-      }
-      // Release 0.2.0 encrypted no token, and device stores keep its resume tokens.
-      if (MessageDigest.isEqual(signature, computeSignature(plaintextTokenHmac, purpose, body))) {
-        return Messages.parse(parser, body);
+      ByteString content = purpose.isEncrypted ? applyKeystream(signature, body) : body;
+      if (MessageDigest.isEqual(signature, computeSignature(purpose, content))) {
+        return Messages.parse(parser, content);
       }
     }
     throw new NomadtreeException(
         ErrorCode.CURSOR_INVALID, "this cluster did not issue the " + purpose.label);
   }
 
-  private static byte[] computeSignature(Hmac hmac, Purpose purpose, ByteString content) {
-    Mac mac = hmac.createMac();
+  private byte[] computeSignature(Purpose purpose, ByteString content) {
+    Mac mac = (purpose.isEncrypted ? encryptedTokenHmac : plaintextTokenHmac).createMac();
     mac.update(purpose.label.getBytes(StandardCharsets.UTF_8));
     return Arrays.copyOf(mac.doFinal(content.toByteArray()), SIGNATURE_BYTES);
   }

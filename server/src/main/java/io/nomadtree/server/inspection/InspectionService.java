@@ -7,6 +7,8 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.download.ScanService;
+import io.nomadtree.server.migration.LegacyTransactionIds;
+import io.nomadtree.server.migration.RetryLinkMigration;
 import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.DeviceQuery;
@@ -93,7 +95,14 @@ public final class InspectionService {
       case IDEMPOTENCY_SECRET ->
           idempotencySecret
               .loadOrStore(request.getIdempotencySecret())
-              .thenApply(response::setIdempotencySecret);
+              .thenApply(
+                  secret ->
+                      response
+                          .setIdempotencySecret(secret)
+                          .setMayHaveLegacyIds(
+                              LegacyTransactionIds.mayExist(leadership.getState())));
+      case RETRY_LINK ->
+          RetryLinkMigration.storeLink(leadership, request.getRetryLink()).thenApply(_ -> response);
       case HISTORY -> {
         HistoryQuery query = request.getHistory();
         yield readVersions(

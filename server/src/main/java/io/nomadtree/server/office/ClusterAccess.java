@@ -363,6 +363,7 @@ record ClusterAccess(
             principal.subject(),
             Grants.toGrantSet(principal).toByteString(),
             transaction,
+            transaction.getBase(),
             Trial.newBuilder().setStoresCommit(storesCommit).build()));
   }
 

@@ -62,6 +62,7 @@ final class Consumers {
 
   static ObjectNode deleteConsumer(ClusterAccess cluster, Arguments request) {
     cluster.checkAdministrator();
+    ClientSequences.requireSequence(getSequence(request), "CONSUMERS");
     update(
         cluster,
         ConsumerUpdate.Action.DELETE,

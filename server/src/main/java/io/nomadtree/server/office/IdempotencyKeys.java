@@ -7,6 +7,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredTransaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -21,16 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class IdempotencyKeys {
   private static final int SECRET_BYTES = 32;
 
-  private volatile @Nullable Hmac hmac;
+  private record Secret(Hmac hmac, boolean mayHaveLegacyIds) {}
+
+  private volatile @Nullable Secret secret;
 
   TransactionId deriveId(ClusterAccess cluster, String key) {
-    Hmac known = hmac;
-    if (known == null) {
-      known = new Hmac(loadSecret(cluster).toByteArray());
-      hmac = known;
-    }
     // A subject can contain the separator, so its length comes first.
-    Mac mac = known.createMac();
+    Mac mac = loadSecret(cluster).hmac.createMac();
     mac.update(
         ByteBuffer.allocate(Integer.BYTES).putInt(cluster.principal().subject().length()).flip());
     return createId(mac.doFinal(encodeKey(cluster, key)));
@@ -40,7 +38,10 @@ final class IdempotencyKeys {
    * Returns the caller's transaction for {@code key} from a release that derived IDs without a
    * secret, or null. Any subject can have uploaded that ID.
    */
-  static @Nullable StoredTransaction findLegacyTransaction(ClusterAccess cluster, String key) {
+  @Nullable StoredTransaction findLegacyTransaction(ClusterAccess cluster, String key) {
+    if (!loadSecret(cluster).mayHaveLegacyIds) {
+      return null;
+    }
     StoredTransaction stored =
         cluster.findTransaction(createId(Hashes.createSha256().digest(encodeKey(cluster, key))));
     return stored != null && stored.getAuthor().equals(cluster.principal().subject())
@@ -48,14 +49,22 @@ final class IdempotencyKeys {
         : null;
   }
 
-  private static ByteString loadSecret(ClusterAccess cluster) {
-    byte[] proposed = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(proposed);
-    return cluster
-        .callOwner(
-            NodeId.ROOT.placementKey(),
-            InspectionRequest.newBuilder().setIdempotencySecret(ByteString.copyFrom(proposed)))
-        .getIdempotencySecret();
+  private Secret loadSecret(ClusterAccess cluster) {
+    Secret known = secret;
+    if (known == null) {
+      byte[] proposed = new byte[SECRET_BYTES];
+      new SecureRandom().nextBytes(proposed);
+      InspectionResponse response =
+          cluster.callOwner(
+              NodeId.ROOT.placementKey(),
+              InspectionRequest.newBuilder().setIdempotencySecret(ByteString.copyFrom(proposed)));
+      known =
+          new Secret(
+              new Hmac(response.getIdempotencySecret().toByteArray()),
+              response.getMayHaveLegacyIds());
+      secret = known;
+    }
+    return known;
   }
 
   private static byte[] encodeKey(ClusterAccess cluster, String key) {

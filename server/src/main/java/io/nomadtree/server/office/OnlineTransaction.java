@@ -77,13 +77,13 @@ final class OnlineTransaction {
       throw new NomadtreeException(
           ErrorCode.NOT_AUTHORIZED, "the support role cannot send transactions");
     }
-    return new OnlineTransaction(cluster, request, keys).run();
+    return new OnlineTransaction(cluster, request, keys).run(keys);
   }
 
-  private ObjectNode run() {
+  private ObjectNode run(IdempotencyKeys keys) {
     StoredTransaction stored = cluster.findTransaction(id);
     if (stored == null) {
-      stored = IdempotencyKeys.findLegacyTransaction(cluster, key);
+      stored = keys.findLegacyTransaction(cluster, key);
     }
     if (stored != null) {
       return formatStored(stored);
@@ -92,17 +92,45 @@ final class OnlineTransaction {
     try {
       transaction = translateRequest();
     } catch (NomadtreeException e) {
-      // A concurrent copy of the request can have removed a path that this one names.
-      stored = e.getCode() == ErrorCode.NOT_FOUND ? cluster.findTransaction(id) : null;
-      if (stored == null) {
+      if (e.getCode() != ErrorCode.NOT_FOUND || !request.isLatest("base")) {
         throw e;
       }
-      return formatStored(stored);
+      return storeNotFound(e);
     }
     Verdict verdict = cluster.uploadTransactions(List.of(transaction)).getFirst();
-    return verdict.getError().getCode() == ErrorCode.ID_REUSED && verdict.getTimestamp() == 0
+    // Another copy of the request, or another request with its key, can have come first.
+    ErrorCode code = verdict.getError().getCode();
+    return code == ErrorCode.NOT_FOUND
+            || (code == ErrorCode.ID_REUSED && verdict.getTimestamp() == 0)
         ? formatStored(Objects.requireNonNull(cluster.findTransaction(id)))
         : formatResult(TransactionStore.listCreatedNodes(transaction, verdict), verdict);
+  }
+
+  /**
+   * Without a base, each copy of the request resolves its paths anew. The placeholder takes the ID,
+   * so that no delayed copy commits after this error. If one has come first, returns its result.
+   */
+  private ObjectNode storeNotFound(NomadtreeException error) {
+    Transaction placeholder =
+        Transaction.newBuilder()
+            .setId(id)
+            .setOmission(Omission.UNRESOLVED_PATH)
+            .setMetadata(
+                OperationParser.parseMetadata(request).toBuilder().setRequestHash(requestHash))
+            .build();
+    cluster.uploadTransactions(List.of(placeholder));
+    StoredTransaction stored = Objects.requireNonNull(cluster.findTransaction(id));
+    if (TransactionStore.hasContent(stored, placeholder)) {
+      throw createNotFound(String.valueOf(error.getMessage()));
+    }
+    return formatStored(stored);
+  }
+
+  private NomadtreeException createNotFound(String problem) {
+    return new NomadtreeException(
+        ErrorCode.NOT_FOUND,
+        "%s; idempotencyKey \"%s\" never commits, so send the request again with a new key"
+            .formatted(problem, key));
   }
 
   private Transaction translateRequest() {
@@ -155,6 +183,9 @@ final class OnlineTransaction {
           ErrorCode.ID_REUSED,
           "idempotencyKey \"%s\" was used before with another request".formatted(key));
     }
+    if (transaction.getOmission() == Omission.UNRESOLVED_PATH) {
+      throw createNotFound("a path or node of this request did not exist when it was first sent");
+    }
     cluster.waitUntilApplied(stored);
     return formatResult(
         stored.getContentHash().isEmpty()
@@ -170,7 +201,13 @@ final class OnlineTransaction {
     if (verdict.getStatus() == VerdictStatus.COMMITTED && createdNodes.isEmpty()) {
       new PrunedCreations(cluster, verdict)
           .findNodes(operations)
-          .forEach((label, node) -> nodes.put(label, Objects.toString(node, null)));
+          .forEach(
+              (label, node) -> {
+                nodes.put(label, Objects.toString(node, null));
+                if (node == null) {
+                  reply.withArrayProperty("unknownLabels").add(label);
+                }
+              });
     } else if (verdict.getStatus() == VerdictStatus.COMMITTED) {
       List<JsonNode> creations =
           operations.stream()

@@ -21,6 +21,7 @@ import io.nomadtree.server.proto.WaitingWork;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.WaitingIndex;
 import java.util.ArrayDeque;
@@ -60,7 +61,7 @@ final class RetryPass {
   /** The entry after which the next listing begins, or null after the last listing. */
   private @Nullable WaitingEntry position = WaitingEntry.getDefaultInstance();
 
-  private long base;
+  private long knownPast;
   private int commitCount;
 
   RetryPass(Leadership leadership, ShardRouter router, ClusterClock clock) {
@@ -105,9 +106,11 @@ final class RetryPass {
         .thenCompose(
             responses -> {
               queueEntries(shards, responses.stream().map(RetryResponse::getPage).toList());
-              return queue.isEmpty() ? CompletableFuture.completedFuture(base) : clock.probeAll();
+              return queue.isEmpty()
+                  ? CompletableFuture.completedFuture(knownPast)
+                  : clock.probeAll();
             })
-        .thenAccept(latest -> base = latest);
+        .thenAccept(latest -> knownPast = latest);
   }
 
   /** Merges the pages up to the first entry at which one of them is cut off. */
@@ -150,11 +153,14 @@ final class RetryPass {
   private CompletableFuture<Verdict> uploadRetry(WaitingWork work) {
     TransactionId attemptId = work.getTransaction().getId();
     long nonce = leadership.getEnvironment().nextRandomLong() | 1;
+    // At this base the grants and rules are checked as they were at the attempt's upload.
+    Epochs epochs = leadership.getState().getEpochs();
+    long base = epochs.getBase(work.getTransaction());
     Transaction.Builder envelope =
         Transaction.newBuilder()
             .setId(TransactionIds.create(attemptId.getHomeKey(), nonce))
             .setBase(base)
-            .setEpoch(leadership.getState().getEpochs().getCurrent());
+            .setEpoch(base == 0 ? 0 : epochs.getCurrent());
     Trial.Builder trial =
         Trial.newBuilder().setStoresCommit(true).setWaitingNonce(attemptId.getNonce());
     if (work.hasLastCause()) {
@@ -165,6 +171,7 @@ final class RetryPass {
         work.getAuthor(),
         work.getGrants(),
         UnchangedRetry.create(work.getTransaction(), Set.of(), envelope).transaction(),
+        knownPast,
         trial.build());
   }
 
@@ -172,7 +179,7 @@ final class RetryPass {
   private boolean recordVerdict(Verdict verdict) {
     if (verdict.getStatus() == VerdictStatus.COMMITTED) {
       commitCount++;
-      base = Math.max(base, verdict.getTimestamp());
+      knownPast = Math.max(knownPast, verdict.getTimestamp());
     }
     return WaitingIndex.isRetryable(verdict)
         || verdict.getError().getCode() == ErrorCode.DEVICE_REVOKED;

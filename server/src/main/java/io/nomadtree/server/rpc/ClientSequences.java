@@ -41,6 +41,16 @@ public final class ClientSequences {
             });
   }
 
+  /** Rejects a request whose late copy would undo a later revocation or creation. */
+  public static void requireSequence(String sequence, String target) {
+    if (sequence.isEmpty()) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "this request needs a \"sequence\"; get one by posting {\"target\":\"%s\"} to /v1/sequence"
+              .formatted(target));
+    }
+  }
+
   /** Returns a request that runs only under {@code sequence}, unless that is empty. */
   public static ShardRequest.Builder createRequest(String sequence) {
     ShardRequest.Builder request = ShardRequest.newBuilder();

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.PreparedRound;
@@ -36,6 +37,9 @@ import java.util.List;
  * 41                            the secret for idempotency keys, on the root's shard
  * 42                            TimeCorrections, on the root's shard
  * 43                            ClockSteps, on the root's shard
+ * 47                            empty, on the root's shard; see LegacyTransactionIds
+ * 48 home nonce index          Resolution, under its resolve; see RetryLinkMigration
+ * 49                            empty: the shard has sent its resolutions to RetryLinkMigration
  * 50                            ArchiveState
  * 51 position                   ArchiveEntry
  * 60                            StoredLeases
@@ -51,6 +55,7 @@ public final class ShardKeys {
   static final int IDEMPOTENCY_SECRET = 41;
   static final int TIMELINE = 42;
   private static final int TRANSACTIONS = 7;
+  private static final int RETRY_LINKS = 48;
 
   private ShardKeys() {}
 
@@ -138,6 +143,29 @@ public final class ShardKeys {
         .setHomeKey(buffer.getLong())
         .setNonce(buffer.getLong())
         .build();
+  }
+
+  public static byte[] getResolutionPrefix() {
+    return new byte[] {RESOLUTIONS};
+  }
+
+  static byte[] getRetryLinkPrefix(long homeKey) {
+    return new KeyBuilder(RETRY_LINKS).addLong(homeKey).build();
+  }
+
+  public static byte[] getRetryLinkKey(CommittedOperation resolve) {
+    return new KeyBuilder(getRetryLinkPrefix(resolve.getTransaction().getHomeKey()))
+        .addLong(resolve.getTransaction().getNonce())
+        .addInt(resolve.getOperationIndex())
+        .build();
+  }
+
+  public static byte[] getRetryLinksCompleteKey() {
+    return new byte[] {49};
+  }
+
+  public static byte[] getNoLegacyIdsKey() {
+    return new byte[] {47};
   }
 
   public static byte[] getDevicePrefix() {
@@ -248,7 +276,7 @@ public final class ShardKeys {
 
   /** Returns the one-byte prefixes that a home key follows. */
   public static List<Integer> listHomeKeyPrefixes() {
-    return List.of(TRANSACTIONS, RESOLUTIONS);
+    return List.of(TRANSACTIONS, RESOLUTIONS, RETRY_LINKS);
   }
 
   public static byte[] getIndexesPrefix() {

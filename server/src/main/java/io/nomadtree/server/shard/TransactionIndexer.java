@@ -3,6 +3,7 @@ package io.nomadtree.server.shard;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -114,7 +115,8 @@ public final class TransactionIndexer {
     if (location.getFailureTimestamp() != 0 && transaction.hasFirstAttempt()) {
       addIndexEntry.accept(
           ShardKeys.TransactionIndex.FAILED_RETRIES, TransactionIds.format(firstAttempt));
-    } else if (location.getFailureTimestamp() != 0) {
+    } else if (location.getFailureTimestamp() != 0
+        && transaction.getOmission() != Omission.UNRESOLVED_PATH) {
       addIndexEntry.accept(ShardKeys.TransactionIndex.UNRESOLVED, "");
     }
     if (!stored.getFirstAuthor().isEmpty()) {

@@ -189,12 +189,10 @@ public final class TransactionStore {
 
   /**
    * Pruning before 0.3.0 kept no {@code oldest_attempt}. Adds it to a commit whose leading
-   * operations resolved work of the same home key.
+   * operations resolved other work.
    */
   public StoredTransaction recoverOldestAttempt(StoredTransaction stored) {
-    if (stored.getContentHash().isEmpty()
-        || stored.hasOldestAttempt()
-        || parseTransaction(stored).hasFirstAttempt()) {
+    if (!mayLackOldestAttempt(stored)) {
       return stored;
     }
     TransactionId id = stored.getVerdict().getTransaction();
@@ -208,22 +206,33 @@ public final class TransactionStore {
     return oldest == null ? stored : stored.toBuilder().setOldestAttempt(oldest).build();
   }
 
-  /** Returns the retried work under the home key of {@code id}, by its committed resolve. */
+  public static boolean mayLackOldestAttempt(StoredTransaction stored) {
+    return !stored.getContentHash().isEmpty()
+        && !stored.hasOldestAttempt()
+        && !parseTransaction(stored).hasFirstAttempt();
+  }
+
+  /** Returns the work that the home key of {@code id} has retried, by its committed resolve. */
   private Map<OperationKey, TransactionId> loadResolveTargets(TransactionId id) {
     Map<OperationKey, TransactionId> targets = new HashMap<>();
     byte[] key = ShardKeys.getResolutionKey(id);
-    Messages.forEach(
-        Resolution.parser(),
-        store,
-        Arrays.copyOf(key, key.length - Long.BYTES),
-        resolution -> {
-          CommittedOperation resolve = resolution.getResolvedBy();
-          if (resolution.hasResolvedBy() && !resolution.getDismissed()) {
-            targets.put(
-                new OperationKey(resolve.getTransaction(), resolve.getOperationIndex()),
-                resolution.getTransaction());
-          }
-        });
+    for (byte[] prefix :
+        List.of(
+            Arrays.copyOf(key, key.length - Long.BYTES),
+            ShardKeys.getRetryLinkPrefix(id.getHomeKey()))) {
+      Messages.forEach(
+          Resolution.parser(),
+          store,
+          prefix,
+          resolution -> {
+            CommittedOperation resolve = resolution.getResolvedBy();
+            if (resolution.hasResolvedBy() && !resolution.getDismissed()) {
+              targets.put(
+                  new OperationKey(resolve.getTransaction(), resolve.getOperationIndex()),
+                  resolution.getTransaction());
+            }
+          });
+    }
     return targets;
   }
 

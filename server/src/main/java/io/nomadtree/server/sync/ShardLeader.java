@@ -18,6 +18,8 @@ import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.inspection.InspectionService;
+import io.nomadtree.server.migration.LegacyTransactionIds;
+import io.nomadtree.server.migration.RetryLinkMigration;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.DeviceRegistry;
@@ -113,7 +115,11 @@ final class ShardLeader {
       new LogPreloader(leadership).start();
     }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
+    new RetryLinkMigration(leadership, router, backups::awaitsRestore).start();
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
+      if (!backups.awaitsRestore()) {
+        LegacyTransactionIds.storeMarkerIfProven(leadership);
+      }
       new HorizonPlanner(leadership, router, shared.retention, inspection::advanceHorizon).start();
       new TimelineKeeper(leadership, backups::awaitsRestore).start();
     }

@@ -65,6 +65,11 @@ public final class TreeStore {
     return new TreeReader(openPartitionReader());
   }
 
+  /** Returns whether the partition's index is stored. Thread-safe. */
+  public boolean isIndexed(long placementKey) {
+    return indexedPartitions.contains(placementKey);
+  }
+
   public RecentChanges getRecentChanges() {
     return recentChanges;
   }

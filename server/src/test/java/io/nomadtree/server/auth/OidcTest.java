@@ -35,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Verifies tokens against a mock identity provider on loopback. */
 @Timeout(60)
@@ -186,6 +188,26 @@ class OidcTest {
     publishedKeys = CompletableFuture.failedFuture(new IllegalStateException("outage"));
 
     assertRejected(verifier, signToken(KEY, createClaims()), ErrorCode.UNAVAILABLE, "cannot fetch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAnUnknownKeyAsTransientDuringAnOutage(boolean servesErrorPage) throws Exception {
+    verifier.verifyToken(signToken(KEY, createClaims())).get();
+    provider.removeContext("/keys");
+    provider.createContext(
+        "/keys",
+        exchange -> {
+          exchange.sendResponseHeaders(servesErrorPage ? 200 : 503, 0);
+          exchange.getResponseBody().write("<html>".getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+
+    String rotated = signToken(generateKey("second"), createClaims());
+    assertRejected(verifier, rotated, ErrorCode.UNAVAILABLE, "cannot fetch");
+    assertThat(
+            verifier.verifyToken(signToken(KEY, createClaims().jwtID("uncached"))).get().subject())
+        .isEqualTo("rep-1");
   }
 
   @Test

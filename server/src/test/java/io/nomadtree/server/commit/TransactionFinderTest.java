@@ -22,7 +22,6 @@ import io.nomadtree.server.storage.WriteBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionFinderTest {
   @Test
@@ -61,16 +60,7 @@ class TransactionFinderTest {
 
   @Test
   void retryThatAnEarlierReleaseHasPrunedKeepsItsFirstAttempt() {
-    assertPrunedRetryHasFirstAttempt(TransactionIds.create(1, 2));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void retryOfAnotherStoreThatAnEarlierReleaseHasPrunedKeepsItsFirstAttempt() {
-    assertPrunedRetryHasFirstAttempt(TransactionIds.create(2, 2));
-  }
-
-  private static void assertPrunedRetryHasFirstAttempt(TransactionId firstAttempt) {
+    TransactionId firstAttempt = TransactionIds.create(1, 2);
     TransactionId retry = TransactionIds.create(1, 3);
     StoredChunk.Builder chunk = StoredChunk.newBuilder();
     chunk

@@ -12,8 +12,8 @@ import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.download.TokenSigner.Purpose;
 import io.nomadtree.server.proto.ResumeState;
 import javax.crypto.Mac;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class TokenSignerTest {
@@ -55,16 +55,23 @@ class TokenSignerTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"CURSOR,cursor/1", "RESUME_TOKEN,resume token/2", "PAGE_TOKEN,page token/2"})
-  void acceptsThePlaintextTokensOfRelease020(Purpose purpose, String label) {
+  @Test
+  void acceptsTheCursorsThatDevicesHaveStored() {
+    assertThat(signer.verify(Purpose.CURSOR, signPlaintext("cursor/1"), ResumeState.parser()))
+        .isEqualTo(STATE);
+  }
+
+  /** The SDKs then repeat the interrupted download from their cursor. */
+  @Test
+  void rejectsAnUnencryptedResumeToken() {
+    assertRejected(Purpose.RESUME_TOKEN, signPlaintext("resume token/2"));
+  }
+
+  private static ByteString signPlaintext(String label) {
     Mac mac = new Hmac(KEY).createMac();
     mac.update(label.getBytes(UTF_8));
-    ByteString token =
-        ByteString.copyFrom(mac.doFinal(STATE.toByteArray()), 0, SIGNATURE_BYTES)
-            .concat(STATE.toByteString());
-
-    assertThat(signer.verify(purpose, token, ResumeState.parser())).isEqualTo(STATE);
+    return ByteString.copyFrom(mac.doFinal(STATE.toByteArray()), 0, SIGNATURE_BYTES)
+        .concat(STATE.toByteString());
   }
 
   private void assertRejected(Purpose purpose, ByteString token) {
