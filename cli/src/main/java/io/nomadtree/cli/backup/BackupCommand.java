@@ -1,17 +1,20 @@
 package io.nomadtree.cli.backup;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.cli.ConnectionOptions;
-import io.nomadtree.cli.device.EndpointConnection;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.backup.BackupClient;
+import io.nomadtree.server.backup.BackupService;
+import io.nomadtree.server.backup.BackupWriter;
 import io.nomadtree.server.proto.BackupRequest;
-import io.nomadtree.server.runtime.DurableFiles;
+import io.nomadtree.server.restore.Awaiter;
+import io.nomadtree.server.rpc.KeyRange;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -40,13 +43,22 @@ public final class BackupCommand implements Callable<Integer> {
   private boolean isCopyOnly;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    int nodeCount = connection.resolve().urls().size();
-    try (BackupClient client =
-            new BackupClient(EndpointConnection.createClientOptions(connection));
-        TaskGroup tasks = transfer.createTaskGroup(nodeCount)) {
-      createOutputDirectory();
-      Manifest manifest = new BackupWriter(client, outputDirectory, tasks).writeBackup();
+  public Integer call() throws IOException {
+    int parallelism = transfer.getParallelism(connection.resolve().urls().size());
+    try (BackupDirectory directory = new BackupDirectory(outputDirectory);
+        ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
+      BackupClient client = cluster.createClient();
+      byte[] proposedSecret = new byte[BackupService.SECRET_BYTES];
+      new SecureRandom().nextBytes(proposedSecret);
+      Awaiter.BLOCKING.await(
+          client.callAllShards(
+              KeyRange.ALL,
+              BackupRequest.newBuilder().setBeginBackup(ByteString.copyFrom(proposedSecret))));
+      BackupWriter.Snapshot snapshot =
+          Awaiter.BLOCKING.await(
+              new BackupWriter(client, cluster.getExecutor(), directory::appendPage)
+                  .writeBackup(cluster::readCurrentTimestamp));
+      Manifest manifest = directory.writeManifest(snapshot, cluster.readDate(snapshot.timestamp()));
       if (!isCopyOnly) {
         recordBackup(client, manifest);
       }
@@ -63,11 +75,20 @@ public final class BackupCommand implements Callable<Integer> {
    */
   private void recordBackup(BackupClient client, Manifest manifest) throws IOException {
     try {
-      client.callFirstShard(
-          BackupClient.FIRST_KEY,
-          BackupRequest.newBuilder()
-              .setEpoch(manifest.epoch())
-              .setComplete(Timestamps.parse(manifest.timestamp())));
+      BackupClient.Reply reply =
+          Awaiter.BLOCKING.await(
+              client.callFirstShard(
+                  BackupClient.FIRST_KEY,
+                  BackupRequest.newBuilder()
+                      .setEpoch(manifest.epoch())
+                      .setComplete(Timestamps.parse(manifest.timestamp()))));
+      if (reply.response().getHasArchive()) {
+        spec.commandLine()
+            .getOut()
+            .println(
+                "The cluster has an archive, so this is a copy. Devices can complete it until the"
+                    + " archive has two newer base backups.");
+      }
     } catch (NomadtreeException e) {
       if (e.getCode() == ErrorCode.HISTORY_PRUNED || e.getCode() == ErrorCode.MALFORMED) {
         throw new IOException(
@@ -82,16 +103,6 @@ public final class BackupCommand implements Callable<Integer> {
           .println(
               "The backup is complete, but devices may retain its work until a later one: "
                   + e.getMessage());
-    }
-  }
-
-  private void createOutputDirectory() throws IOException {
-    DurableFiles.createPrivateDirectory(outputDirectory);
-    try (Stream<Path> entries = Files.list(outputDirectory)) {
-      if (entries.findAny().isPresent()) {
-        throw new IOException(
-            "directory " + outputDirectory + " is not empty; each backup needs its own");
-      }
     }
   }
 }

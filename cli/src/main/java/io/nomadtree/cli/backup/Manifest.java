@@ -5,6 +5,7 @@ import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.JsonFiles;
 import java.io.IOException;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param time its date in ISO 8601. It is null up to version 2, which had no time corrections
  * @param horizon history at or below it can be missing
  * @param origins the restores that led to {@code epoch}, oldest first
- * @param receiptSecret in hexadecimal. It is null up to version 3
  */
+@JsonIgnoreProperties("receiptSecret") // Only version 4 has it.
 record Manifest(
     int formatVersion,
     String timestamp,
@@ -33,7 +34,6 @@ record Manifest(
     String horizon,
     int epoch,
     List<Origin> origins,
-    @Nullable String receiptSecret,
     List<PageFile> files) {
   static final int FORMAT_VERSION = BackupFormat.VERSION;
 
@@ -46,23 +46,22 @@ record Manifest(
       int parentEpoch,
       String timestamp,
       @Nullable String firstTimestamp,
-      boolean forcedRejoin) {
-    Origin(int epoch, int parentEpoch, String timestamp) {
-      this(epoch, parentEpoch, timestamp, null, false);
-    }
-
+      boolean forcedRejoin,
+      boolean latestCut) {
     static Origin of(EpochOrigin origin) {
       return new Origin(
           origin.getEpoch(),
           origin.getParentEpoch(),
           Timestamps.format(origin.getTimestamp()),
           Timestamps.format(origin.getFirstTimestamp()),
-          origin.getIsForcedRejoin());
+          origin.getIsForcedRejoin(),
+          origin.getIsLatestCut());
     }
 
     EpochOrigin toMessage() {
       return EpochOrigin.newBuilder()
           .setIsForcedRejoin(forcedRejoin)
+          .setIsLatestCut(latestCut)
           .setEpoch(epoch)
           .setParentEpoch(parentEpoch)
           .setTimestamp(Timestamps.parse(timestamp))
@@ -112,6 +111,18 @@ record Manifest(
     Path file = directory.resolve(FILE_NAME);
     DurableFiles.writeSecretFile(file, JsonFiles.format(this) + "\n");
     DurableFiles.writePublicFile(directory.resolve(CHECKSUM_FILE_NAME), formatChecksum(file));
+  }
+
+  /** The restored backup does not count as the last one, because it can be a copy. */
+  EpochState proposeState(int newEpoch) {
+    return EpochState.newBuilder()
+        .addAllOrigins(origins.stream().map(Origin::toMessage).toList())
+        .addOrigins(
+            EpochOrigin.newBuilder()
+                .setEpoch(newEpoch)
+                .setParentEpoch(epoch)
+                .setTimestamp(Timestamps.parse(timestamp)))
+        .build();
   }
 
   String formatSummary() {

@@ -1,59 +1,211 @@
 package io.nomadtree.cli.backup;
 
 import io.nomadtree.cli.ConnectionOptions;
-import io.nomadtree.cli.device.EndpointConnection;
+import io.nomadtree.cli.S3Options;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.node.ArchiveConfiguration;
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
+import io.nomadtree.server.restore.ArchiveReader;
+import io.nomadtree.server.restore.ArchiveRestore;
+import io.nomadtree.server.restore.Awaiter;
+import io.nomadtree.server.restore.BackupLoader;
+import io.nomadtree.server.restore.Cut;
+import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code nomadtree restore}. */
 @Command(
     name = "restore",
-    description = "Load a backup into a new cluster that was created with --for-restore.")
+    description =
+        "Load an archive or a backup into a new cluster that was created with --for-restore.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
   @Mixin private TransferOptions transfer;
+  @Mixin private S3Options s3;
 
-  @Parameters(paramLabel = "DIR", description = "The directory that 'nomadtree backup' wrote.")
-  private Path inputDirectory;
+  @Parameters(
+      paramLabel = "SOURCE",
+      description =
+          "An archive's directory or s3://BUCKET/PREFIX, or the directory that 'nomadtree backup'"
+              + " wrote.")
+  private String source;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description =
+          "Restore the archive up to this ISO 8601 instant or timestamp (default: its latest cut).")
+  private @Nullable String at;
+
+  @Option(
+      names = "--archive-key",
+      paramLabel = "FILE",
+      description = "The key of the archive (default: archive.key in the directory of --cluster).")
+  private @Nullable Path keyFile;
+
+  @Option(names = "--test", description = "Do not seal the archive, so that its cluster goes on.")
+  private boolean isTest;
 
   @Option(
       names = "--verify-only",
-      description = "Only check that the backup is complete and intact. Needs no cluster.")
+      description = "Only check that the source is complete and intact. Needs no cluster.")
   private boolean isVerifyOnly;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    int nodeCount = isVerifyOnly ? 0 : connection.resolve().urls().size();
-    try (TaskGroup tasks = transfer.createTaskGroup(nodeCount)) {
-      // A cluster accepts only one backup, so a damaged one is refused before the restore begins.
-      Manifest manifest = Manifest.read(inputDirectory);
-      manifest.files().forEach(file -> tasks.addTask(() -> file.verifyContent(inputDirectory)));
-      tasks.awaitTasks();
-      PrintWriter output = spec.commandLine().getOut();
-      output.println("Verified " + manifest.formatSummary());
-      if (!isVerifyOnly) {
-        try (BackupClient client =
-            new BackupClient(EndpointConnection.createClientOptions(connection))) {
-          int epoch = new BackupLoader(client, inputDirectory, manifest, tasks).loadBackup();
-          output.println(
-              "Restored as epoch " + epoch + ". Devices resend their later work when they sync.");
-          output.println(
-              "No device holds the revocations, token endings, rules, imports and JSON transactions"
-                  + " since the backup. Repeat them.");
+    int parallelism =
+        transfer.getParallelism(isVerifyOnly ? 0 : connection.resolve().urls().size());
+    ObjectStoreLocation location = s3.createLocation(source);
+    if (location.isS3() || isArchiveDirectory(Path.of(source))) {
+      restoreArchive(location, parallelism);
+    } else if (at != null) {
+      throw new ParameterException(
+          spec.commandLine(), "--at needs an archive, and " + source + " is none");
+    } else {
+      restoreBackup(Path.of(source), parallelism);
+    }
+    return ExitCode.OK;
+  }
+
+  private void restoreArchive(ObjectStoreLocation location, int parallelism) throws IOException {
+    Cut.Target target = parseTarget();
+    try (ObjectStore store = location.openStore(readKey(), Runnable::run)) {
+      ArchiveReader reader =
+          new ArchiveReader(
+              store,
+              Awaiter.BLOCKING,
+              parallelism,
+              warning -> spec.commandLine().getErr().println("warning: " + warning));
+      if (isVerifyOnly) {
+        printPlan(ArchiveRestore.verifyArchive(reader, target));
+        return;
+      }
+      try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
+        BackupLoader loader = new BackupLoader(cluster.createClient(), Awaiter.BLOCKING);
+        ArchiveRestore restore = new ArchiveRestore(reader, loader, isTest);
+        RestorePlan plan = restore.planRestore(target, new SecureRandom());
+        printPlan(plan);
+        restore.loadCut(plan, ArchiveRestore.DEFAULT_PAGE_BYTES);
+        printEpoch(loader.finishRestore(plan.base().getHorizon(), plan.lostCeiling()));
+        if (!plan.isLatest()) {
+          printLine("No device holds the rules, imports and JSON transactions since the cut.");
         }
       }
     }
-    return ExitCode.OK;
+  }
+
+  private void restoreBackup(Path directory, int parallelism)
+      throws IOException, InterruptedException {
+    try (TaskGroup tasks = new TaskGroup(parallelism)) {
+      // A cluster accepts only one backup, so a damaged one is refused before the restore begins.
+      Manifest manifest = Manifest.read(directory);
+      manifest.files().forEach(file -> tasks.addTask(() -> file.verifyContent(directory)));
+      tasks.awaitTasks();
+      printLine("Verified " + manifest.formatSummary());
+      if (isVerifyOnly) {
+        return;
+      }
+      try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
+        BackupLoader loader = new BackupLoader(cluster.createClient(), Awaiter.BLOCKING);
+        loader.beginRestore(manifest.proposeState(BackupLoader.createEpoch(new SecureRandom())));
+        for (PageFile file : manifest.files()) {
+          tasks.addTask(
+              () ->
+                  file.readPages(directory, page -> Awaiter.BLOCKING.await(loader.sendPage(page))));
+        }
+        tasks.awaitTasks();
+        printEpoch(
+            loader.finishRestore(
+                Timestamps.parse(manifest.horizon()), Timestamps.parse(manifest.timestamp())));
+        printLine(
+            "No device holds the revocations, token endings, rules, imports and JSON transactions"
+                + " since the backup. Repeat them.");
+      }
+    }
+  }
+
+  private static boolean isArchiveDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.anyMatch(
+          entry -> ArchiveNames.parseEpochDirectory(entry.getFileName() + "/").isPresent());
+    }
+  }
+
+  private ClusterKey readKey() throws IOException {
+    return ClusterKey.read(
+        Optional.ofNullable(keyFile)
+            .or(
+                () ->
+                    connection
+                        .getClusterDirectory()
+                        .map(directory -> directory.resolve(ArchiveConfiguration.KEY_FILE))
+                        .filter(Files::exists))
+            .orElseThrow(
+                () ->
+                    new ParameterException(
+                        spec.commandLine(),
+                        "the archive is encrypted; give its cluster's archive.key with"
+                            + " --archive-key")));
+  }
+
+  private Cut.Target parseTarget() {
+    if (at == null) {
+      return Cut.Target.LATEST;
+    }
+    try {
+      return at.contains(":")
+          ? Cut.Target.ofTime(Instant.parse(at))
+          : Cut.Target.ofTimestamp(Timestamps.parse(at));
+    } catch (DateTimeException | ArithmeticException | NomadtreeException e) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--at %s is neither 16 hexadecimal digits nor an instant such as 2027-01-07T09:30:00+01:00"
+              .formatted(at),
+          e);
+    }
+  }
+
+  private void printPlan(RestorePlan plan) {
+    printLine(
+        "Verified the archive up to timestamp %s: %d pages of a base backup, %d segments"
+            .formatted(
+                plan.cut().formatTimestamp(), plan.base().getPageIdsCount(), plan.countSegments()));
+  }
+
+  private void printEpoch(Epochs epochs) {
+    printLine(
+        "Restored as epoch %d. Devices resend their later work when they sync."
+            .formatted(epochs.getCurrent()));
+  }
+
+  private void printLine(String line) {
+    spec.commandLine().getOut().println(line);
   }
 }

@@ -21,21 +21,21 @@ final class TransferOptions {
       names = "--parallelism",
       paramLabel = "N",
       description =
-          "The number of files transferred at a time (default: 4 for each node, at least 8).")
+          "The number of pages transferred at a time (default: 4 for each node, at least 8).")
   private @Nullable Integer parallelism;
 
   /** {@code nodeCount} is the number of the cluster's nodes that the command knows. */
-  TaskGroup createTaskGroup(int nodeCount) {
+  int getParallelism(int nodeCount) {
     if (parallelism == null) {
       long heapLimit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FILE;
       long count = Math.min((long) FILES_PER_NODE * nodeCount, heapLimit);
-      return new TaskGroup(Math.clamp(count, MIN_DEFAULT_PARALLELISM, MAX_PARALLELISM));
+      return Math.clamp(count, MIN_DEFAULT_PARALLELISM, MAX_PARALLELISM);
     }
     if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
       throw new ParameterException(
           spec.commandLine(),
           "--parallelism=" + parallelism + " must be from 1 to " + MAX_PARALLELISM);
     }
-    return new TaskGroup(parallelism);
+    return parallelism;
   }
 }

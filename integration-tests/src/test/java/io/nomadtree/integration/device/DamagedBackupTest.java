@@ -61,9 +61,9 @@ class DamagedBackupTest {
 
   @Test
   void refusesNewerFormat() throws IOException {
-    Files.writeString(manifest, "{\"formatVersion\": 5, \"volumes\": []}");
+    Files.writeString(manifest, "{\"formatVersion\": 6, \"volumes\": []}");
 
-    verifyBackup().assertFailure(1, "has format version 5; this release reads versions 1 to 4");
+    verifyBackup().assertFailure(1, "has format version 6; this release reads versions 1 to 5");
   }
 
   private CommandResult verifyBackup() {

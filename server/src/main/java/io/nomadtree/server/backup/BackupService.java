@@ -8,6 +8,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
+import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.BackupUpdate;
@@ -25,6 +26,7 @@ import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard leader's part in backups and restores. It keeps no state between requests, so either
@@ -38,10 +40,19 @@ public final class BackupService {
   private final ShardState state;
   private final ReadGate gate;
   private final Restorer restorer;
+  private final @Nullable ObjectStore archive;
   private CompletableFuture<Void> lastRecord = CompletableFuture.completedFuture(null);
 
-  /** {@code isRestoreTarget} is whether the cluster was created for a restore. */
-  public BackupService(Leadership leadership, ReadGate gate, boolean isRestoreTarget) {
+  /**
+   * {@code isRestoreTarget} is whether the cluster was created for a restore. {@code archive} is
+   * null if the node has none.
+   */
+  public BackupService(
+      Leadership leadership,
+      ReadGate gate,
+      boolean isRestoreTarget,
+      @Nullable ObjectStore archive) {
+    this.archive = archive;
     this.leadership = leadership;
     this.gate = gate;
     state = leadership.getState();
@@ -67,8 +78,9 @@ public final class BackupService {
           "first_key=%016x exceeds last_key=%016x"
               .formatted(request.getFirstKey(), request.getLastKey()));
     }
-    if (request.hasUpdate()) {
-      throw new NomadtreeException(ErrorCode.MALFORMED, "only a node may send the action update");
+    if (request.hasUpdate() || !request.getBaseDirectory().isEmpty()) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED, "only a node may send update or base_directory");
     }
     ShardRouter router = services.router();
     if (request.hasBeginBackup()) {
@@ -100,8 +112,7 @@ public final class BackupService {
                     : CompletableFuture.completedFuture(response));
   }
 
-  private static CompletableFuture<BackupResponse> callOwner(
-      ShardRouter router, BackupRequest request) {
+  static CompletableFuture<BackupResponse> callOwner(ShardRouter router, BackupRequest request) {
     return router
         .callOwner(request.getFirstKey(), ShardRequest.newBuilder().setBackup(request))
         .thenApply(ShardResponse::getBackup);
@@ -161,6 +172,8 @@ public final class BackupService {
                 response
                     .setFormatVersion(BackupFormat.VERSION)
                     .setLastKey(range.lastKey())
+                    .setAwaitsRestore(awaitsRestore())
+                    .setHasArchive(archive != null)
                     .setEpochState(state.getEpochs().getState())
                     .setHorizon(state.getCounters().getHorizon())
                     .build());
@@ -182,14 +195,29 @@ public final class BackupService {
       case BEGIN_BACKUP -> acknowledge(beginBackup(request.getBeginBackup()));
       case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
       case READ_STATE -> CompletableFuture.completedFuture(BackupResponse.newBuilder());
-      case READ_PAGE -> readPage(request.getReadPage(), range);
+      case READ_PAGE ->
+          readPage(request.getReadPage(), range)
+              .thenComposeAsync(
+                  response -> archivePage(request.getBaseDirectory(), response), leadership);
       case SEAL -> acknowledge(seal(request.getSeal()));
-      case COMPLETE -> acknowledge(recordBackup(request.getComplete(), range));
+      case COMPLETE ->
+          // A copy that the archive lacks must not make devices delete what its bases lack.
+          archive != null && request.getBaseDirectory().isEmpty()
+              ? CompletableFuture.completedFuture(BackupResponse.newBuilder())
+              : acknowledge(recordBackup(request.getComplete(), range));
       case BEGIN_RESTORE -> acknowledge(restorer.beginRestore(request.getBeginRestore()));
-      case RESTORE_PAGE -> acknowledge(restorer.restorePage(request.getRestorePage(), range));
+      case RESTORE_PAGE ->
+          acknowledge(
+              request.getLogPageNumber() == 0
+                  ? restorer.restorePage(request.getRestorePage(), range)
+                  : restorer.replayPage(
+                      request.getRestorePage(), request.getLogPageNumber(), range));
       case FINISH_RESTORE ->
           acknowledge(
-              restorer.finishRestore(request.getFinishRestore(), request.getFirstTimestamp()));
+              restorer.finishRestore(
+                  request.getFinishRestore(),
+                  request.getFirstTimestamp(),
+                  request.getLostCeiling()));
       case ACTION_NOT_SET ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "the backup request has no action");
     };
@@ -240,6 +268,27 @@ public final class BackupService {
               return response;
             },
             leadership.getExecutor());
+  }
+
+  /**
+   * Moves the page of a base backup to the archive. Its name is new, because an earlier attempt of
+   * the request can have read other records, and can still be written.
+   */
+  private CompletableFuture<BackupResponse.Builder> archivePage(
+      String directory, BackupResponse.Builder response) {
+    if (directory.isEmpty() || response.getPage().isEmpty()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    if (archive == null) {
+      throw Futures.createUnavailable(
+          "the leader of shard "
+              + leadership.getShardId()
+              + " has no archive in its configuration");
+    }
+    long pageId = leadership.getEnvironment().nextRandomLong();
+    return archive
+        .putObject(BaseBackups.getPageName(directory, pageId), response.getPage())
+        .thenApply(_ -> response.clearPage().setPageId(pageId));
   }
 
   /**

@@ -4,13 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.BackupChunk;
-import io.nomadtree.server.proto.BackupEntry;
 import io.nomadtree.server.proto.BackupPage;
 import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.BackupResponse;
@@ -36,7 +34,7 @@ import java.util.function.BiConsumer;
  * Reads one page of a backup from a shard's store. It leaves out what was committed after the
  * backup's timestamp, and what lies outside the key range. For one use, on any thread.
  */
-final class PageReader {
+public final class PageReader {
   /** Also counts the records that are left out, so that a page takes bounded time. */
   private static final int MAX_VISITED_BYTES = 2 << 20;
 
@@ -57,7 +55,7 @@ final class PageReader {
   }
 
   /** Returns a response with the page and the next position. */
-  static BackupResponse.Builder readPage(
+  public static BackupResponse.Builder readPage(
       KeyValueStore store, KeyRange range, ReadBackupPage request) {
     try (RangeCursor cursor = new RangeCursor(store)) {
       PageReader reader = new PageReader(store, cursor, range, request.getTimestamp());
@@ -68,7 +66,7 @@ final class PageReader {
                       reader.listSpans(request.getSection()), request.getPosition().toByteArray()));
       return reader.page.getRecordsCount() == 0
           ? response
-          : response.setPage(Chunks.compress(reader.page.build().toByteArray()));
+          : response.setPage(BackupFormat.encodePage(reader.page.getRecordsList()));
     }
   }
 
@@ -209,11 +207,7 @@ final class PageReader {
   }
 
   private static BackupRecord.Builder createRecord(byte[] key, byte[] value) {
-    return BackupRecord.newBuilder()
-        .setEntry(
-            BackupEntry.newBuilder()
-                .setKey(UnsafeByteOperations.unsafeWrap(key))
-                .setValue(UnsafeByteOperations.unsafeWrap(value)));
+    return BackupFormat.createEntryRecord(key, UnsafeByteOperations.unsafeWrap(value));
   }
 
   /** Returns the lowest key above all keys with {@code prefix}, whose first byte is below 255. */

@@ -1,41 +1,28 @@
 package io.nomadtree.server.backup;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.TimeCorrections;
-import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.server.proto.BackupChunk;
-import io.nomadtree.server.proto.BackupPage;
-import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
-import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
-import io.nomadtree.server.shard.TransactionIndexer;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.TreeBackup;
-import java.util.Map;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -44,14 +31,17 @@ import java.util.stream.Stream;
  * Confined to the shard's scheduler, except for {@link #awaitsRestore}.
  */
 final class Restorer {
-  /**
-   * The transactions and verdicts of one upload are one record, which follows others on its page.
-   */
-  private static final int MAX_PAGE_BYTES = 4 * Limits.MAX_REQUEST_BYTES;
+  /** A shard's ceiling is ahead of its clock by less. */
+  private static final long MAX_CEILING_LEAD = Timestamps.fromDurationMillis(10_000);
+
+  /** For how long a lost history can have continued after the last timestamp that is known. */
+  private static final long LOST_HISTORY_MARGIN =
+      Timestamps.fromDurationMillis(Duration.ofDays(1).toMillis());
 
   private final Leadership leadership;
   private final ShardState state;
   private final boolean isRestoreTarget;
+  private final LogGrowth logGrowth = new LogGrowth();
 
   /** The last change of the epoch state that this leader appended. The next action follows it. */
   private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
@@ -88,6 +78,10 @@ final class Restorer {
             "the cluster already holds another backup, of timestamp "
                 + Timestamps.format(existing.getTimestamp()));
       }
+      if (awaitsRestore() && getEpochState().getRestoredBase() != proposed.getRestoredBase()) {
+        throw createError(
+            "the cluster holds a part of another base backup; restore into a new cluster");
+      }
       return lastChange;
     }
     if (!awaitsRestore() || hasData()) {
@@ -101,30 +95,52 @@ final class Restorer {
   /** Has no effect after the restore, because devices may have changed the same records. */
   CompletableFuture<Void> restorePage(ByteString compressedPage, KeyRange range) {
     checkBegun();
-    return CompletableFuture.supplyAsync(
-            () -> createEntry(decodePage(compressedPage), range),
-            leadership.getEnvironment().getBulkPool())
+    return encodePage(compressedPage, range)
+        .thenApply(writes -> ShardEntry.newBuilder().setWrites(writes).build().toByteString())
         .thenComposeAsync(this::appendPage, leadership.getExecutor());
   }
 
-  /** The new epoch continues at {@code firstTimestamp}, or at the current time if that is 0. */
-  CompletableFuture<Void> finishRestore(long horizon, long firstTimestamp) {
+  /** Applies one page of a log at a time, and skips those that the shard already has. */
+  CompletableFuture<Void> replayPage(ByteString compressedPage, long number, KeyRange range) {
     if (!lastChange.isDone()) {
-      return retryAfterChange(() -> finishRestore(horizon, firstTimestamp));
+      return retryAfterChange(() -> replayPage(compressedPage, number, range));
+    }
+    checkBegun();
+    if (!awaitsRestore() || number <= getEpochState().getLastLogPage()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> result =
+        encodePage(compressedPage, range)
+            .thenComposeAsync(writes -> appendLogPage(writes, number), leadership.getExecutor());
+    lastChange = result.exceptionally(_ -> null);
+    return result;
+  }
+
+  /**
+   * The new epoch continues at {@code firstTimestamp}. If that is 0, it continues at the current
+   * time, and above {@code lostCeiling}.
+   */
+  CompletableFuture<Void> finishRestore(long horizon, long firstTimestamp, long lostCeiling) {
+    if (!lastChange.isDone()) {
+      return retryAfterChange(() -> finishRestore(horizon, firstTimestamp, lostCeiling));
     }
     checkBegun();
     if (!awaitsRestore()) {
       return lastChange;
     }
-    long timestamp = firstTimestamp != 0 ? firstTimestamp : issueFirstTimestamp();
-    EpochState.Builder finished = state.getEpochs().getState().toBuilder().setIsRestoring(false);
+    long timestamp = firstTimestamp != 0 ? firstTimestamp : issueFirstTimestamp(lostCeiling);
+    EpochState.Builder finished =
+        getEpochState().toBuilder().setIsRestoring(false).clearRestoredBase().clearLastLogPage();
     finished.getOriginsBuilder(finished.getOriginsCount() - 1).setFirstTimestamp(timestamp);
     return appendChange(
         finished, ShardCounters.newBuilder().setHorizon(horizon).setClock(timestamp));
   }
 
-  /** Under the backup's timeline, the current time is above all timestamps of the lost history. */
-  private long issueFirstTimestamp() {
+  /**
+   * Under the backup's timeline, the current time is above all timestamps of the lost history,
+   * unless the former cluster's clocks were ahead of this one's.
+   */
+  private long issueFirstTimestamp(long lostCeiling) {
     if (!leadership.getTime().isKnown()) {
       throw Futures.createUnavailable("the leader has not read a majority of the nodes' clocks");
     }
@@ -133,14 +149,42 @@ final class Restorer {
     if (corrections != null) {
       leadership.getTime().updateTimeline(new Timeline(corrections));
     }
+    boolean wasAhead = lostCeiling - leadership.getTime().getCurrentTimestamp() > MAX_CEILING_LEAD;
+    leadership.observe(wasAhead ? lostCeiling + LOST_HISTORY_MARGIN : lostCeiling);
     return leadership.issueTimestamp();
+  }
+
+  private CompletableFuture<ShardWrites> encodePage(ByteString compressedPage, KeyRange range) {
+    return CompletableFuture.supplyAsync(
+        () -> PageEncoder.encodePage(state, range, BackupFormat.decodePage(compressedPage)),
+        leadership.getEnvironment().getBulkPool());
+  }
+
+  private CompletableFuture<Void> appendLogPage(ShardWrites writes, long number) {
+    ShardWrites indexes = logGrowth.addWrites(writes, state.getTree().getMaxLogBytes());
+    CompletableFuture<Void> appended =
+        leadership.append(
+            ShardEntry.newBuilder()
+                .setWrites(writes)
+                .setEpochState(getEpochState().toBuilder().setLastLogPage(number)));
+    // An index derives from the store, so it needs an entry after that of the records.
+    return indexes.getLogUpdatesCount() == 0
+        ? appended
+        : leadership.append(ShardEntry.newBuilder().setWrites(indexes));
   }
 
   private CompletableFuture<Void> appendPage(ByteString entry) {
     if (!lastChange.isDone()) {
       return retryAfterChange(() -> appendPage(entry));
     }
-    return awaitsRestore() ? leadership.append(entry) : lastChange;
+    // A late or repeated page of the backup would undo the log's changes.
+    return awaitsRestore() && getEpochState().getLastLogPage() == 0
+        ? leadership.append(entry)
+        : lastChange;
+  }
+
+  private EpochState getEpochState() {
+    return state.getEpochs().getState();
   }
 
   private CompletableFuture<Void> appendChange(
@@ -170,54 +214,6 @@ final class Restorer {
   private void checkBegun() {
     if (!state.getEpochs().isRestored()) {
       throw createError("no restore has begun on shard " + leadership.getShardId());
-    }
-  }
-
-  private static BackupPage decodePage(ByteString compressedPage) {
-    byte[] frame = compressedPage.toByteArray();
-    long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
-    if (size < 0 || size > MAX_PAGE_BYTES) {
-      throw createError(
-          "restore_page is not a zstd frame that declares at most " + MAX_PAGE_BYTES + " bytes");
-    }
-    try {
-      return BackupPage.parseFrom(Zstd.decompress(frame, (int) size));
-    } catch (InvalidProtocolBufferException | ZstdException e) {
-      throw createError("restore_page is corrupt: " + e.getMessage());
-    }
-  }
-
-  private static ByteString createEntry(BackupPage page, KeyRange range) {
-    ShardWrites.Builder writes = ShardWrites.newBuilder();
-    for (BackupRecord record : page.getRecordsList()) {
-      if (record.hasPlacementKey() && !range.contains(record.getPlacementKey())) {
-        continue;
-      }
-      switch (record.getKindCase()) {
-        case ENTRY ->
-            writes
-                .addPutKeys(record.getEntry().getKey())
-                .addPutValues(record.getEntry().getValue());
-        case CHUNK -> addChunk(writes, record.getChunk());
-        case KIND_NOT_SET ->
-            throw new NomadtreeException(
-                ErrorCode.UNSUPPORTED_VERSION,
-                "the backup has a kind of record that this node does not know");
-      }
-    }
-    return ShardEntry.newBuilder().setWrites(writes).build().toByteString();
-  }
-
-  private static void addChunk(ShardWrites.Builder writes, BackupChunk copy) {
-    TransactionIndexer.addRestored(writes, copy.getChunk());
-    Map<TransactionId, Resolution> resolutionsById =
-        copy.getResolutionsList().stream()
-            .collect(Collectors.toMap(Resolution::getTransaction, Function.identity()));
-    for (StoredTransaction stored : copy.getChunk().getTransactionsList()) {
-      Resolution resolution = resolutionsById.get(stored.getVerdict().getTransaction());
-      if (resolution != null) {
-        TransactionIndexer.addResolution(writes, resolution, stored.getVerdict().getTimestamp());
-      }
     }
   }
 

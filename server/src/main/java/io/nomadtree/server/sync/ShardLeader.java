@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ShardArchiver;
 import io.nomadtree.server.backup.BackupService;
+import io.nomadtree.server.backup.BaseScheduler;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.commit.DecisionListeners;
@@ -103,7 +104,7 @@ final class ShardLeader {
     hasUnfinishedOverride =
         StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());
     StoredOverride.logDetachedSubtrees(leadership);
-    backups = new BackupService(leadership, gate, shared.isRestoreTarget);
+    backups = new BackupService(leadership, gate, shared.isRestoreTarget, shared.archive.store());
     archiver =
         new ShardArchiver(
             leadership, gate, coordinator, router, shared.archive, backups::awaitsRestore);
@@ -116,6 +117,11 @@ final class ShardLeader {
     }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
     new RetryLinkMigration(leadership, router, backups::awaitsRestore).start();
+    if (shared.archive.store() != null) {
+      new BaseScheduler(
+              leadership, router, shared.archive, archiver::runRound, backups::awaitsRestore)
+          .start();
+    }
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
       if (!backups.awaitsRestore()) {
         LegacyTransactionIds.storeMarkerIfProven(leadership);

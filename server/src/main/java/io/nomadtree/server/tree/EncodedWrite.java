@@ -171,7 +171,7 @@ public final class EncodedWrite {
     return writer;
   }
 
-  long getPlacementKey() {
+  public long getPlacementKey() {
     return placementKey;
   }
 

@@ -30,14 +30,20 @@ final class FieldWriter {
     recentVersions = new RecentVersions(batchNumber, sizeShift);
   }
 
-  /** Adds the versions of one log entry's {@code writes} to {@code batch}. */
-  void write(List<EncodedFieldWrite> writes, long batchNumber, WriteBatch batch) {
+  /**
+   * Adds the versions of one log entry's {@code writes} to {@code batch}.
+   *
+   * @param isReplayed whether the coordinator read another tree, whose batch numbers prove nothing
+   */
+  void write(
+      List<EncodedFieldWrite> writes, boolean isReplayed, long batchNumber, WriteBatch batch) {
     Map<Cell, List<EncodedFieldWrite>> contendedWrites = new LinkedHashMap<>();
     // Each loop touches one table, so that its cache misses overlap.
     for (EncodedFieldWrite write : writes) {
       if (write.isRelative()
-          && !(wasReadFromIndex(write)
-              && cellWrites.isUnchangedSince(write.getCell(), write.getBatchNumber()))) {
+          && (isReplayed
+              || !wasReadFromIndex(write)
+              || !cellWrites.isUnchangedSince(write.getCell(), write.getBatchNumber()))) {
         contendedWrites.putIfAbsent(write.getCell(), new ArrayList<>(1));
       }
     }
@@ -57,7 +63,7 @@ final class FieldWriter {
         (cell, pending) -> {
           byte[] prefix = TreeKeys.createVersionsPrefix(cell);
           for (ByteString version :
-              VersionMerger.merge(findVersionsFrom(pending.getFirst()), pending)) {
+              VersionMerger.merge(findVersionsFrom(pending.getFirst(), isReplayed), pending)) {
             batch.put(new EncodedVersion(version).createKey(prefix), version);
             recentVersions.add(cell, version, batchNumber);
           }
@@ -70,12 +76,13 @@ final class FieldWriter {
         >= indexedPartitions.getIndexingBatch(write.getCell().node().placementKey());
   }
 
-  private List<ByteString> findVersionsFrom(EncodedFieldWrite write) {
+  private List<ByteString> findVersionsFrom(EncodedFieldWrite write, boolean isReplayed) {
     if (!write.isRelative()) {
       // An absolute write holds the field exclusively, so no later version exists.
       return List.of();
     }
-    List<ByteString> recent = wasReadFromIndex(write) ? recentVersions.listFrom(write) : null;
+    List<ByteString> recent =
+        !isReplayed && wasReadFromIndex(write) ? recentVersions.listFrom(write) : null;
     if (recent != null) {
       return recent;
     }

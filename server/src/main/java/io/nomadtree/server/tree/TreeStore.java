@@ -78,6 +78,11 @@ public final class TreeStore {
     return changeFilter;
   }
 
+  /** Returns the size above which a partition's log should get a stored index. */
+  public int getMaxLogBytes() {
+    return hotState.caches.logLimits.maxLogBytes();
+  }
+
   public DueLogs getDueLogs() {
     return dueLogs;
   }
@@ -119,7 +124,7 @@ public final class TreeStore {
     addHiddenWrites(indexedRecords);
     logRecords.forEach(record -> putRecord(record, batchNumber, batch));
     if (!indexedRecords.isEmpty()) {
-      putIndexedRecords(indexedRecords, batchNumber, batch);
+      putIndexedRecords(indexedRecords, writes.getIsReplayed(), batchNumber, batch);
     }
   }
 
@@ -254,7 +259,8 @@ public final class TreeStore {
     }
   }
 
-  private void putIndexedRecords(List<EncodedWrite> records, long batchNumber, WriteBatch batch) {
+  private void putIndexedRecords(
+      List<EncodedWrite> records, boolean isReplayed, long batchNumber, WriteBatch batch) {
     List<EncodedFieldWrite> fields = new ArrayList<>();
     for (EncodedWrite record : records) {
       IndexDeriver.putStructure(record, batch::put);
@@ -263,7 +269,7 @@ public final class TreeStore {
         putRecord(record, batchNumber, batch);
       }
     }
-    fieldWriter.write(fields, batchNumber, batch);
+    fieldWriter.write(fields, isReplayed, batchNumber, batch);
   }
 
   private void putRecord(EncodedWrite record, long batchNumber, WriteBatch batch) {

@@ -19,7 +19,7 @@ class BackupVersionTest {
 
   @Test
   void givesPagesOnlyToACommandOfTheSameFormat() {
-    assertThatThrownBy(() -> readPage(0)).hasStackTraceContaining("has backup format 3 or earlier");
+    assertThatThrownBy(() -> readPage(4)).hasStackTraceContaining("has backup format 4");
     assertThatThrownBy(() -> readPage(99)).hasStackTraceContaining("has backup format 99");
     assertThat(readPage(BackupFormat.VERSION).getFormatVersion()).isEqualTo(BackupFormat.VERSION);
   }

@@ -1,0 +1,167 @@
+package io.nomadtree.server.backup;
+
+import io.nomadtree.server.archive.ArchiveFormat;
+import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.objectstore.ObjectStores;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.BaseBackup;
+import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.shard.Epochs;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Applies the archive's retention. It keeps the two newest bases of the current epoch, and the
+ * newest that has expired, and deletes only what precedes all of those. An interrupted run leaves
+ * objects that the next one deletes.
+ */
+record ArchivePruner(ObjectStore store, Executor executor) {
+  /** A directory of a base, with its descriptor unless that is missing or damaged. */
+  private record Attempt(String directory, Optional<BaseBackup> base) {}
+
+  /** A restore to {@code expiredTimestamp} and to any later cut remains possible. */
+  CompletableFuture<Void> pruneArchive(Epochs epochs, long expiredTimestamp) {
+    return listAttempts(epochs.getCurrent())
+        .thenCompose(
+            attempts -> {
+              List<BaseBackup> bases = listBases(attempts);
+              if (bases.size() < 2) {
+                return CompletableFuture.completedFuture(null);
+              }
+              long keptFrom = Math.min(expiredTimestamp, bases.get(1).getEndTimestamp());
+              return deleteAttemptsBefore(
+                      bases.get(1),
+                      attempts.stream().filter(attempt -> attempt.base.isEmpty()).toList())
+                  .thenCompose(_ -> listEpochs())
+                  .thenCompose(allEpochs -> pruneBefore(allEpochs, keptFrom));
+            });
+  }
+
+  private CompletableFuture<Void> pruneBefore(List<Integer> epochs, long keptFrom) {
+    List<Attempt> attempts = new ArrayList<>();
+    return runInOrder(epochs, epoch -> listAttempts(epoch).thenAccept(attempts::addAll))
+        .thenCompose(
+            _ ->
+                listBases(attempts).stream()
+                    .filter(base -> base.getEndTimestamp() <= keptFrom)
+                    .max(Comparator.comparingLong(BaseBackup::getEndTimestamp))
+                    .map(
+                        oldest ->
+                            runInOrder(epochs, epoch -> deleteEpochIfBefore(epoch, oldest))
+                                .thenCompose(_ -> deleteAttemptsBefore(oldest, attempts))
+                                .thenCompose(_ -> deleteLogBefore(oldest.getStart())))
+                    .orElseGet(() -> CompletableFuture.completedFuture(null)));
+  }
+
+  /** Deletes those of {@code attempts} that precede {@code kept} in its epoch. */
+  private CompletableFuture<Void> deleteAttemptsBefore(BaseBackup kept, List<Attempt> attempts) {
+    String epochDirectory = ArchiveNames.getEpochDirectory(kept.getStart().getEpoch());
+    String keptDirectory = BaseBackups.getDirectory(kept.getStart());
+    return runInOrder(
+        attempts.stream()
+            .map(Attempt::directory)
+            .filter(name -> name.startsWith(epochDirectory) && name.compareTo(keptDirectory) < 0)
+            .toList(),
+        directory ->
+            store
+                .deleteObject(BaseBackups.getDescriptorName(directory))
+                .thenCompose(_ -> ObjectStores.deleteDirectory(store, directory, executor)));
+  }
+
+  /** The manifests go first, so that no cut that lacks its segments remains. */
+  private CompletableFuture<Void> deleteLogBefore(ArchiveManifest start) {
+    int epoch = start.getEpoch();
+    return ObjectStores.deleteObjectsBefore(
+            store, ArchiveNames.getManifestDirectory(epoch), ArchiveFormat.getName(start), executor)
+        .thenCompose(
+            _ ->
+                runInOrder(
+                    start.getShardsList(),
+                    shard ->
+                        ObjectStores.deleteObjectsBefore(
+                            store,
+                            ArchiveNames.getSegmentDirectory(epoch, shard.getShardId()),
+                            ArchiveNames.getSegmentName(
+                                epoch, shard.getShardId(), shard.getNextPosition()),
+                            executor)));
+  }
+
+  /** Each epoch begins above the timestamps of all earlier ones. The header goes last. */
+  private CompletableFuture<Void> deleteEpochIfBefore(int epoch, BaseBackup kept) {
+    String headerName = ArchiveNames.getHeaderName(epoch);
+    long keptFirstTimestamp =
+        new Epochs(EpochState.newBuilder().addAllOrigins(kept.getOriginsList()).build())
+            .getFirstTimestamp();
+    return ObjectStores.ignoreDamage(
+            ObjectStores.getRequiredObject(store, headerName)
+                .thenApply(content -> ArchiveFormat.decodeHeader(headerName, content))
+                .thenApply(
+                    header ->
+                        header.getOriginsCount() == 0
+                            ? 0
+                            : header.getOriginsList().getLast().getFirstTimestamp()))
+        .thenCompose(
+            firstTimestamp ->
+                firstTimestamp.isPresent() && firstTimestamp.get() < keptFirstTimestamp
+                    ? deleteSubdirectories(ArchiveNames.getEpochDirectory(epoch))
+                        .thenCompose(_ -> store.deleteObject(headerName))
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> deleteSubdirectories(String directory) {
+    return store
+        .listDirectory(directory)
+        .thenCompose(
+            names ->
+                runInOrder(
+                    names.stream().filter(name -> name.endsWith("/")).toList(),
+                    name -> ObjectStores.deleteDirectory(store, name, executor)));
+  }
+
+  private CompletableFuture<List<Integer>> listEpochs() {
+    return store
+        .listDirectory("")
+        .thenApply(
+            names ->
+                names.stream()
+                    .flatMapToInt(name -> ArchiveNames.parseEpochDirectory(name).stream())
+                    .boxed()
+                    .toList());
+  }
+
+  /** Yields the newest first. */
+  private CompletableFuture<List<Attempt>> listAttempts(int epoch) {
+    List<Attempt> attempts = new ArrayList<>();
+    return BaseBackups.listDirectories(store, epoch)
+        .thenCompose(
+            directories ->
+                runInOrder(
+                    directories,
+                    directory ->
+                        ObjectStores.ignoreDamage(BaseBackups.readDescriptor(store, directory))
+                            .thenAccept(
+                                base ->
+                                    attempts.add(
+                                        new Attempt(directory, base.orElse(Optional.empty()))))))
+        .thenApply(_ -> attempts);
+  }
+
+  private static List<BaseBackup> listBases(List<Attempt> attempts) {
+    return attempts.stream().flatMap(attempt -> attempt.base.stream()).toList();
+  }
+
+  private <T> CompletableFuture<Void> runInOrder(
+      List<T> items, Function<T, CompletableFuture<Void>> step) {
+    CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+    for (T item : items) {
+      result = result.thenComposeAsync(_ -> step.apply(item), executor);
+    }
+    return result;
+  }
+}

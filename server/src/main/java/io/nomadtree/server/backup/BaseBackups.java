@@ -1,0 +1,81 @@
+package io.nomadtree.server.backup;
+
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.objectstore.DamagedObjectException;
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.BaseBackup;
+import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.StorageException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The base backups in an archive. Each attempt has its own directory, named by the timestamp of the
+ * round before it, and is complete once it has a descriptor.
+ *
+ * <pre>
+ * epoch-EPOCH/bases/TIMESTAMP/base       BaseBackup
+ * epoch-EPOCH/bases/TIMESTAMP/pages/ID   a compressed BackupPage
+ * </pre>
+ */
+public final class BaseBackups {
+  private BaseBackups() {}
+
+  /** Returns the directory of the base that follows the round of {@code start}. */
+  public static String getDirectory(ArchiveManifest start) {
+    return getParentDirectory(start.getEpoch()) + Timestamps.format(start.getTimestamp()) + "/";
+  }
+
+  public static String getDescriptorName(String directory) {
+    return directory + "base";
+  }
+
+  public static String getPageName(String directory, long pageId) {
+    return directory + "pages/" + HexFormat.of().toHexDigits(pageId);
+  }
+
+  /** Yields the directories of the epoch's bases, complete or not, newest first. */
+  public static CompletableFuture<List<String>> listDirectories(ObjectStore store, int epoch) {
+    return store
+        .listDirectory(getParentDirectory(epoch))
+        .thenApply(names -> names.reversed().stream().filter(name -> name.endsWith("/")).toList());
+  }
+
+  /** Yields an empty result for an incomplete base. Fails if the descriptor is damaged. */
+  public static CompletableFuture<Optional<BaseBackup>> readDescriptor(
+      ObjectStore store, String directory) {
+    String name = getDescriptorName(directory);
+    return store
+        .getObject(name)
+        .thenApply(
+            content -> {
+              try {
+                return content
+                    .map(bytes -> Messages.parse(BaseBackup.parser(), bytes))
+                    .map(base -> checkVersion(name, base));
+              } catch (StorageException e) {
+                throw new DamagedObjectException(name, "is damaged: its message cannot be parsed");
+              }
+            });
+  }
+
+  private static BaseBackup checkVersion(String name, BaseBackup base) {
+    if (base.getFormatVersion() > BackupFormat.VERSION) {
+      throw new NomadtreeException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "object %s has backup format %d, which needs a later release"
+              .formatted(name, base.getFormatVersion()));
+    }
+    return base;
+  }
+
+  private static String getParentDirectory(int epoch) {
+    return ArchiveNames.getEpochDirectory(epoch) + "bases/";
+  }
+}

@@ -1,0 +1,200 @@
+package io.nomadtree.server.backup;
+
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.BaseBackup;
+import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.retention.HorizonPlanner;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.time.ClusterTime;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the archive's base backups, and then applies its retention. It runs on the root's leader,
+ * whose successor repeats an unfinished base. Each shard writes its own pages to the store.
+ * Confined to the shard's scheduler.
+ */
+public final class BaseScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BaseScheduler.class);
+  private static final long POLL_MILLIS = 1000;
+
+  /** With {@link #POLL_MILLIS} between them, they outlast the restart of a shard's majority. */
+  private static final int MAX_REQUEST_ATTEMPTS = 120;
+
+  private final Leadership leadership;
+  private final ShardRouter router;
+  private final ArchiveSettings settings;
+  private final ObjectStore store;
+  private final Supplier<CompletableFuture<ArchiveManifest>> roundRunner;
+  private final BooleanSupplier awaitsRestore;
+  private String lastError = "";
+
+  /** {@code roundRunner} yields the manifest of a round that begins after its call. */
+  public BaseScheduler(
+      Leadership leadership,
+      ShardRouter router,
+      ArchiveSettings settings,
+      Supplier<CompletableFuture<ArchiveManifest>> roundRunner,
+      BooleanSupplier awaitsRestore) {
+    this.leadership = leadership;
+    this.router = router;
+    this.settings = settings;
+    this.roundRunner = roundRunner;
+    this.awaitsRestore = awaitsRestore;
+    store = Objects.requireNonNull(settings.store());
+  }
+
+  public void start() {
+    leadership.schedule(this::takeBaseIfDue, POLL_MILLIS);
+  }
+
+  private void takeBaseIfDue() {
+    if (!isBaseDue()) {
+      start();
+      return;
+    }
+    // The archive's status and log already have the error of a round.
+    Futures.onComplete(
+        Futures.composeOn(leadership, roundRunner), leadership, this::runBase, _ -> start());
+  }
+
+  private void runBase(ArchiveManifest start) {
+    Futures.onComplete(
+        takeBase(start).thenComposeAsync(_ -> applyRetention(), leadership),
+        leadership,
+        _ -> {
+          lastError = "";
+          start();
+        },
+        this::handleFailure);
+  }
+
+  private boolean isBaseDue() {
+    ClusterTime time = leadership.getTime();
+    if (awaitsRestore.getAsBoolean() || !time.isKnown()) {
+      return false;
+    }
+    long lastBackup = leadership.getState().getEpochs().getState().getLastBackup();
+    return lastBackup == 0
+        || lastBackup < leadership.getState().getArchiveQueue().getState().getCompleteAfter()
+        || time.estimateUnixMillis() - time.getDateMillis(lastBackup)
+            >= settings.baseInterval().toMillis();
+  }
+
+  private void handleFailure(NomadtreeException error) {
+    String message = String.valueOf(error.getMessage());
+    if (!message.equals(lastError)) {
+      LOGGER.warn("A base backup or the archive's retention has failed: {}", message);
+    }
+    lastError = message;
+    start();
+  }
+
+  private CompletableFuture<?> takeBase(ArchiveManifest start) {
+    String directory = BaseBackups.getDirectory(start);
+    BackupClient client =
+        new BackupClient(
+            request ->
+                retryStep(
+                    () ->
+                        BackupService.callOwner(
+                            router, request.toBuilder().setBaseDirectory(directory).build())));
+    Queue<Long> pageIds = new ConcurrentLinkedQueue<>();
+    return new BackupWriter(
+            client,
+            leadership,
+            (_, reply) -> {
+              if (reply.response().hasPageId()) {
+                pageIds.add(reply.response().getPageId());
+              }
+            })
+        .writeBackup(() -> retryStep(() -> selectTimestamp(start)))
+        .thenCompose(
+            snapshot ->
+                retryStep(roundRunner)
+                    .thenApply(end -> describeBase(start, snapshot, end).addAllPageIds(pageIds)))
+        .thenCompose(base -> completeBase(client, directory, base.build()));
+  }
+
+  private CompletableFuture<Long> selectTimestamp(ArchiveManifest start) {
+    return router
+        .callAll(ShardRequest.newBuilder().setProbe(true))
+        .thenApply(
+            probes ->
+                probes.stream()
+                    .mapToLong(ShardResponse::getTimestamp)
+                    .reduce(Math.max(start.getTimestamp(), start.getCompleteAfter()), Math::max));
+  }
+
+  private static BaseBackup.Builder describeBase(
+      ArchiveManifest start, BackupWriter.Snapshot snapshot, ArchiveManifest end) {
+    if (end.getCompleteAfter() != start.getCompleteAfter()) {
+      throw Futures.createUnavailable("a shard has dropped its queue during the base backup");
+    }
+    return BaseBackup.newBuilder()
+        .setFormatVersion(BackupFormat.VERSION)
+        .addAllOrigins(snapshot.epochs().getState().getOriginsList())
+        .setTimestamp(snapshot.timestamp())
+        .setHorizon(snapshot.horizon())
+        .setStart(start)
+        .setEndTimestamp(end.getTimestamp());
+  }
+
+  private CompletableFuture<?> completeBase(
+      BackupClient client, String directory, BaseBackup base) {
+    return retryStep(
+            () -> store.putObject(BaseBackups.getDescriptorName(directory), base.toByteString()))
+        .thenCompose(
+            _ ->
+                client.callFirstShard(
+                    BackupClient.FIRST_KEY,
+                    BackupRequest.newBuilder().setComplete(base.getTimestamp())))
+        .thenCompose(
+            reply -> {
+              LOGGER.info(
+                  "Took a base backup: timestamp={} pageCount={}",
+                  Timestamps.format(base.getTimestamp()),
+                  base.getPageIdsCount());
+              EpochState state = reply.response().getEpochState();
+              return HorizonPlanner.publishBackups(router, state, 0);
+            });
+  }
+
+  private CompletableFuture<Void> applyRetention() {
+    ClusterTime time = leadership.getTime();
+    long expiredTimestamp =
+        time.getTimeline().toTimestamp(time.estimateUnixMillis() - settings.retention().toMillis());
+    return new ArchivePruner(store, leadership)
+        .pruneArchive(leadership.getState().getEpochs(), expiredTimestamp);
+  }
+
+  private <T> CompletableFuture<T> retryStep(Supplier<CompletableFuture<T>> step) {
+    return retryStep(step, MAX_REQUEST_ATTEMPTS);
+  }
+
+  private <T> CompletableFuture<T> retryStep(
+      Supplier<CompletableFuture<T>> step, int attemptCount) {
+    return Futures.composeOn(leadership, step)
+        .exceptionallyCompose(
+            error ->
+                attemptCount > 1 && Futures.toError(error).isTransient()
+                    ? Futures.delay(leadership, POLL_MILLIS)
+                        .thenCompose(_ -> retryStep(step, attemptCount - 1))
+                    : CompletableFuture.failedFuture(error));
+  }
+}

@@ -1,0 +1,176 @@
+package io.nomadtree.server.restore;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.backup.BackupClient;
+import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.proto.BackupRecord;
+import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.shard.Epochs;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Loads pages into a new cluster. Every step is idempotent, so a restore that was interrupted can
+ * run again. For one restore. Several threads can send the pages of a backup.
+ */
+public final class BackupLoader {
+  private final BackupClient client;
+  private final Awaiter awaiter;
+
+  /** The shards, which do not split during a restore. */
+  private final NavigableMap<Long, KeyRange> rangesByFirstKey =
+      new TreeMap<>(Long::compareUnsigned);
+
+  private int epoch;
+  private long logPageCount;
+
+  public BackupLoader(BackupClient client, Awaiter awaiter) {
+    this.client = client;
+    this.awaiter = awaiter;
+  }
+
+  /** Epochs are random, so that two restores of one backup differ. */
+  public static int createEpoch(RandomGenerator random) {
+    return random.nextInt(2, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns the state of the restore that has begun on the cluster, if any. Throws unless the
+   * cluster awaits a restore.
+   */
+  public Optional<Epochs> findBegunRestore() {
+    List<BackupClient.Reply> shards = readStates();
+    if (!awaitsRestore(shards)) {
+      throw createError("a restore needs a new cluster that was created with --for-restore");
+    }
+    return findBegunShard(shards).map(BackupLoader::getEpochs);
+  }
+
+  /** Begins the epoch of {@code proposed}, or continues with that of an earlier run. */
+  public void beginRestore(EpochState proposed) {
+    KeyRange decidingShard =
+        findBegunShard(readStates()).map(BackupClient.Reply::range).orElse(BackupClient.FIRST_KEY);
+    Epochs decided =
+        getEpochs(
+            awaiter.await(
+                client.callFirstShard(
+                    decidingShard, BackupRequest.newBuilder().setBeginRestore(proposed))));
+    EpochState.Builder state =
+        decided.getState().toBuilder()
+            .setRestoredBase(proposed.getRestoredBase())
+            .clearLastLogPage();
+    List<BackupClient.Reply> shards =
+        awaiter.await(
+            client.callAllShards(KeyRange.ALL, BackupRequest.newBuilder().setBeginRestore(state)));
+    if (!awaitsRestore(shards)) {
+      throw createError("the cluster was already restored from this backup, and is unchanged");
+    }
+    shards.forEach(shard -> rangesByFirstKey.put(shard.range().firstKey(), shard.range()));
+    epoch = decided.getCurrent();
+  }
+
+  /** Sends a page of a backup. One for a single shard goes as it is, without a new compression. */
+  public CompletableFuture<?> sendPage(ByteString compressedPage) {
+    List<BackupRecord> records = BackupFormat.decodePage(compressedPage).getRecordsList();
+    return sendRecords(
+        records,
+        0,
+        part -> part.size() == records.size() ? compressedPage : BackupFormat.encodePage(part));
+  }
+
+  /**
+   * Sends the next page of a log, once all earlier pages have been acknowledged. Each run of one
+   * restore must send the same pages, because a shard skips those whose number it has passed.
+   */
+  CompletableFuture<?> sendLogPage(List<BackupRecord> records) {
+    return sendRecords(records, ++logPageCount, BackupFormat::encodePage);
+  }
+
+  /**
+   * Returns the epochs of the cluster, once every shard serves.
+   *
+   * @param lostCeiling the highest timestamp that is known of the former cluster
+   */
+  public Epochs finishRestore(long horizon, long lostCeiling) {
+    BackupRequest.Builder finish =
+        BackupRequest.newBuilder()
+            .setEpoch(epoch)
+            .setFinishRestore(horizon)
+            .setLostCeiling(lostCeiling);
+    Epochs finished =
+        getEpochs(awaiter.await(client.callFirstShard(BackupClient.FIRST_KEY, finish)));
+    awaiter.await(
+        client.callAllShards(KeyRange.ALL, finish.setFirstTimestamp(finished.getFirstTimestamp())));
+    return finished;
+  }
+
+  private CompletableFuture<?> sendRecords(
+      List<BackupRecord> records,
+      long logPageNumber,
+      Function<List<BackupRecord>, ByteString> encoder) {
+    Map<KeyRange, List<BackupRecord>> recordsByRange = new LinkedHashMap<>();
+    for (BackupRecord record : records) {
+      for (KeyRange range : listRanges(record)) {
+        recordsByRange.computeIfAbsent(range, _ -> new ArrayList<>()).add(record);
+      }
+    }
+    BackupRequest.Builder request =
+        BackupRequest.newBuilder().setEpoch(epoch).setLogPageNumber(logPageNumber);
+    List<CompletableFuture<List<BackupClient.Reply>>> replies = new ArrayList<>();
+    recordsByRange.forEach(
+        (range, part) ->
+            replies.add(client.callAllShards(range, request.setRestorePage(encoder.apply(part)))));
+    return Futures.collect(replies);
+  }
+
+  private Iterable<KeyRange> listRanges(BackupRecord record) {
+    return record.hasPlacementKey()
+        ? List.of(
+            Objects.requireNonNull(rangesByFirstKey.floorEntry(record.getPlacementKey()))
+                .getValue())
+        : rangesByFirstKey.values();
+  }
+
+  private List<BackupClient.Reply> readStates() {
+    return awaiter.await(
+        client.callAllShards(KeyRange.ALL, BackupRequest.newBuilder().setReadState(true)));
+  }
+
+  private static Optional<BackupClient.Reply> findBegunShard(List<BackupClient.Reply> shards) {
+    List<BackupClient.Reply> begun =
+        shards.stream().filter(shard -> getEpochs(shard).isRestored()).toList();
+    if (begun.size() < shards.size()
+        && begun.stream().anyMatch(shard -> !shard.response().getAwaitsRestore())) {
+      throw createError(
+          "a shard has lost its data since this cluster was restored; restore into a new cluster"
+              + " that was created with --for-restore");
+    }
+    return begun.stream().findFirst();
+  }
+
+  private static boolean awaitsRestore(List<BackupClient.Reply> shards) {
+    return shards.stream().anyMatch(shard -> shard.response().getAwaitsRestore());
+  }
+
+  private static Epochs getEpochs(BackupClient.Reply reply) {
+    return new Epochs(reply.response().getEpochState());
+  }
+
+  private static NomadtreeException createError(String message) {
+    return new NomadtreeException(ErrorCode.MALFORMED, message);
+  }
+}

@@ -1,0 +1,219 @@
+package io.nomadtree.server.restore;
+
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.backup.BaseBackups;
+import io.nomadtree.server.objectstore.DamagedObjectException;
+import io.nomadtree.server.objectstore.ObjectStores;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.BaseBackup;
+import io.nomadtree.server.proto.ManifestShard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Chooses a cut in the archive as it is at construction, and checks every object that a restore to
+ * it needs. A damaged base gives way to an earlier one. Any other damage fails the plan, with a
+ * message that names the last good cut.
+ */
+final class RestorePlanner {
+  /** An epoch whose history up to {@code cut} is a part of the restored one. */
+  private record Ancestor(ArchivedEpoch epoch, long cut, ArchiveManifest end) {}
+
+  /** A base, and the epochs from its own to that of the cut. */
+  private record Candidate(BaseBackup base, List<Ancestor> ancestors) {}
+
+  private final ArchiveReader reader;
+  private final List<ArchivedEpoch> epochs;
+
+  RestorePlanner(ArchiveReader reader) {
+    this.reader = reader;
+    epochs = ArchivedEpoch.listEpochs(reader);
+    if (epochs.isEmpty()) {
+      throw createError("the archive is empty: no cluster has completed a round in it");
+    }
+  }
+
+  int getNewestEpoch() {
+    return epochs.getLast().getEpoch();
+  }
+
+  /** Returns the cut in the epoch that served at {@code target}, or the last cut before that. */
+  Cut selectCut(Cut.Target target) {
+    ArchivedEpoch epoch =
+        epochs.reversed().stream()
+            .filter(other -> target.applyAsLong(other.getTimeline()) >= other.getFirstTimestamp())
+            .findFirst()
+            .orElse(epochs.getFirst());
+    long timestamp = target.applyAsLong(epoch.getTimeline());
+    long lastTimestamp = epoch.getLastManifest().getTimestamp();
+    if (timestamp > lastTimestamp && epoch.getDamageAtEnd().isPresent()) {
+      throw createDamageError(
+          epoch.getDamageAtEnd().get().getMessage(), Optional.of(Cut.of(epoch, lastTimestamp)));
+    }
+    return Cut.of(epoch, Math.min(timestamp, lastTimestamp));
+  }
+
+  /** Returns the cut at which {@code origin} leaves its parent, if the archive has that. */
+  Optional<Cut> findCut(EpochOrigin origin) {
+    return findEpoch(origin.getParentEpoch()).map(parent -> Cut.of(parent, origin.getTimestamp()));
+  }
+
+  /** Throws unless the archive has a base for {@code cut}. It reads no page or segment. */
+  void checkCovered(Cut cut) {
+    if (listCandidates(cut).isEmpty()) {
+      ArchivedEpoch epoch = getEpoch(cut);
+      long completeAfter =
+          epoch
+              .findManifestThrough(cut.timestamp())
+              .map(ArchiveManifest::getCompleteAfter)
+              .orElse(0L);
+      throw createDamageError(
+          "the archive has no base backup with a complete log up to " + cut.formatTimestamp(),
+          findLastCut(epoch, manifest -> manifest.getCompleteAfter() < completeAfter));
+    }
+  }
+
+  RestorePlan createPlan(Cut cut) {
+    checkCovered(cut);
+    DamagedObjectException baseDamage = null;
+    for (Candidate candidate : listCandidates(cut)) {
+      try {
+        verifyBase(candidate.base);
+      } catch (DamagedObjectException e) {
+        reader.warn("Skipping a base backup: " + e.getMessage() + ".");
+        baseDamage = e;
+        continue;
+      }
+      return createPlan(cut, candidate);
+    }
+    throw createError(
+        Objects.requireNonNull(baseDamage).getMessage() + ", and no earlier base backup is intact");
+  }
+
+  private RestorePlan createPlan(Cut cut, Candidate candidate) {
+    List<RestorePlan.EpochLog> logs = new ArrayList<>();
+    for (Ancestor ancestor : candidate.ancestors) {
+      logs.add(
+          scanLog(
+              ancestor,
+              logs.isEmpty() ? candidate.base.getStart() : ArchiveManifest.getDefaultInstance()));
+    }
+    ArchivedEpoch newest = epochs.getLast();
+    ArchiveManifest last = newest.getLastManifest();
+    return new RestorePlan(
+        cut,
+        getEpoch(cut).getOrigins(),
+        candidate.base,
+        logs,
+        newest.readAccess(),
+        Math.max(last.getTimestamp(), last.getCeiling()),
+        cut.timestamp() == last.getTimestamp() && newest.getDamageAtEnd().isEmpty());
+  }
+
+  /**
+   * Returns the bases from which a complete log leads to {@code cut}, newest first. The log of a
+   * restored epoch continues that of its parent, so the epoch needs no base of its own.
+   */
+  private List<Candidate> listCandidates(Cut cut) {
+    List<Candidate> candidates = new ArrayList<>();
+    List<Ancestor> ancestors = new ArrayList<>();
+    for (Optional<Cut> next = Optional.of(cut); next.isPresent(); ) {
+      ArchivedEpoch epoch = getEpoch(next.get());
+      long timestamp = next.get().timestamp();
+      Optional<ArchiveManifest> end = epoch.findManifestThrough(timestamp);
+      if (end.isEmpty() || timestamp < epoch.getFirstTimestamp()) {
+        break;
+      }
+      ancestors.addFirst(new Ancestor(epoch, timestamp, end.get()));
+      long completeAfter = end.get().getCompleteAfter();
+      for (BaseBackup base : epoch.listBases()) {
+        if (base.getEndTimestamp() <= timestamp
+            && base.getStart().getCompleteAfter() >= completeAfter) {
+          candidates.add(new Candidate(base, List.copyOf(ancestors)));
+        }
+      }
+      next = completeAfter == 0 && epoch.hasWholeLog() ? findParentCut(epoch) : Optional.empty();
+    }
+    return candidates;
+  }
+
+  private void verifyBase(BaseBackup base) {
+    String directory = BaseBackups.getDirectory(base.getStart());
+    reader
+        .awaiter()
+        .awaitEach(
+            base.getPageIdsList(),
+            reader.parallelism(),
+            id ->
+                ObjectStores.getRequiredObject(
+                    reader.store(), BaseBackups.getPageName(directory, id)),
+            (_, _) -> {});
+  }
+
+  private RestorePlan.EpochLog scanLog(Ancestor ancestor, ArchiveManifest start) {
+    List<LogScanner.Block> blocks = new ArrayList<>();
+    List<LogScanner.Damage> damages = new ArrayList<>();
+    for (ManifestShard shard : ancestor.end.getShardsList()) {
+      int shardId = shard.getShardId();
+      new LogScanner(reader, ancestor.epoch.getEpoch(), shardId, blocks)
+          .scanSegments(
+              Math.max(shard.getFirstPosition(), LogScanner.getNextPosition(start, shardId)),
+              shard.getNextPosition())
+          .ifPresent(damages::add);
+    }
+    if (!damages.isEmpty()) {
+      throw createDamageError(
+          damages.stream()
+              .map(damage -> damage.error().getMessage())
+              .collect(Collectors.joining(", and ")),
+          findLastCut(
+              ancestor.epoch,
+              manifest -> damages.stream().allMatch(damage -> damage.follows(manifest))));
+    }
+    return new RestorePlan.EpochLog(ancestor.end, ancestor.cut, blocks);
+  }
+
+  /** Returns the last cut that has a base, among the good manifests and the epoch's beginning. */
+  private Optional<Cut> findLastCut(ArchivedEpoch epoch, Predicate<ArchiveManifest> isGood) {
+    return Stream.concat(
+            epoch.findLastManifest(isGood).map(good -> Cut.of(epoch, good.getTimestamp())).stream(),
+            findParentCut(epoch).stream())
+        .filter(cut -> !listCandidates(cut).isEmpty())
+        .findFirst();
+  }
+
+  private Optional<Cut> findParentCut(ArchivedEpoch epoch) {
+    return epoch.getOrigins().isEmpty() ? Optional.empty() : findCut(epoch.getOrigins().getLast());
+  }
+
+  private ArchivedEpoch getEpoch(Cut cut) {
+    return findEpoch(cut.epoch()).orElseThrow();
+  }
+
+  private Optional<ArchivedEpoch> findEpoch(int number) {
+    return epochs.stream().filter(epoch -> epoch.getEpoch() == number).findFirst();
+  }
+
+  private static NomadtreeException createDamageError(String problem, Optional<Cut> lastGoodCut) {
+    return createError(
+        problem
+            + lastGoodCut
+                .map(
+                    cut ->
+                        "; the last good cut is %s, so restore with --at %s"
+                            .formatted(cut.formatTimestamp(), Timestamps.format(cut.timestamp())))
+                .orElse("; the archive has no earlier cut"));
+  }
+
+  private static NomadtreeException createError(String message) {
+    return new NomadtreeException(ErrorCode.MALFORMED, message);
+  }
+}
