@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.simulator.checker.Evaluation.Requirement;
 import io.nomadtree.simulator.checker.Grants.Permission;
 import java.util.ArrayList;
@@ -50,11 +49,7 @@ final class Authorization {
   private final TransactionEntry entry;
   private final List<Grants> sentGrants;
 
-  /** That of the first attempt, if the transaction presents it as its pinned base. */
   private final long base;
-
-  /** The base that the work was made on, if a restore can have lost it, or else 0. */
-  private final long lostBase;
 
   Authorization(HistoryIndex history, ModelTree tree, Chain chain) {
     this.history = history;
@@ -62,13 +57,7 @@ final class Authorization {
     this.chain = chain;
     entry = chain.getEntry();
     sentGrants = entry.getSenders().stream().map(TransactionEntry.Sender::grants).toList();
-    base = chain.getAuthorizationBase();
-    Receipt pending = chain.findPinProof();
-    if (pending != null) {
-      lostBase = pending.getPendingBase();
-    } else {
-      lostBase = chain.hasLostView() ? chain.getTransaction().getBase() : 0;
-    }
+    base = chain.getBase();
   }
 
   /** Returns whether the token allows the operation on the current tree, which needs no pin. */
@@ -169,19 +158,13 @@ final class Authorization {
   }
 
   private Certainty checkAtBase(Evaluation evaluation, Requirement requirement) {
-    Certainty atBase = checkOnTree(evaluation, requirement, 0);
-    return lostBase == 0 ? atBase : atBase.or(checkOnTree(evaluation, requirement, lostBase));
-  }
-
-  /** The tree is that at the base, with the signed resends up to {@code resendLimit}. */
-  private Certainty checkOnTree(Evaluation evaluation, Requirement requirement, long resendLimit) {
     if (base == 0) {
       return Certainty.NO;
     }
     List<Grants> pinnedGrants = listPinnedGrants();
     Certainty byToken = Certainty.NO;
     Certainty byRecordedGrants = Certainty.NO;
-    List<String> path = findPathAtBase(requirement.node(), resendLimit, new HashSet<>());
+    List<String> path = findPathAtBase(requirement.node(), new HashSet<>());
     if (path != null) {
       byToken = checkGrants(sentGrants, sentGrants, requirement, path);
       byRecordedGrants =
@@ -290,8 +273,7 @@ final class Authorization {
    * Returns the path at the base. A node that was created above it is where the author aimed it,
    * and otherwise has no path.
    */
-  private @Nullable List<String> findPathAtBase(
-      ModelNode node, long resendLimit, Set<ModelNode> visitedNodes) {
+  private @Nullable List<String> findPathAtBase(ModelNode node, Set<ModelNode> visitedNodes) {
     if (node.getParent() == null) {
       return new ArrayList<>();
     }
@@ -299,28 +281,14 @@ final class Authorization {
     if (position == null) {
       position = findAimedPosition(node);
     }
-    if (resendLimit != 0) {
-      for (PositionVersion version : node.streamVersions().toList().reversed()) {
-        if (isResendUpTo(version.write(), resendLimit)) {
-          position = position == null ? version.position() : version.applyTo(position);
-        }
-      }
-    }
     List<String> path =
         position == null || !visitedNodes.add(node)
             ? null
-            : findPathAtBase(Objects.requireNonNull(position.parent()), resendLimit, visitedNodes);
+            : findPathAtBase(Objects.requireNonNull(position.parent()), visitedNodes);
     if (position != null && path != null) {
       path.add(position.name());
     }
     return path;
-  }
-
-  private boolean isResendUpTo(Write write, long resendLimit) {
-    Receipt receipt = write.getTimestamp() > base ? write.transaction().getReceipt() : null;
-    return receipt != null
-        && !receipt.getSignature().isEmpty()
-        && receipt.getTimestamp() <= resendLimit;
   }
 
   /** Returns the position that the own insert, or else the first own move, named. */

@@ -110,6 +110,17 @@ final class CauseSearch {
     return cause == null ? new NoCause() : cause;
   }
 
+  /** Returns all writes, of any age, of the facts from which the search starts. */
+  List<Write> listInvolvedWrites() {
+    return facts.stream()
+        .flatMap(fact -> tree.listHistories(fact).stream())
+        .flatMap(history -> history.getVersionsAbove(0).stream())
+        .map(Version::write)
+        .filter(write -> !write.transaction().equals(chain.getEntry()))
+        .distinct()
+        .toList();
+  }
+
   /** Returns the nodes that own work placed, and that are or are not children as it requested. */
   private Set<ByteString> listRequestedChildren(List<Chain.OwnOperation> newestFirst) {
     if (failure.kind() != GuardFailure.CHILDREN_CHANGED) {
@@ -289,7 +300,8 @@ final class CauseSearch {
             earlier.stream()
                 .filter(
                     own ->
-                        own.getOutcome().isForwarded() || (hasExpansion && own.isMispredicted())))
+                        own.getOutcome().isForwarded()
+                            || (hasExpansion && own.getOutcome().isMispredicted())))
         .findFirst()
         .map(
             own ->
@@ -358,7 +370,7 @@ final class CauseSearch {
 
   private static boolean isUnpredicted(Chain.OwnOperation own) {
     Outcome outcome = own.getOutcome();
-    return outcome.isForwarded() || own.isMispredicted() || own.createWrite().isExpansion();
+    return outcome.isForwarded() || outcome.isMispredicted() || own.createWrite().isExpansion();
   }
 
   /** {@code fact} is an existence, parent or name, and {@code operations} are newest first. */

@@ -1,14 +1,10 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,13 +37,6 @@ final class Chain {
           : entry.getOutcome(transaction, index);
     }
 
-    /** Returns whether its otherwise was not predicted, or the rules for resends altered it. */
-    boolean isMispredicted() {
-      return getOutcome().isMispredicted()
-          || entry.getVerdict().getSupersededIndexesList().contains(index)
-          || entry.getVerdict().getRecomputedIndexesList().contains(index);
-    }
-
     Write createWrite() {
       return getOutcome().createWrite(entry, index);
     }
@@ -75,10 +64,9 @@ final class Chain {
   private final HistoryIndex history;
   private final TransactionEntry entry;
   private final Transaction transaction;
-  private final long sharedTimestamp;
+  private final long cut;
   private final boolean hasLostView;
   private final long effectiveBase;
-  private final @Nullable ResendRules resendRules;
 
   /** The pending predecessors that failed, in queue order. */
   private final List<TransactionEntry> failedPredecessors;
@@ -92,42 +80,52 @@ final class Chain {
   /** The count of this transaction's operations that have been applied. */
   private int appliedCount;
 
+  /** Sets the bases and the recovery of {@code entry}, whose predecessor must be linked. */
   Chain(ModelTree tree, HistoryIndex history, TransactionEntry entry, Transaction transaction) {
-    Epochs epochs = history.getEpochs();
     this.history = history;
     this.tree = tree;
     this.entry = entry;
     this.transaction = transaction;
-    int epoch = Epochs.normalize(entry.getVerdict().getEpoch());
-    boolean isRestored = transaction.getEpoch() != 0 && transaction.getEpoch() != epoch;
-    sharedTimestamp =
-        isRestored ? epochs.getSharedTimestamp(transaction.getEpoch(), epoch) : Long.MAX_VALUE;
-    hasLostView = isRestored && (transaction.getBase() > sharedTimestamp || hasLostVerdict());
+    RecoveryClassifier classifier = new RecoveryClassifier(history, entry, transaction);
+    cut = classifier.getCut();
+    hasLostView = classifier.hasLostView();
     failedPredecessors =
         entry.getFailedPredecessors(
             Integer.toUnsignedLong(transaction.getPendingPredecessorCount()));
     effectiveBase = hasLostView ? 0 : computeEffectiveBase();
-    Receipt receipt = entry.getReceipt();
-    resendRules =
-        receipt == null
-            ? null
-            : new ResendRules(
-                tree, this, receipt, epochs.getSharedTimestamp(receipt.getEpoch(), epoch));
+    entry.setBases(getBase(), effectiveBase);
+    entry.setRecovery(classifier.classify());
   }
 
-  /** Returns null unless the transaction presents the receipt of a lost commit. */
-  @Nullable ResendRules getResendRules() {
-    return resendRules;
+  /** Returns null unless the transaction is recovered work. */
+  @Nullable Recovery getRecovery() {
+    return entry.getRecovery();
+  }
+
+  boolean isRecovered() {
+    return getRecovery() != null;
+  }
+
+  /** Returns whether the next operation must run its fallback, because its first commit did. */
+  boolean isFallbackClaimed() {
+    Recovery recovery = getRecovery();
+    return recovery != null && recovery.claim().getFallbackIndexesList().contains(appliedCount);
+  }
+
+  /** Returns whether the next operation passes by its new value, or by its node having ended. */
+  boolean allowsRepetition() {
+    return !isReplayed() && !isRecovered();
   }
 
   /** Returns whether it is a retry that fails if {@code pinnedNode} has never existed. */
   boolean isRetryThatRequires(ByteString pinnedNode) {
-    if (!transaction.hasFirstAttempt() || resendRules != null) {
+    Recovery recovery = getRecovery();
+    if (!transaction.hasFirstAttempt() || (recovery != null && recovery.isResend())) {
       return false;
     }
     TransactionId creator =
         transaction.getId().toBuilder().setNonce(Identifiers.getGroup(pinnedNode)).build();
-    return getPendingBase() == 0 || history.findFailedBefore(creator, entry) != null;
+    return recovery == null || history.findFailedBefore(creator, entry) != null;
   }
 
   /** Returns the node whose retry has redirected a node of the current operation, or null. */
@@ -144,38 +142,8 @@ final class Chain {
             .orElse(null);
   }
 
-  /** Returns the base that the work had when it was pending at a restore, or 0. */
-  long getPendingBase() {
-    return entry.listPresentedReceipts().stream()
-        .mapToLong(Receipt::getPendingBase)
-        .reduce(isFromOtherEpoch() ? transaction.getBase() : 0, Math::max);
-  }
-
-  /** Returns whether the work was pending at a restore, on a view that showed {@code write}. */
-  boolean isSuccessorOf(Write write) {
-    Receipt firstCommit = write.transaction().getReceipt();
-    long backup = history.getEpochs().getRestoredTimestamp(entry.getVerdict().getEpoch());
-    return resendRules == null
-        && ((firstCommit != null && firstCommit.getTimestamp() <= getPendingBase())
-            || write.getTimestamp() <= Math.min(getPendingBase(), backup));
-  }
-
-  /** Returns the presented receipt that proves the pin of the first attempt, or null. */
-  @Nullable Receipt findPinProof() {
-    return entry.listPresentedReceipts().stream()
-        .filter(receipt -> history.getIssuedReceipts().provesPinnedBase(receipt, entry))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Returns the base at which the transaction is authorized. */
-  long getAuthorizationBase() {
-    Receipt proof = findPinProof();
-    return proof == null ? getBase() : proof.getPinnedBase();
-  }
-
   boolean isFromOtherEpoch() {
-    return sharedTimestamp != Long.MAX_VALUE;
+    return cut != Long.MAX_VALUE;
   }
 
   private long computeEffectiveBase() {
@@ -195,9 +163,9 @@ final class Chain {
     return transaction;
   }
 
-  /** Returns the transaction's base, lowered to the backup if a restore lost it. */
+  /** Returns the transaction's base, lowered to the cut if a restore lost it. */
   long getBase() {
-    return Math.min(transaction.getBase(), sharedTimestamp);
+    return Math.min(transaction.getBase(), cut);
   }
 
   long getEffectiveBase() {
@@ -242,7 +210,7 @@ final class Chain {
     entry.addOutcome(index, outcome);
     Effects.applyOperation(tree, entry, index, outcome);
     OwnOperation own = new OwnOperation(entry, transaction, index, false);
-    if (outcome.isForwarded() || own.isMispredicted()) {
+    if (outcome.isForwarded() || outcome.isMispredicted()) {
       // Without a prediction, an outcome still counts as predicted within its own transaction.
       boolean isLocal =
           outcome.isForwarded()
@@ -314,30 +282,6 @@ final class Chain {
   /** Returns the newest operation of a failed pending predecessor that names one of the facts. */
   @Nullable OwnOperation findFailedWriter(Set<Fact> facts, Predicate<Operation> isWriter) {
     return findFailedOperation(own -> isWriter.test(own.getOperation()) && own.namesAny(facts));
-  }
-
-  /** Returns the newest pending write of {@code fact} that its device retries automatically. */
-  @Nullable OwnOperation findWaitingWriter(Fact fact) {
-    return findFailedOperation(
-        own ->
-            isWaiting(own.entry())
-                && own.entry().getVerdict().getGuardFailure() != GuardFailure.ALREADY_RESOLVED
-                && own.namesAny(Set.of(fact)));
-  }
-
-  /** Returns whether a pending predecessor with a matching ID is retried automatically. */
-  boolean hasWaitingPredecessor(Predicate<TransactionId> condition) {
-    return failedPredecessors.stream()
-        .anyMatch(predecessor -> isWaiting(predecessor) && condition.test(predecessor.getId()));
-  }
-
-  static boolean isWaiting(TransactionEntry failed) {
-    Verdict verdict = failed.getVerdict();
-    return verdict.hasReceipt() || verdict.getError().getCode() == ErrorCode.BASE_LOST;
-  }
-
-  boolean hasInsert() {
-    return transaction.getOperationsList().stream().anyMatch(Operation::hasInsert);
   }
 
   /** Returns, for each node that it names, the last failed pending predecessor to insert it. */
@@ -460,18 +404,5 @@ final class Chain {
       }
     }
     return false;
-  }
-
-  /** Returns whether the backup lacks the verdict of the newest predecessor that was decided. */
-  private boolean hasLostVerdict() {
-    TransactionEntry successor = entry;
-    long pendingCount = Integer.toUnsignedLong(transaction.getPendingPredecessorCount());
-    for (; pendingCount > 0 && successor.getPredecessor() != null; pendingCount--) {
-      successor = successor.getPredecessor();
-    }
-    TransactionEntry decided = successor.getPredecessor();
-    return decided == null
-        ? successor.namesPredecessor()
-        : decided.getTimestamp() > sharedTimestamp;
   }
 }

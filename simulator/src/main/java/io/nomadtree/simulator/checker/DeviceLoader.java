@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.checker;
 
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -76,6 +77,7 @@ final class DeviceLoader {
       case READ -> addRead(event.getRead(), event.getUncertaintyNanos());
       case EXPECTED_ERROR -> device.addExpectedError(event.getExpectedError());
       case VIEW -> history.addView(event.getView());
+      case STORED_RETRY -> history.addStoredRetry(event.getStoredRetry());
       case EPOCH -> replicaEpoch = event.getEpoch().getEpoch();
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(
@@ -92,10 +94,14 @@ final class DeviceLoader {
       sentTransactions.put(sent.getId(), entry);
       if (canHaveEffect) {
         entry.addSend(sender, timeNanos);
-        boolean isListedAsFailed = upload.getFailedNoncesList().contains(sent.getId().getNonce());
-        entry.addUpload(
-            requestEpoch, isListedAsFailed, upload.getReceiptsMap().get(sent.getId().getNonce()));
-        checkFailedList(entry, isListedAsFailed);
+        long nonce = sent.getId().getNonce();
+        TransactionEntry.Upload presented =
+            new TransactionEntry.Upload(
+                requestEpoch,
+                upload.getFailedNoncesList().contains(nonce),
+                upload.getClaimsMap().get(nonce));
+        entry.addUpload(presented);
+        checkResend(entry, presented);
       }
     }
     if (canHaveEffect) {
@@ -105,22 +111,43 @@ final class DeviceLoader {
     }
   }
 
-  /** Checks that a resend after a restore is listed as failed if and only if it had failed. */
-  private void checkFailedList(TransactionEntry entry, boolean isListedAsFailed) {
+  /** Checks that an upload after a restore describes the lost verdict that the device knows. */
+  private void checkResend(TransactionEntry entry, TransactionEntry.Upload upload) {
     Verdict last = lastVerdicts.get(entry.getId());
-    if (last != null
-        && requestEpoch != 0
-        && history.isCurrentEpoch(requestEpoch)
-        && !history.holdsVerdict(last)
-        && isListedAsFailed == (last.getStatus() == VerdictStatus.COMMITTED)) {
+    if (last == null
+        || requestEpoch == 0
+        || !history.isCurrentEpoch(requestEpoch)
+        || history.holdsVerdict(last)) {
+      return;
+    }
+    boolean hasCommitted = last.getStatus() == VerdictStatus.COMMITTED;
+    if (upload.isListedAsFailed() == hasCommitted) {
       findings.report(
           Promise.EXACTLY_ONCE,
           "%s resends %s as %s, but its verdict was %s"
               .formatted(
                   device.getName(),
                   entry,
-                  isListedAsFailed ? "failed" : "not failed",
+                  hasCommitted ? "failed" : "not failed",
                   last.getStatus()));
+    }
+    Claim expected =
+        hasCommitted && last.getClaim().getTimestamp() == 0
+            ? Claim.newBuilder()
+                .setTimestamp(last.getTimestamp())
+                .addAllFallbackIndexes(last.getFallbackIndexesList())
+                .build()
+            : last.getClaim();
+    // An SDK before 0.4.0 sends no claims.
+    if (upload.claim() != null && !upload.claim().equals(expected)) {
+      findings.report(
+          Promise.DURABLE_ORDER,
+          "%s resends %s with %s, but its first commit gives %s"
+              .formatted(
+                  device.getName(),
+                  entry,
+                  Verdicts.formatClaim(upload.claim()),
+                  Verdicts.formatClaim(expected)));
     }
   }
 
@@ -135,7 +162,7 @@ final class DeviceLoader {
       return;
     }
     lastVerdicts.put(entry.getId(), verdict);
-    history.getIssuedReceipts().addVerdict(entry, verdict);
+
     if (!history.holdsVerdict(verdict)) {
       entry.addLostVerdict(verdict.getEpoch());
       if (verdict.getStatus() == VerdictStatus.COMMITTED) {

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.VerdictBatch;
 import java.util.List;
 
@@ -83,7 +84,7 @@ public final class DeviceRecorder {
             .setOldestBase(request.getOldestBase())
             .setEpoch(request.getEpoch())
             .addAllFailedNonces(request.getFailedNoncesList())
-            .putAllReceipts(request.getReceiptsMap())
+            .putAllClaims(request.getClaimsMap())
             .addAllEpochOrigins(request.getEpochOriginsList());
     for (Transaction transaction : request.getTransactionsList()) {
       upload.addTransactions(
@@ -97,6 +98,14 @@ public final class DeviceRecorder {
   /** Records a frame of verdicts. Record every copy. */
   public void recordVerdicts(VerdictBatch verdicts) {
     history.append(createEvent().setVerdicts(verdicts));
+  }
+
+  /**
+   * Records a retry as the cluster has stored it, with its operations. After a restore the server
+   * retries waiting work, which no device sees. A retry that a device has sent is ignored.
+   */
+  public void recordStoredRetry(TransactionRecord retry) {
+    history.append(createEvent().setStoredRetry(retry));
   }
 
   /**

@@ -29,7 +29,6 @@ final class DiscardGuard {
 
   private final Set<Fact> discardedFacts = new LinkedHashSet<>();
   private boolean readsHistory;
-  private boolean reliesOnReceipt;
 
   /** {@code expansion} is null unless the operation is a {@code mergeWithChildren}. */
   DiscardGuard(ModelTree tree, Chain chain, ModelNode top, @Nullable Expansion expansion) {
@@ -56,29 +55,20 @@ final class DiscardGuard {
     return readsHistory;
   }
 
-  boolean reliesOnReceipt() {
-    return reliesOnReceipt;
-  }
-
   /** Returns the first clause that fails, or null. */
   @Nullable FailedGuard findFailure() {
     List<Fact> references = listUnseenReferences();
     if (!references.isEmpty()) {
       return FailedGuard.of(GuardFailure.UNSEEN_CHANGE, references);
     }
-    ResendRules resend = chain.getResendRules();
-    ByteString discardedHash = resend == null ? null : resend.findDiscardedHash();
-    ByteString hash = Objects.requireNonNullElse(discardedHash, getObservedHash());
+    ByteString hash = getObservedHash();
     if (hash.equals(ModelHashes.hashLosses(losses))
         || hash.equals(ModelHashes.hashAbbreviatedLosses(losses))
         || matchesWithoutTimestamps(hash)) {
-      reliesOnReceipt |= discardedHash != null;
+
       return null;
     }
     readsHistory = true;
-    if (resend != null && resend.isSigned()) {
-      return FailedGuard.of(GuardFailure.UNSEEN_CHANGE, List.of());
-    }
     Set<ModelNode> unlisted = new LinkedHashSet<>(losses.keySet());
     listObservedNodes().forEach(id -> unlisted.remove(tree.findNode(id)));
     Collection<Fact> facts = listCollisionFacts(unlisted);
@@ -142,12 +132,7 @@ final class DiscardGuard {
         readsHistory = true;
         if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
           Write write = Objects.requireNonNull(tree.getHistory(fact).findLastWrite());
-          ResendRules resend = chain.getResendRules();
-          if (resend != null && resend.isSigned() && resend.isEarlier(write)) {
-            reliesOnReceipt = true;
-          } else {
-            factsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(fact);
-          }
+          factsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(fact);
         }
       }
     }

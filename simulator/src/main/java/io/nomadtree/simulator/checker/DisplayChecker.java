@@ -89,7 +89,7 @@ final class DisplayChecker {
   void checkFailure(Chain chain, FailedGuard guard, List<Write> conflictWrites) {
     Transaction transaction = chain.getTransaction();
     Display display = findDisplay(chain);
-    if (display == null || chain.hasLostView() || transaction.hasFirstAttempt()) {
+    if (display == null || chain.isRecovered() || transaction.hasFirstAttempt()) {
       return;
     }
     DisplayedTree committed = DisplayedTree.ofSnapshot(tree, Long.MAX_VALUE);

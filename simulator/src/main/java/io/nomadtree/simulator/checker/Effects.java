@@ -22,9 +22,7 @@ final class Effects {
       }
       return;
     }
-    if (outcome.isSuperseded()) {
-      return;
-    }
+
     ByteString id = outcome.nodeId();
     switch (operation.getKindCase()) {
       case INSERT -> {
@@ -50,11 +48,14 @@ final class Effects {
   private static void applyEnsure(ModelTree tree, Write write, Outcome outcome) {
     Ensure ensure = outcome.operation().getEnsure();
     ByteString id = outcome.nodeId();
-    // A forwarded ensure can take an inserted node, to which it writes nothing.
+    // A forwarded ensure can take an inserted node, which gets no version.
     ModelNode node =
         Identifiers.isEnsured(id)
             ? tree.ensureNode(write, id, tree.getNode(ensure.getParent()), ensure.getName())
             : tree.getNode(id);
+    if (!Identifiers.isEnsured(id)) {
+      tree.addImplicitEnsure(id, write);
+    }
     if (!outcome.isForwarded()) {
       return;
     }
@@ -78,6 +79,9 @@ final class Effects {
     } else {
       Position.Ending ending = new Position.Ending(write, node, into);
       node.listSubtree().reversed().forEach(member -> tree.endNode(member, ending));
+      if (into != null) {
+        tree.addImplicitEnsure(into.getId(), write);
+      }
     }
   }
 }

@@ -37,13 +37,9 @@ final class Epochs {
     return !origins.isEmpty();
   }
 
-  /** Returns the timestamp of the backup that {@code epoch} began with, or 0. */
-  long getRestoredTimestamp(int epoch) {
+  /** Returns the cut of the restore that began {@code epoch}, or 0. */
+  long getLastCut(int epoch) {
     return origins.getOrDefault(epoch, EpochOrigin.getDefaultInstance()).getTimestamp();
-  }
-
-  boolean hasForcedRejoin() {
-    return origins.values().stream().anyMatch(EpochOrigin::getIsForcedRejoin);
   }
 
   /** Returns the epochs in the order of their use. */

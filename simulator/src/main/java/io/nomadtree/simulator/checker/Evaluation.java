@@ -11,7 +11,6 @@ import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Move;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Rename;
@@ -62,25 +61,23 @@ final class Evaluation {
   private final ModelTree tree;
   private final Chain chain;
   private final Operation operation;
-  private final @Nullable ResendRules resend;
+
   private final List<Requirement> requirements = new ArrayList<>(2);
   private final List<Redirect> redirects = new ArrayList<>(0);
   private final List<Write> merges = new ArrayList<>(0);
   private final List<ModelNode> passedNodes = new ArrayList<>(0);
+  private final List<ModelNode> counterparts = new ArrayList<>(0);
   private @Nullable FailedGuard failure;
   private @Nullable Outcome outcome;
   private @Nullable ByteString nodeId;
   private boolean runsFallback;
   private boolean isParentForwarded;
   private boolean readsHistory;
-  private boolean isSuperseded;
-  private boolean reliesOnReceipt;
 
   private Evaluation(ModelTree tree, Chain chain) {
     this.tree = tree;
     this.chain = chain;
     this.operation = chain.getOperation();
-    this.resend = chain.getResendRules();
   }
 
   /** Evaluates the next operation of {@code chain}, which is well-formed. */
@@ -114,17 +111,19 @@ final class Evaluation {
     return passedNodes;
   }
 
+  /** Returns the passed nodes that stand for a named node, and not for one of its ancestors. */
+  List<ModelNode> getCounterparts() {
+    return counterparts;
+  }
+
+  /** Returns the redirects so far, also if the operation cannot be applied. */
+  List<Redirect> getRedirects() {
+    return redirects;
+  }
+
   /** Returns whether the verdict depends on versions or operations that pruning can remove. */
   boolean readsHistory() {
     return readsHistory || failure != null;
-  }
-
-  /**
-   * Returns whether the order of the lost history justifies it, and not what its author's view
-   * showed.
-   */
-  boolean reliesOnReceipt() {
-    return reliesOnReceipt || isSuperseded;
   }
 
   private Outcome createOutcome(Operation used) {
@@ -132,7 +131,7 @@ final class Evaluation {
         nodeId != null
             ? nodeId
             : ModelOperations.getNodeId(chain.getTransaction().getId(), chain.getIndex(), used);
-    return new Outcome(used, id, runsFallback, isParentForwarded, redirects, merges, isSuperseded);
+    return new Outcome(used, id, runsFallback, isParentForwarded, redirects, merges);
   }
 
   /** Returns the operation with the IDs and values that are used. */
@@ -142,17 +141,6 @@ final class Evaluation {
       throw abort(
           FailedGuard.of(
               GuardFailure.NODE_REDIRECTED, List.of(Fact.ofExistence(redirected.getId()))));
-    }
-    if (resend != null
-        && !operation.hasResolve()
-        && (resend.lacksEnding() || resend.lacksFormerNode())) {
-      throw abort(FailedGuard.of(GuardFailure.GUARD_FAILURE_UNSPECIFIED, List.of()));
-    }
-    if (resend != null && isSettled(resend)) {
-      isSuperseded = true;
-      runsFallback = resend.hasRunFallback();
-      checkFallbackNodes();
-      return operation;
     }
     return switch (operation.getKindCase()) {
       case INSERT -> evaluateInsert(operation.getInsert());
@@ -168,44 +156,6 @@ final class Evaluation {
     };
   }
 
-  /**
-   * Returns whether the operation of a resend holds without a guard, and has no effect on its node.
-   */
-  private boolean isSettled(ResendRules rules) throws InapplicableException {
-    if (operation.hasInsert() || operation.hasResolve()) {
-      return false;
-    }
-    ByteString id = Outcome.createPlain(chain.getTransaction(), chain.getIndex()).nodeId();
-    if (operation.hasEnsure()) {
-      findGranted(
-          operation.getEnsure().getParent(), operation.getEnsure().getName(), Permission.WRITE);
-      return (rules.hasLaterEnding(id) || (rules.hasSuccessorEnding(id) && !chain.hasInsert()))
-          && !rules.wasForwarded(id);
-    }
-    ModelNode node = findGranted(id, null, getPermission());
-    return switch (operation.getKindCase()) {
-      case MOVE, RENAME ->
-          node.isLive()
-              ? rules.isOverwrittenLater(
-                  Fact.of(id, operation.hasMove() ? Aspect.PARENT : Aspect.NAME))
-              : rules.isEndedLater(node);
-      case DELETE -> ByteString.EMPTY.equals(rules.findDiscardedHash()) || rules.isDeletedLater(id);
-      case MERGE -> ByteString.EMPTY.equals(rules.findDiscardedHash());
-      case EXPECT_CHILDREN ->
-          node.isLive()
-              ? rules.keepsGuard(Fact.of(id, Aspect.CHILDREN))
-              : rules.isSigned() && rules.isEndedLater(node);
-      case EXPECT ->
-          rules.isSigned()
-              && (rules.hasRunFallback()
-                  || rules.areFieldsDiscardedLater(id)
-                  || (node.isLive()
-                      ? rules.keepsGuard(FieldOperation.of(operation).getFact())
-                      : rules.isEndedLater(node)));
-      default -> rules.hasRunFallback() || rules.areFieldsDiscardedLater(id);
-    };
-  }
-
   private Permission getPermission() {
     return switch (operation.getKindCase()) {
       case ADD -> Permission.ADD;
@@ -218,30 +168,6 @@ final class Evaluation {
     for (SetField set :
         runsFallback ? FieldOperation.listOtherwise(operation) : List.<SetField>of()) {
       requireLive(requireExisting(set.getNode()));
-    }
-  }
-
-  /** Returns whether a follower has overwritten {@code fact}. */
-  private boolean checkFollowers(GuardFailure kind, Fact fact) {
-    FollowerRule rule = FollowerRule.evaluateWrite(tree, chain, fact);
-    if (rule == FollowerRule.CONFLICTS) {
-      addFailure(new FailedGuard(kind, List.of(), null, ErrorCode.BASE_LOST));
-    }
-    return rule == FollowerRule.SUPERSEDES;
-  }
-
-  private void checkResentPosition(Fact fact) {
-    reliesOnReceipt = resend != null && resend.keepsGuard(fact);
-    if (!reliesOnReceipt) {
-      checkNotOvertaken(GuardFailure.POSITION_CHANGED, fact);
-    }
-  }
-
-  /** Fails a resend that would write {@code fact} after work that can have followed it. */
-  private void checkNotOvertaken(GuardFailure kind, Fact fact) {
-    if (resend != null
-        && resend.isOvertaken(fact, OperationKind.forNumber(operation.getKindCase().getNumber()))) {
-      addFailure(FailedGuard.of(kind, List.of(fact)));
     }
   }
 
@@ -276,9 +202,6 @@ final class Evaluation {
         holder == null
             ? Identifiers.getEnsuredId(parent.getId(), ensure.getName())
             : holder.getId();
-    if (resend != null && resend.missesEnsuredTarget(ensure, parent, nodeId)) {
-      throw abort(FailedGuard.of(GuardFailure.NODE_ENDED, List.of()));
-    }
     addRedirect(requestedId, nodeId);
     return operation.toBuilder().setEnsure(ensure.toBuilder().setParent(parent.getId())).build();
   }
@@ -286,24 +209,6 @@ final class Evaluation {
   private Operation evaluateSet(SetField set) throws InapplicableException {
     ModelNode node = requireLive(findGranted(set.getNode(), null, Permission.WRITE));
     Fact fact = Fact.ofField(node.getId(), set.getField());
-    isSuperseded = checkFollowers(GuardFailure.VALUE_CHANGED, fact);
-    if (isSuperseded) {
-      return operation;
-    }
-    if (resend != null) {
-      isSuperseded = resend.isOverwrittenLater(fact);
-      if (isSuperseded) {
-        return operation;
-      }
-      reliesOnReceipt =
-          resend.keepsGuard(fact) && resend.applyLaterWrites(fact, set.getValue()) != null;
-      if (reliesOnReceipt) {
-        return replaceValue(
-            set,
-            Objects.requireNonNull(resend.applyLaterWrites(fact, resolveValue(set.getValue()))));
-      }
-      checkNotOvertaken(GuardFailure.VALUE_CHANGED, fact);
-    }
     Value newValue = resolveValue(set.getValue());
     Value value = node.getField(set.getField()).getValue();
     boolean isObserved =
@@ -312,18 +217,7 @@ final class Evaluation {
             : set.hasObservedHash() && set.getObservedHash().equals(ModelHashes.hashValue(value));
     checkOverwrite(
         GuardFailure.VALUE_CHANGED, fact, isObserved, ModelValues.areEqual(value, newValue));
-    checkNoSuccessor(GuardFailure.VALUE_CHANGED, fact, !ModelValues.areEqual(value, newValue));
     return replaceValue(set, newValue);
-  }
-
-  /** Fails a resend that would change {@code fact} after pending work that had seen it. */
-  private void checkNoSuccessor(GuardFailure kind, Fact fact, boolean isChange) {
-    if (resend != null
-        && isChange
-        && resend.hasSuccessor(
-            fact, OperationKind.forNumber(operation.getKindCase().getNumber()))) {
-      addFailure(FailedGuard.of(kind, List.of(fact)));
-    }
   }
 
   private Operation replaceValue(SetField set, Value newValue) {
@@ -340,32 +234,17 @@ final class Evaluation {
             ? resolveNode(named, null, getPermission())
             : requireLive(named);
     Fact fact = Fact.ofField(node.getId(), field.field());
-    boolean isOverwritten =
-        !operation.hasExpect()
-            && (resend != null || node.equals(named))
-            && checkFollowers(GuardFailure.VALUE_CHANGED, fact);
-    if (resend != null && !operation.hasExpect()) {
-      isSuperseded = isOverwritten || resend.isOverwrittenLater(fact);
-      if (!isSuperseded) {
-        checkNotOvertaken(GuardFailure.VALUE_CHANGED, fact);
-      }
-    }
-    GuardFailure kind =
-        isSuperseded ? null : field.checkValue(node.getField(field.field()).getValue());
+    GuardFailure kind = field.checkValue(node.getField(field.field()).getValue());
     if (kind == null && field.lacksPinnedTimestamp() && !chain.isReplayed()) {
       readsHistory = true;
       kind = chain.isRepinned(fact) ? GuardFailure.PREDICATE_FALSE : null;
     }
-    runsFallback = kind != null && kind != GuardFailure.WRONG_TYPE && !otherwise.isEmpty();
+    runsFallback =
+        !otherwise.isEmpty()
+            && (chain.isFallbackClaimed() || (kind != null && kind != GuardFailure.WRONG_TYPE));
     checkFallbackNodes();
     if (!runsFallback && kind != null) {
       addFailure(FailedGuard.of(kind, List.of(fact)));
-    }
-    isSuperseded |= isOverwritten && kind == null;
-    if (resend != null && kind == null && !isSuperseded && !operation.hasExpect()) {
-      Value value = node.getField(field.field()).getValue();
-      checkNoSuccessor(
-          GuardFailure.VALUE_CHANGED, fact, !ModelValues.areEqual(value, field.applyTo(value)));
     }
     if (node.equals(named)) {
       return operation;
@@ -381,12 +260,6 @@ final class Evaluation {
 
   private Operation evaluateMove(Move move) throws InapplicableException {
     ModelNode node = requireLive(findGranted(move.getNode(), null, Permission.WRITE));
-    isSuperseded =
-        checkFollowers(GuardFailure.POSITION_CHANGED, Fact.of(node.getId(), Aspect.PARENT));
-    if (isSuperseded) {
-      return operation;
-    }
-    checkResentPosition(Fact.of(node.getId(), Aspect.PARENT));
     ModelNode parent = resolveParent(move.getParent(), node.getName());
     ModelNode oldParent = Objects.requireNonNull(node.getParent());
     checkOverwrite(
@@ -394,10 +267,6 @@ final class Evaluation {
         Fact.of(node.getId(), Aspect.PARENT),
         oldParent.getId().equals(move.getObservedParent()),
         oldParent.equals(parent));
-    checkNoSuccessor(
-        GuardFailure.POSITION_CHANGED,
-        Fact.of(node.getId(), Aspect.PARENT),
-        !oldParent.equals(parent));
     requireOutside(parent, node);
     requireFreeName(parent, node.getName(), node.getId());
     return operation.toBuilder().setMove(move.toBuilder().setParent(parent.getId())).build();
@@ -406,12 +275,6 @@ final class Evaluation {
   private Operation evaluateRename(Rename rename) throws InapplicableException {
     ModelNode node = requireLive(findGranted(rename.getNode(), null, Permission.WRITE));
     ModelNode parent = Objects.requireNonNull(node.getParent());
-    isSuperseded =
-        checkFollowers(GuardFailure.POSITION_CHANGED, Fact.of(node.getId(), Aspect.NAME));
-    if (isSuperseded) {
-      return operation;
-    }
-    checkResentPosition(Fact.of(node.getId(), Aspect.NAME));
     if (failure == null) {
       requirements.add(new Requirement(parent, rename.getName(), Permission.WRITE));
     }
@@ -420,10 +283,6 @@ final class Evaluation {
         Fact.of(node.getId(), Aspect.NAME),
         rename.hasObservedName() && node.getName().equals(rename.getObservedName()),
         node.getName().equals(rename.getName()));
-    checkNoSuccessor(
-        GuardFailure.POSITION_CHANGED,
-        Fact.of(node.getId(), Aspect.NAME),
-        !node.getName().equals(rename.getName()));
     requireFreeName(parent, rename.getName(), node.getId());
     return operation;
   }
@@ -454,7 +313,7 @@ final class Evaluation {
 
   private Operation evaluateDelete(Delete delete) throws InapplicableException {
     ModelNode node = findGranted(delete.getNode(), null, Permission.WRITE);
-    if (node.isLive() || !allowsRepetition(node)) {
+    if (node.isLive() || !chain.allowsRepetition()) {
       checkDiscarded(new DiscardGuard(tree, chain, requireLive(node), null));
     }
     return operation;
@@ -462,7 +321,7 @@ final class Evaluation {
 
   private Operation evaluateMerge(Merge merge) throws InapplicableException {
     ModelNode node = findGranted(merge.getNode(), null, Permission.WRITE);
-    if (allowsRepetition(node) && isEndedBy(node, merge)) {
+    if (chain.allowsRepetition() && isEndedBy(node, merge)) {
       chain.getExpansionFacts().add(Fact.ofExistence(node.getId()));
       return operation;
     }
@@ -473,24 +332,11 @@ final class Evaluation {
       addFailure(FailedGuard.ofError(ErrorCode.UNSUPPORTED_VERSION));
     }
     Expansion expansion = merge.getWithChildren() ? Expansion.create(tree, node, into) : null;
-    if (expansion != null && resend != null && resend.hasOtherNamesakes(expansion)) {
-      addFailure(FailedGuard.of(GuardFailure.UNSEEN_CHANGE, List.of()));
-    }
     checkDiscarded(new DiscardGuard(tree, chain, node, expansion));
-    if (expansion != null
-        && resend != null
-        && expansion.pairs().stream()
-            .anyMatch(pair -> pair.isCopy() && resend.hasLaterEnding(pair.destinationId()))) {
-      addFailure(FailedGuard.of(GuardFailure.NODE_ENDED, List.of()));
-    }
     if (expansion != null && failure == null) {
       chain.getExpansionFacts().addAll(expansion.listReadFacts(tree));
     }
     return operation;
-  }
-
-  private boolean allowsRepetition(ModelNode ended) {
-    return !chain.isReplayed() && (resend == null || !resend.isEndedLater(ended));
   }
 
   /** Returns whether the node's own tombstone is the one that {@code merge} would write. */
@@ -518,38 +364,17 @@ final class Evaluation {
     if (failed != null) {
       addFailure(failed);
     }
-    reliesOnReceipt = guard.reliesOnReceipt();
-    if (resend != null
-        && resend.isReopened(tree.getNode(ModelOperations.listNamedNodes(operation).getFirst()))) {
-      addFailure(FailedGuard.of(GuardFailure.UNSEEN_CHANGE, List.of()));
-    }
   }
 
   private void checkOverwrite(
       GuardFailure kind, Fact fact, boolean isObserved, boolean isNewValue) {
-    if (reliesOnReceipt || isObserved) {
+    if (isObserved || (isNewValue && chain.allowsRepetition())) {
       return;
     }
-    if (!isNewValue || chain.isReplayed()) {
-      readsHistory = true;
-      if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
-        addFailure(FailedGuard.of(kind, List.of(fact)));
-      }
+    readsHistory = true;
+    if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
+      addFailure(FailedGuard.of(kind, List.of(fact)));
     }
-    Chain.OwnOperation waiting = chain.isReplayed() ? null : chain.findWaitingWriter(fact);
-    if (waiting != null && hasObservation() && (isNewValue || !chain.hasInsert())) {
-      addFailure(new FailedGuard(kind, List.of(), waiting, null));
-    }
-  }
-
-  private boolean hasObservation() {
-    return switch (operation.getKindCase()) {
-      case MOVE -> !operation.getMove().getObservedParent().isEmpty();
-      case RENAME -> operation.getRename().hasObservedName();
-      default ->
-          FieldOperation.getSetField(operation).hasObserved()
-              || FieldOperation.getSetField(operation).hasObservedHash();
-    };
   }
 
   /** Checks the target of a reference, and returns the value to store. */
@@ -574,10 +399,7 @@ final class Evaluation {
         reference.getIsCopy()
             && ending != null
             && (ending.write().getTimestamp() <= chain.getBase() || chain.isOwn(ending.write()));
-    boolean isEndedLater =
-        resend != null && resend.isEndedLater(named) && !resend.wasForwarded(named.getId());
-    ModelNode target =
-        isSeenCopy || isEndedLater ? named : resolveNode(named, null, Permission.READ);
+    ModelNode target = isSeenCopy ? named : resolveNode(named, null, Permission.READ);
     return value.toBuilder()
         .setReference(reference.toBuilder().clearIsCopy().setNode(target.getId()))
         .build();
@@ -594,21 +416,18 @@ final class Evaluation {
       throws InapplicableException {
     Position.Ending ending = node.getPosition().ending();
     if (ending == null) {
-      requireOriginalTarget(node, List.of(), node, permission);
+
       return node;
     }
     Forwarding forwarding = Forwarding.follow(node);
     passedNodes.addAll(forwarding.passedNodes());
+    counterparts.addAll(forwarding.counterparts());
     ModelNode target = forwarding.target();
     if (target == null) {
       throw abort(createEndedFailure(forwarding.blocker()));
     }
-    requireOriginalTarget(node, List.copyOf(forwarding.passedNodes()), target, permission);
-    if (awaitsReopening(node, ending.write())) {
-      addFailure(FailedGuard.ofError(ErrorCode.BASE_LOST));
-    }
     if (failure == null) {
-      ModelNode unseen = forwarding.findUnseenMerge(chain.getAuthorizationBase());
+      ModelNode unseen = forwarding.findUnseenMerge(chain.getBase());
       Requirement alternative =
           unseen == null ? null : new Requirement(unseen, childName, permission);
       requirements.add(new Requirement(target, childName, permission, alternative));
@@ -616,22 +435,6 @@ final class Evaluation {
     merges.add(ending.write());
     addRedirect(node.getId(), target.getId());
     return target;
-  }
-
-  /** Returns whether the lost view had {@code node} although it showed its {@code merge}. */
-  private boolean awaitsReopening(ModelNode node, Write merge) {
-    return chain.isReplayed()
-        && node.isEnsured()
-        && Identifiers.isEnsured(merge.nodeId())
-        && chain.isSuccessorOf(merge);
-  }
-
-  private void requireOriginalTarget(
-      ModelNode named, List<ModelNode> path, ModelNode target, Permission permission)
-      throws InapplicableException {
-    if (resend != null && resend.missesTarget(named, path, target, permission)) {
-      throw abort(createEndedFailure(named));
-    }
   }
 
   private void addRedirect(ByteString from, ByteString to) {

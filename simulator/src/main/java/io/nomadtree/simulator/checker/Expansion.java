@@ -72,6 +72,7 @@ record Expansion(List<Pair> pairs, Map<ModelNode, ByteString> moves) {
     }
     moves.forEach((child, parentId) -> tree.moveNode(write, child, tree.getNode(parentId)));
     for (Pair pair : pairs.reversed()) {
+      tree.addImplicitEnsure(pair.destinationId, write);
       tree.endNode(
           pair.source, new Position.Ending(write, pair.source, tree.getNode(pair.destinationId)));
     }

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -9,11 +10,12 @@ import io.nomadtree.simulator.checker.Authorization.Certainty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the verdict that the contract gives a transaction, one operation at a time. It never
- * reads the verdict that the server gave.
+ * Computes the verdict that the contract gives a transaction, one operation at a time. It reads the
+ * verdict that the server gave only where the contract allows both a conflict and its absence.
  *
  * <p>There is one expected verdict. Alternatives arise only from what a history cannot show: the
  * retention horizon, which token or pin the server had, and errors that the workload declared.
@@ -26,6 +28,14 @@ final class ExpectedVerdict {
    */
   record Option(Verdict verdict, List<Write> conflictWrites) {}
 
+  /** Recovered work gets {@code BASE_LOST} in place of these. */
+  private static final Set<ErrorCode> WAITING_ERRORS =
+      Set.of(
+          ErrorCode.NOT_AUTHORIZED,
+          ErrorCode.RULE_VIOLATED,
+          ErrorCode.NOT_FOUND,
+          ErrorCode.HISTORY_PRUNED);
+
   private final HistoryIndex history;
   private final ModelTree tree;
   private final Chain chain;
@@ -33,6 +43,11 @@ final class ExpectedVerdict {
   private final Authorization authorization;
   private final Verdict.Builder commit = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
   private final List<Option> alternatives = new ArrayList<>(0);
+
+  /** The operations so far that conflict with a successor, and the successors of the first. */
+  private final List<Integer> conflictingIndexes = new ArrayList<>(0);
+
+  private List<Write> firstSuccessors = List.of();
   private @Nullable Option failure;
   private @Nullable FailedGuard failedGuard;
 
@@ -53,6 +68,10 @@ final class ExpectedVerdict {
     if (failure == null && ModelOperations.isMalformed(chain.getTransaction())) {
       addError(ErrorCode.MALFORMED, /* isCertain= */ true);
     }
+    Recovery recovery = chain.getRecovery();
+    if (failure == null && recovery != null && recovery.isAmended()) {
+      addError(ErrorCode.AMENDMENT_REFUSED, /* isCertain= */ true);
+    }
   }
 
   /** Returns whether the transaction is known to fail, so that later operations do not matter. */
@@ -65,8 +84,15 @@ final class ExpectedVerdict {
     return failedGuard;
   }
 
+  /**
+   * Returns whether operation {@code index} conflicts, so that later ones are judged without it.
+   */
+  boolean isSkipped(int index) {
+    return conflictingIndexes.contains(index);
+  }
+
   Option getExpected() {
-    return failure == null ? new Option(Verdicts.normalize(commit.build()), List.of()) : failure;
+    return failure == null ? createOption(commit.clone(), List.of()) : failure;
   }
 
   List<Option> getAlternatives() {
@@ -79,8 +105,10 @@ final class ExpectedVerdict {
       addResolve(chain.getOperation().getResolve().getTransaction());
       return;
     }
-    ResendRules resend = chain.getResendRules();
-    if ((resend == null || !resend.isSigned()) && !authorization.isAllowedWithoutPin(evaluation)) {
+    if (!conflictingIndexes.isEmpty() && isErrorAllowed(ErrorCode.RULE_VIOLATED)) {
+      addError(ErrorCode.RULE_VIOLATED, /* isCertain= */ false);
+    }
+    if (!authorization.isAllowedWithoutPin(evaluation)) {
       addMissingGrant(authorization.checkOperation(evaluation));
     }
     if (failure != null) {
@@ -89,48 +117,62 @@ final class ExpectedVerdict {
     if (evaluation.readsHistory() && !chain.hasLostView() && canHistoryBePruned()) {
       addError(ErrorCode.HISTORY_PRUNED, /* isCertain= */ false);
     }
+    if (chain.isRecovered() && addConflict(evaluation)) {
+      return;
+    }
     failedGuard = evaluation.getFailure();
     if (failedGuard == null) {
-      Outcome outcome = Objects.requireNonNull(evaluation.getOutcome());
-      commit.addAllRedirects(outcome.redirects());
-      if (outcome.runsFallback()) {
-        commit.addFallbackIndexes(chain.getIndex());
-      } else if (outcome.isSupersededWrite()) {
-        commit.addSupersededIndexes(chain.getIndex());
-      } else if (outcome.isRecomputed(chain.getOperation())) {
-        commit.addRecomputedIndexes(chain.getIndex());
-      }
-    } else if (failedGuard.error() == ErrorCode.BASE_LOST) {
-      failure = createGuardVerdict(new CauseSearch.NoCause());
+      addOutcome(Objects.requireNonNull(evaluation.getOutcome()));
     } else if (failedGuard.error() != null) {
       addError(failedGuard.error(), /* isCertain= */ true);
-    } else if (isBaseLost()) {
-      failure = createGuardVerdict(new CauseSearch.NoCause());
+    } else if (chain.isRecovered()) {
+      failure = createWaitingVerdict(new CauseSearch(tree, chain, evaluation).listInvolvedWrites());
     } else {
       failure = createGuardVerdict(new CauseSearch(tree, chain, evaluation).findCause());
     }
   }
 
-  private boolean isBaseLost() {
-    return chain.hasLostView()
-        || chain.getResendRules() != null
-        || (failedGuard != null && failedGuard.error() == ErrorCode.BASE_LOST);
+  private void addOutcome(Outcome outcome) {
+    commit.addAllRedirects(outcome.redirects());
+    if (outcome.runsFallback()) {
+      commit.addFallbackIndexes(chain.getIndex());
+      Recovery recovery = chain.getRecovery();
+      if (recovery != null && recovery.isResend() && !chain.isFallbackClaimed()) {
+        commit.addNewFallbackIndexes(chain.getIndex());
+      }
+    }
+  }
+
+  /**
+   * Returns whether the next operation conflicts. If it also fails its guard, or if pruned history
+   * could hold a successor, the verdict decides.
+   */
+  private boolean addConflict(Evaluation evaluation) {
+    List<Write> successors = SuccessorSearch.listConflicts(tree, chain, evaluation);
+    boolean isListed = entry.getVerdict().getConflictingIndexesList().contains(chain.getIndex());
+    boolean hasConflict =
+        successors.isEmpty()
+            ? isListed && !entry.getVerdict().hasConflict() && canPinHaveEnded()
+            : isListed || evaluation.getFailure() == null;
+    if (hasConflict) {
+      firstSuccessors = conflictingIndexes.isEmpty() ? successors : firstSuccessors;
+      conflictingIndexes.add(chain.getIndex());
+    }
+    return hasConflict;
   }
 
   private void addMissingGrant(Certainty isAllowed) {
-    if (!chain.hasLostView() && chain.getBase() > 0 && canPinHaveEnded()) {
+    if (chain.getBase() > 0 && canPinHaveEnded()) {
       addError(ErrorCode.HISTORY_PRUNED, /* isCertain= */ false);
     }
     if (isAllowed != Certainty.CERTAINLY) {
-      addError(
-          chain.hasLostView() ? ErrorCode.BASE_LOST : ErrorCode.NOT_AUTHORIZED,
-          isAllowed == Certainty.NO);
+      addError(ErrorCode.NOT_AUTHORIZED, isAllowed == Certainty.NO);
     }
   }
 
   private void addResolve(TransactionId id) {
     TransactionEntry target = history.findTransaction(id);
-    if (chain.isFromOtherEpoch()
+    if ((chain.isFromOtherEpoch() || chain.isRecovered())
         && target != null
         && target.isCommitted()
         && target.getTimestamp() < entry.getTimestamp()
@@ -140,7 +182,7 @@ final class ExpectedVerdict {
               .setStatus(VerdictStatus.REFUSED)
               .setGuardFailure(GuardFailure.ALREADY_RESOLVED);
       refusal.getConflictBuilder().setTransaction(id).setCommitTimestamp(target.getTimestamp());
-      failure = new Option(refusal.build(), List.of());
+      failure = createOption(refusal, List.of());
       return;
     }
     TransactionEntry failed = history.findFailedBefore(id, entry);
@@ -148,66 +190,44 @@ final class ExpectedVerdict {
     if (isFound != Certainty.CERTAINLY) {
       addError(ErrorCode.NOT_FOUND, isFound == Certainty.NO);
     }
-    List<Write> resolves = tree.listResolves(id);
+
     if (failure != null || failed == null) {
       return;
     }
-    Write previous = resolves.isEmpty() ? null : resolves.getLast();
+    if (!chain.getOperation().getResolve().getDismissed()
+        && !id.equals(chain.getTransaction().getFirstAttempt())
+        && RecoveryClassifier.findWaitingAttempt(history, id) != null) {
+      addError(ErrorCode.AMENDMENT_REFUSED, /* isCertain= */ true);
+      return;
+    }
+    Write previous = tree.findResolve(id);
     if (previous != null && previous.transaction().equals(entry)) {
       addError(ErrorCode.MALFORMED, /* isCertain= */ true);
-    } else if (previous != null && !canPass(previous, failed)) {
+    } else if (previous != null) {
       failedGuard = FailedGuard.of(GuardFailure.ALREADY_RESOLVED, List.of());
-      failure = createGuardVerdict(new CauseSearch.Conflict(List.of(previous)));
-    } else if (chain.getOperation().getResolve().getDismissed()
-        && chain.isFromOtherEpoch()
-        && !hasSignedReceipt(failed.getVerdict())
-        && followsFailedResend(entry, failed)) {
-      addError(ErrorCode.BASE_LOST, /* isCertain= */ true);
+      failure =
+          isResentRetry() && Replay.isDismissal(previous)
+              ? createWaitingVerdict(List.of(previous))
+              : createGuardVerdict(new CauseSearch.Conflict(List.of(previous)));
     }
   }
 
-  /** Returns whether {@code resolve} is a dismissal that this or an earlier resend replaces. */
-  private boolean canPass(Write resolve, TransactionEntry target) {
-    if (!isProvisionalDismissal(resolve, target)) {
-      return false;
-    }
-    ResendRules resend = chain.getResendRules();
-    return (resend != null
-            && resend.isSigned()
-            && !chain.getOperation().getResolve().getDismissed())
-        || listFailedResends(target, entry.getTimestamp()).stream()
-            .anyMatch(verdict -> verdict.getTimestamp() > resolve.getTimestamp());
-  }
-
-  private boolean isProvisionalDismissal(Write resolve, TransactionEntry target) {
-    return Replay.isDismissal(resolve)
-        && !hasSignedReceipt(target.getVerdict())
-        && !followsFailedResend(resolve.transaction(), target);
-  }
-
-  private boolean followsFailedResend(TransactionEntry dismissal, TransactionEntry target) {
-    return listFailedResends(target, dismissal.getTimestamp()).stream()
-        .anyMatch(verdict -> verdict.getEpoch() == dismissal.getVerdict().getEpoch());
-  }
-
-  /** Returns the verdicts of the signed resends that failed after their resolve of the target. */
-  private List<Verdict> listFailedResends(TransactionEntry target, long beforeTimestamp) {
-    return history.listAttempts(target.getId()).stream()
-        .filter(attempt -> attempt.hasVerdict() && !attempt.isCommitted())
-        .map(TransactionEntry::getVerdict)
-        .filter(verdict -> hasSignedReceipt(verdict) && verdict.getOperationIndex() > 0)
-        .filter(verdict -> verdict.getTimestamp() < beforeTimestamp)
-        .toList();
-  }
-
-  private static boolean hasSignedReceipt(Verdict verdict) {
-    return !verdict.getReceipt().getSignature().isEmpty();
+  /** Returns whether the next operation begins a retry that has itself committed before. */
+  private boolean isResentRetry() {
+    Recovery recovery = chain.getRecovery();
+    return recovery != null
+        && recovery.isResend()
+        && !recovery.isInherited()
+        && !chain.getOperation().getResolve().getDismissed();
   }
 
   private boolean canPinHaveEnded() {
+    return isErrorAllowed(ErrorCode.HISTORY_PRUNED);
+  }
+
+  private boolean isErrorAllowed(ErrorCode code) {
     return entry.getSenders().stream()
-        .anyMatch(
-            sender -> sender.device().listAllowedErrors(entry).contains(ErrorCode.HISTORY_PRUNED));
+        .anyMatch(sender -> sender.device().listAllowedErrors(entry).contains(code));
   }
 
   /** No pin covers an effective base of 0. */
@@ -219,8 +239,9 @@ final class ExpectedVerdict {
 
   private void addError(ErrorCode code, boolean isCertain) {
     Verdict.Builder verdict = createFailedVerdict().setStatus(VerdictStatus.INVALID);
-    verdict.getErrorBuilder().setCode(code);
-    Option option = new Option(Verdicts.normalize(verdict.build()), List.of());
+    boolean waits = chain.isRecovered() && WAITING_ERRORS.contains(code);
+    verdict.getErrorBuilder().setCode(waits ? ErrorCode.BASE_LOST : code);
+    Option option = createOption(verdict, List.of());
     if (isCertain) {
       failure = option;
     } else {
@@ -259,9 +280,39 @@ final class ExpectedVerdict {
           verdict
               .setStatus(VerdictStatus.INVALID)
               .getErrorBuilder()
-              .setCode(isBaseLost() ? ErrorCode.BASE_LOST : ErrorCode.GUARD_FALSE_AT_BASE);
+              .setCode(ErrorCode.GUARD_FALSE_AT_BASE);
     }
-    return new Option(Verdicts.normalize(verdict.build()), writes);
+    return createOption(verdict, writes);
+  }
+
+  private Option createWaitingVerdict(List<Write> possibleCauses) {
+    return createOption(
+        createBaseLost(Objects.requireNonNull(failedGuard).kind(), chain.getIndex()),
+        possibleCauses);
+  }
+
+  /** A conflict of an earlier operation takes the place of {@code verdict}. */
+  private Option createOption(Verdict.Builder verdict, List<Write> writes) {
+    Verdict.Builder result =
+        conflictingIndexes.isEmpty()
+            ? verdict
+            : createBaseLost(GuardFailure.SUCCESSOR_CONFLICT, conflictingIndexes.getFirst())
+                .addAllConflictingIndexes(conflictingIndexes);
+    Recovery recovery = chain.getRecovery();
+    if (recovery != null) {
+      result.setClaim(recovery.claim()).setStamp(recovery.stamp());
+    }
+    return new Option(
+        Verdicts.normalize(result.build()),
+        conflictingIndexes.isEmpty() ? writes : firstSuccessors);
+  }
+
+  private static Verdict.Builder createBaseLost(GuardFailure guard, int operationIndex) {
+    return Verdict.newBuilder()
+        .setStatus(VerdictStatus.INVALID)
+        .setError(ErrorDetail.newBuilder().setCode(ErrorCode.BASE_LOST))
+        .setGuardFailure(guard)
+        .setOperationIndex(operationIndex);
   }
 
   private Verdict.Builder createFailedVerdict() {

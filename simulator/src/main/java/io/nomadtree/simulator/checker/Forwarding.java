@@ -14,27 +14,36 @@ import org.jspecify.annotations.Nullable;
  * @param target null if they lead to no live node
  * @param blocker without a target, the node whose ending fails the operation
  * @param passedNodes the ended nodes on the path
+ * @param counterparts those of them that stand for the start node, and not for an ancestor
  */
-record Forwarding(@Nullable ModelNode target, ModelNode blocker, Set<ModelNode> passedNodes) {
+record Forwarding(
+    @Nullable ModelNode target,
+    ModelNode blocker,
+    Set<ModelNode> passedNodes,
+    Set<ModelNode> counterparts) {
   /** Merges of reopened nodes can form a cycle, on which the path can grow without end. */
   private static final int MAX_STEP_COUNT = 10_000;
 
   static Forwarding follow(ModelNode start) {
     Set<ModelNode> passedNodes = new LinkedHashSet<>();
+    Set<ModelNode> counterparts = new LinkedHashSet<>();
     Deque<String> names = new ArrayDeque<>();
     ModelNode node = start;
     for (int step = 0; node != null && step < MAX_STEP_COUNT; step++) {
       Position.Ending ending = node.getPosition().ending();
       if (ending == null && names.isEmpty()) {
-        return new Forwarding(node, start, passedNodes);
+        return new Forwarding(node, start, passedNodes, counterparts);
       }
       if (ending == null) {
         node = findHolder(node, names.removeFirst());
         continue;
       }
       passedNodes.add(node);
+      if (names.isEmpty()) {
+        counterparts.add(node);
+      }
       if (ending.into() == null) {
-        return new Forwarding(null, node, passedNodes);
+        return new Forwarding(null, node, passedNodes, counterparts);
       }
       boolean isNamed = true;
       for (; !node.equals(ending.top()); node = Objects.requireNonNull(node.getParent())) {
@@ -43,7 +52,7 @@ record Forwarding(@Nullable ModelNode target, ModelNode blocker, Set<ModelNode> 
       }
       node = isNamed ? ending.into() : null;
     }
-    return new Forwarding(null, start, passedNodes);
+    return new Forwarding(null, start, passedNodes, counterparts);
   }
 
   /**

@@ -78,6 +78,7 @@ public final class HistoryChecker {
               lists.forEach(List::clear);
             }
           });
+      history.addServerRetries();
       new Replay(history, findings).run();
     }
     return findings.createResult();

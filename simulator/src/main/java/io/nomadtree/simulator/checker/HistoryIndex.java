@@ -3,6 +3,7 @@ package io.nomadtree.simulator.checker;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,7 +36,7 @@ final class HistoryIndex {
 
   private final Map<TransactionId, ViewEvent> views = new HashMap<>();
 
-  private final IssuedReceipts issuedReceipts;
+  private final List<TransactionRecord> storedRetries = new ArrayList<>();
   private final Epochs epochs;
   private final int epoch;
 
@@ -48,7 +49,7 @@ final class HistoryIndex {
   HistoryIndex(Epochs epochs, int epoch) {
     this.epochs = epochs;
     this.epoch = epoch;
-    issuedReceipts = new IssuedReceipts(epochs);
+
     epochLimits = epochs.getAncestorLimits(epoch);
   }
 
@@ -81,8 +82,22 @@ final class HistoryIndex {
     return !isCurrentEpoch(entry.getVerdict().getEpoch());
   }
 
-  IssuedReceipts getIssuedReceipts() {
-    return issuedReceipts;
+  void addStoredRetry(TransactionRecord retry) {
+    if (holdsVerdict(retry.getVerdict())) {
+      storedRetries.add(retry);
+    }
+  }
+
+  /** Adds the stored retries that no device has sent. Call it after all devices are loaded. */
+  void addServerRetries() {
+    for (TransactionRecord retry : storedRetries) {
+      Transaction content = retry.getTransaction();
+      if (!transactions.containsKey(content.getId())) {
+        TransactionEntry entry = new TransactionEntry(content.getId(), content.toByteString());
+        entry.markAsServerRetry(retry.getVerdict());
+        transactions.put(content.getId(), List.of(entry));
+      }
+    }
   }
 
   void addView(ViewEvent view) {

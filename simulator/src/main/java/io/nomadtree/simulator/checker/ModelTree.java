@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,11 @@ final class ModelTree {
   private final Map<Fact, List<UnpredictedWrite>> unpredictedWrites = new HashMap<>();
 
   private final Map<TransactionId, List<Write>> resolves = new HashMap<>();
+  private final Set<Write> undoneDismissals = new HashSet<>();
+
+  /** By node, the merges into it and the forwarded ensures that took it. */
+  private final Map<ByteString, List<Write>> implicitEnsures = new HashMap<>();
+
   private final ModelNode root;
 
   /** Reverts the changes since {@link #beginTrial}, newest first. Null outside a trial. */
@@ -136,6 +143,19 @@ final class ModelTree {
     return resolves.getOrDefault(transaction, List.of());
   }
 
+  /** Returns the resolve of {@code transaction} that is in force, or null. */
+  @Nullable Write findResolve(TransactionId transaction) {
+    List<Write> writes = listResolves(transaction);
+    return writes.isEmpty() || undoneDismissals.contains(writes.getLast())
+        ? null
+        : writes.getLast();
+  }
+
+  /** Returns the operations that count as ensuring a node, although they wrote no version of it. */
+  List<Write> listImplicitEnsures(ByteString id) {
+    return implicitEnsures.getOrDefault(id, List.of());
+  }
+
   /** Makes the following changes temporary, for the operations of a transaction that failed. */
   void beginTrial() {
     undoLog = new ArrayDeque<>();
@@ -225,6 +245,14 @@ final class ModelTree {
 
   void addResolve(TransactionId transaction, Write write) {
     appendToIndex(resolves, transaction, write);
+  }
+
+  void undoDismissal(Write dismissal) {
+    undoneDismissals.add(dismissal);
+  }
+
+  void addImplicitEnsure(ByteString id, Write write) {
+    appendToIndex(implicitEnsures, id, write);
   }
 
   private static void addPositionVersion(

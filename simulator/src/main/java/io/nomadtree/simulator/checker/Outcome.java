@@ -20,24 +20,13 @@ record Outcome(
     boolean runsFallback,
     boolean isParentForwarded,
     List<Redirect> redirects,
-    List<Write> merges,
-    boolean isSuperseded) {
+    List<Write> merges) {
 
   /** Returns the outcome that the text of the operation states. */
   static Outcome createPlain(Transaction transaction, int index) {
     Operation operation = transaction.getOperations(index);
     ByteString nodeId = ModelOperations.getNodeId(transaction.getId(), index, operation);
-    return new Outcome(operation, nodeId, false, false, List.of(), List.of(), false);
-  }
-
-  boolean isSupersededWrite() {
-    return isSuperseded && !operation.hasExpect() && !operation.hasExpectChildren();
-  }
-
-  /** Returns whether later resends have changed the value that {@code requested} sets. */
-  boolean isRecomputed(Operation requested) {
-    return !requested.getSet().getValue().hasReference()
-        && !requested.getSet().getValue().equals(operation.getSet().getValue());
+    return new Outcome(operation, nodeId, false, false, List.of(), List.of());
   }
 
   boolean isForwarded() {

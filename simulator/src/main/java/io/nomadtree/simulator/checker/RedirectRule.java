@@ -3,7 +3,6 @@ package io.nomadtree.simulator.checker;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Transaction;
@@ -113,6 +112,15 @@ final class RedirectRule {
     return operation.hasResolve() && !operation.getResolve().getDismissed();
   }
 
+  /** {@code work} is the first attempt of the chain's transaction. */
+  private static boolean isSeenByOrigin(TransactionEntry retry, Transaction work, Chain chain) {
+    Recovery ofRetry = retry.getRecovery();
+    Recovery own = chain.getRecovery();
+    long origin = ofRetry == null ? retry.getTimestamp() : ofRetry.stamp().getOrigin();
+    return (ofRetry != null && origin <= work.getBase())
+        || (own != null && origin < own.claim().getTimestamp());
+  }
+
   private static boolean isUnseenRetry(
       Write insert, TransactionEntry first, Epochs epochs, Chain chain) {
     TransactionEntry retry = insert.transaction();
@@ -126,12 +134,9 @@ final class RedirectRule {
         isFromOtherEpoch
             ? Math.min(work.getBase(), epochs.getSharedTimestamp(work.getEpoch(), epoch))
             : work.getBase();
-    Receipt firstCommit = retry.getReceipt();
-    ResendRules resend = chain.getResendRules();
     boolean isSeen =
         insert.getTimestamp() <= base
-            || (firstCommit != null && firstCommit.getTimestamp() <= work.getBase())
-            || (resend != null && resend.isEarlier(insert))
+            || isSeenByOrigin(retry, work, chain)
             || (work.getStoreSecret() != 0
                 && work.getStoreSecret() == retry.decodeContent().getStoreSecret()
                 && retry.getTimestamp() < first.getTimestamp());

@@ -1,8 +1,11 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,12 +61,14 @@ final class Replay {
       if (transaction.hasFirstAttempt()) {
         entry.setFirstAttempt(history.findTransaction(transaction.getFirstAttempt()));
       }
-      new ReceiptChecker(history.getEpochs(), findings).checkReceipt(entry, transaction);
+      if (entry.isServerRetry()) {
+        linkServerRetry(entry, transaction);
+      }
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history, entry, transaction);
-      entry.setBases(chain.getBase(), chain.getEffectiveBase());
+
       checkBase(chain);
-      new ReceiptProvenanceChecker(history, findings).checkReceipt(chain);
+
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);
         freshness.observeCommit(entry, () -> verdictChecker.replayTransaction(chain));
@@ -125,6 +130,26 @@ final class Replay {
     }
     long base = Math.min(transaction.getBase(), history.getSharedTimestamp(transaction.getEpoch()));
     return Math.max(base, predecessor == null ? 0 : predecessor.getTimestamp());
+  }
+
+  /** Gives a retry of the server the tokens of its waiting attempt, and checks that it was due. */
+  private void linkServerRetry(TransactionEntry entry, Transaction transaction) {
+    TransactionEntry waiting =
+        RecoveryClassifier.findWaitingAttempt(history, transaction.getFirstAttempt());
+    if (waiting != null) {
+      waiting.getSenders().forEach(sender -> entry.addSend(sender, Long.MIN_VALUE));
+    }
+    Verdict failure = waiting == null ? Verdict.getDefaultInstance() : waiting.getVerdict();
+    if (waiting == null
+        || failure.getError().getCode() != ErrorCode.BASE_LOST
+        || failure.getEpoch() != entry.getVerdict().getEpoch()
+        || failure.getGuardFailure() == GuardFailure.ALREADY_RESOLVED
+        || !RetryOperations.isUnchanged(waiting.decodeContent(), transaction)) {
+      findings.reportAt(
+          entry.getTimestamp(),
+          Promise.EXACTLY_ONCE,
+          entry + " is no unchanged retry of work that waits for the server");
+    }
   }
 
   private void checkBase(Chain chain) {

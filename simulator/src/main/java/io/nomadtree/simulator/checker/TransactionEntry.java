@@ -2,8 +2,8 @@ package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,8 @@ final class TransactionEntry {
   /** A device that sent the transaction, and the grants of its token. */
   record Sender(DeviceEntry device, Grants grants) {}
 
-  private record Upload(int epoch, boolean isListedAsFailed, @Nullable Receipt receipt) {}
+  /** How a request presented the transaction. {@code epoch} is 0 if it named none. */
+  record Upload(int epoch, boolean isListedAsFailed, @Nullable Claim claim) {}
 
   private final TransactionId id;
   private final List<Sender> senders = new ArrayList<>(1);
@@ -51,6 +51,7 @@ final class TransactionEntry {
   private final List<Upload> uploads = new ArrayList<>(1);
 
   private Set<Integer> lostVerdictEpochs = Set.of();
+  private boolean isServerRetry;
 
   // The replay computes the rest.
   private long storeSecret;
@@ -61,7 +62,7 @@ final class TransactionEntry {
   private @Nullable TransactionEntry otherBasePredecessor;
   private List<Write> conflictWrites = List.of();
   private @Nullable TransactionEntry firstAttempt;
-  private @Nullable Receipt receipt;
+  private @Nullable Recovery recovery;
 
   /** By operation index, the outcomes that differ from the operation's text. */
   private Map<Integer, Outcome> outcomes = Map.of();
@@ -103,12 +104,22 @@ final class TransactionEntry {
     return senders.stream().map(sender -> sender.grants().getAuthor()).collect(Collectors.toSet());
   }
 
-  /** {@code epoch} is 0 if the request named none. */
-  void addUpload(int epoch, boolean isListedAsFailed, @Nullable Receipt presented) {
-    Upload upload = new Upload(epoch, isListedAsFailed, presented);
+  void addUpload(Upload upload) {
     if (!uploads.contains(upload)) {
       uploads.add(upload);
     }
+  }
+
+  /** Makes it a retry that no device has sent, and whose {@code storedVerdict} none receives. */
+  void markAsServerRetry(Verdict storedVerdict) {
+    isServerRetry = true;
+    addUpload(new Upload(storedVerdict.getEpoch(), false, Claim.getDefaultInstance()));
+    sendTimeNanos = Long.MIN_VALUE;
+    setVerdict(storedVerdict, Long.MAX_VALUE - 1);
+  }
+
+  boolean isServerRetry() {
+    return isServerRetry;
   }
 
   /** Notes a verdict that the replayed epoch does not have. */
@@ -125,35 +136,24 @@ final class TransactionEntry {
 
   /** Returns whether a request in the epoch of its verdict had it, listed as failed or not. */
   boolean isSentAs(boolean isListedAsFailed) {
-    return streamDecidingUploads().anyMatch(upload -> upload.isListedAsFailed == isListedAsFailed);
+    return listDecidingUploads().stream()
+        .anyMatch(upload -> upload.isListedAsFailed == isListedAsFailed);
   }
 
-  /**
-   * Returns the receipt of each request in the epoch of its verdict. It is empty for one without.
-   */
-  List<Receipt> listPresentedReceipts() {
-    return streamDecidingUploads()
-        .map(upload -> upload.receipt == null ? Receipt.getDefaultInstance() : upload.receipt)
+  /** Returns the uploads in the epoch of its verdict. */
+  List<Upload> listDecidingUploads() {
+    return uploads.stream()
+        .filter(upload -> upload.epoch == verdict.getEpoch() || upload.epoch == 0)
         .toList();
   }
 
-  /** The receipt of waiting work can be empty. */
-  boolean hasPresentedReceipt() {
-    return streamDecidingUploads().anyMatch(upload -> upload.receipt != null);
+  /** Returns null unless it has been replayed, and is recovered work. */
+  @Nullable Recovery getRecovery() {
+    return recovery;
   }
 
-  private Stream<Upload> streamDecidingUploads() {
-    return uploads.stream()
-        .filter(upload -> upload.epoch == verdict.getEpoch() || upload.epoch == 0);
-  }
-
-  /** Returns null unless it was decided as the resend of a lost commit. */
-  @Nullable Receipt getReceipt() {
-    return receipt;
-  }
-
-  void setReceipt(Receipt value) {
-    receipt = value;
+  void setRecovery(@Nullable Recovery value) {
+    recovery = value;
   }
 
   /** Keeps the fields of {@code transaction}, the decoded content, that its successors need. */
@@ -328,7 +328,9 @@ final class TransactionEntry {
   public String toString() {
     return "transaction "
         + Identifiers.formatTransactionId(id)
-        + (senders.isEmpty() ? "" : " of " + senders.getFirst().device().getName())
+        + (isServerRetry
+            ? " of the server"
+            : senders.isEmpty() ? "" : " of " + senders.getFirst().device().getName())
         + (hasVerdict()
             ? " ("
                 + verdict.getStatus()

@@ -45,7 +45,9 @@ record VerdictChecker(
       if (match != null && guard != null && entry.getVerdict().getGuardFailure() == guard.kind()) {
         displays.checkFailure(chain, guard, match.conflictWrites());
       }
-      if (match != null && entry.getVerdict().hasFoundValue()) {
+      if (match != null
+          && entry.getVerdict().hasFoundValue()
+          && entry.getVerdict().getConflictingIndexesCount() == 0) {
         checkFoundValue(entry, guard);
       }
       tree.revertTrial();
@@ -55,6 +57,8 @@ record VerdictChecker(
     }
     if (match == null) {
       reportDifference(entry, expected);
+    } else if (entry.getVerdict().getError().getCode() == ErrorCode.BASE_LOST) {
+      checkWaitingCause(entry, authorization, match.conflictWrites());
     } else if (!match.conflictWrites().isEmpty()) {
       entry.setConflictWrites(match.conflictWrites());
       checkConflictDetails(entry, authorization, match.conflictWrites());
@@ -63,12 +67,13 @@ record VerdictChecker(
     }
     if (!history.isInherited(entry)) {
       countVerdict(entry.getVerdict(), chain.getTransaction());
+      findings.addCount(Counter.SERVER_RETRIES, entry.isServerRetry() ? 1 : 0);
     }
   }
 
   private void replayCommit(Chain chain, ExpectedVerdict expected) {
     retries.checkCommit(chain.getEntry(), chain.getTransaction());
-    ReceiptContentChecker receipt = ReceiptContentChecker.create(tree, chain);
+
     while (chain.getIndex() < chain.getTransaction().getOperationsCount()) {
       Outcome outcome = null;
       if (!ModelOperations.isMalformed(chain.getOperation())) {
@@ -77,19 +82,11 @@ record VerdictChecker(
           expected.addOperation(evaluation);
         }
         outcome = evaluation.getOutcome();
-        if (outcome != null && receipt != null) {
-          receipt.addOperation(evaluation, outcome);
-        }
-        if (outcome != null && !evaluation.reliesOnReceipt()) {
+        if (outcome != null) {
           displays.checkCommittedOperation(chain, outcome);
         }
       }
       chain.applyOperation(outcome);
-    }
-    if (receipt != null && !expected.hasFailed()) {
-      for (String field : receipt.listWrongFields()) {
-        report(chain.getEntry(), Promise.DURABLE_ORDER, "its receipt has the wrong " + field);
-      }
     }
   }
 
@@ -99,7 +96,7 @@ record VerdictChecker(
       Evaluation evaluation = Evaluation.evaluate(tree, chain);
       expected.addOperation(evaluation);
       if (!expected.hasFailed()) {
-        chain.applyOperation(evaluation.getOutcome());
+        chain.applyOperation(expected.isSkipped(chain.getIndex()) ? null : evaluation.getOutcome());
       }
     }
   }
@@ -186,6 +183,34 @@ record VerdictChecker(
     }
   }
 
+  /**
+   * Checks the write that waiting work names, which must be one of {@code writes}. Only a conflict
+   * with a successor has to name one.
+   */
+  private void checkWaitingCause(
+      TransactionEntry entry, Authorization authorization, List<Write> writes) {
+    Verdict verdict = entry.getVerdict();
+    if (verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED) {
+      writes.forEach(tree::undoDismissal);
+    }
+    boolean needsConflict =
+        verdict.getGuardFailure() == GuardFailure.SUCCESSOR_CONFLICT && !writes.isEmpty();
+    if (!verdict.hasConflict() && !needsConflict) {
+      return;
+    }
+    List<Write> named =
+        writes.stream().filter(write -> Verdicts.namesWrite(verdict.getConflict(), write)).toList();
+    if (named.isEmpty()) {
+      report(
+          entry,
+          Promise.JUSTIFIED_REFUSAL,
+          "it waits for %s, which is not a write that stops it"
+              .formatted(Verdicts.formatOperation(verdict.getConflict())));
+    } else {
+      checkConflictDetails(entry, authorization, named);
+    }
+  }
+
   private void checkCopiedReason(TransactionEntry entry, Authorization authorization) {
     TransactionEntry predecessor =
         Objects.requireNonNull(history.findTransaction(entry.getVerdict().getDependsOn()));
@@ -228,7 +253,9 @@ record VerdictChecker(
                   first.kind(),
                   Identifiers.formatNodeId(first.nodeId()),
                   first.transaction().getFirstAttempt().getSubjects()));
-    } else if (node != null && !authorization.canPossiblyRead(first, node)) {
+    } else if (node != null
+        && !entry.isServerRetry()
+        && !authorization.canPossiblyRead(first, node)) {
       report(
           entry,
           Promise.ACCESS_CONTROL,
@@ -253,10 +280,12 @@ record VerdictChecker(
   }
 
   private void countVerdict(Verdict verdict, Transaction transaction) {
+    findings.addCount(Counter.SUCCESSOR_CONFLICTS, verdict.getConflictingIndexesCount());
     if (verdict.getStatus() == VerdictStatus.COMMITTED) {
       findings.addCount(Counter.COMMITS, 1);
       findings.addCount(Counter.COMMITTED_OPERATIONS, transaction.getOperationsCount());
       findings.addCount(Counter.COMMITTED_RETRIES, transaction.hasFirstAttempt() ? 1 : 0);
+      findings.addCount(Counter.RECOVERED_COMMITS, verdict.hasClaim() ? 1 : 0);
       findings.addCount(Counter.FALLBACKS, verdict.getFallbackIndexesCount());
       findings.addCount(Counter.REDIRECTS, verdict.getRedirectsCount());
     } else if (verdict.hasDependsOn()) {

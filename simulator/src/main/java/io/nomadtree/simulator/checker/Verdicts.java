@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
@@ -45,7 +46,12 @@ final class Verdicts {
   static boolean isIndependentOfTree(Verdict verdict) {
     return !verdict.hasDependsOn()
         && switch (verdict.getError().getCode()) {
-          case MALFORMED, LIMIT_EXCEEDED, FUTURE_TIMESTAMP, DEVICE_REVOKED, FAILED_BEFORE_RESTORE ->
+          case AMENDMENT_REFUSED,
+              MALFORMED,
+              LIMIT_EXCEEDED,
+              FUTURE_TIMESTAMP,
+              DEVICE_REVOKED,
+              FAILED_BEFORE_RESTORE ->
               true;
           default -> false;
         };
@@ -65,7 +71,8 @@ final class Verdicts {
   /**
    * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
    * leaves out the position in commit order, the error's message, the conflict's details, the found
-   * value, the other dependencies, and the missed redirects that another failure lists.
+   * value, the other dependencies, and the missed redirects that another failure lists. Of waiting
+   * work it also leaves out the conflict, the dependency and the effective base.
    */
   static Verdict normalize(Verdict verdict) {
     Verdict.Builder result =
@@ -73,10 +80,9 @@ final class Verdicts {
             .clearTransaction()
             .clearTimestamp()
             .clearEpoch()
-            .clearReceipt()
             .clearOtherDependencies()
             .clearDependencyRedirects();
-    if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED) {
+    if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED && !verdict.hasClaim()) {
       result.addAllDependencyRedirects(
           verdict.getDependencyRedirectsList().stream().sorted(REDIRECT_ORDER).toList());
     }
@@ -93,9 +99,18 @@ final class Verdicts {
     if (verdict.hasError()) {
       result.setError(ErrorDetail.newBuilder().setCode(code));
     }
-    if (verdict.hasError() && !verdict.hasDependsOn()) {
+    if (verdict.hasClaim() || code == ErrorCode.FAILED_BEFORE_RESTORE) {
+      result.clearEffectiveBase();
+    }
+    if (code == ErrorCode.BASE_LOST) {
+      result.clearConflict().clearFoundValue().clearDependsOn();
+      if (verdict.getGuardFailure() == GuardFailure.GUARD_FAILURE_UNSPECIFIED) {
+        // A rule can fail after the last operation, and name an earlier one.
+        result.clearOperationIndex();
+      }
+    } else if (verdict.hasError() && !verdict.hasDependsOn()) {
       switch (code) {
-        case GUARD_FALSE_AT_BASE, BASE_LOST -> {}
+        case GUARD_FALSE_AT_BASE -> {}
         case HISTORY_PRUNED, NOT_AUTHORIZED, NOT_FOUND, UNSUPPORTED_VERSION ->
             result.clearGuardFailure();
         default -> result.clearGuardFailure().clearOperationIndex();
@@ -121,6 +136,11 @@ final class Verdicts {
                 operation.getAuthor());
   }
 
+  static String formatClaim(Claim claim) {
+    return "claim(timestamp=%x, fallbacks=%s)"
+        .formatted(claim.getTimestamp(), claim.getFallbackIndexesList());
+  }
+
   static String formatVerdict(Verdict verdict) {
     List<String> parts = new ArrayList<>(List.of(verdict.getStatus().name()));
     if (verdict.getTimestamp() != 0) {
@@ -143,8 +163,19 @@ final class Verdicts {
       parts.add("effective_base=" + Identifiers.formatTimestamp(verdict.getEffectiveBase()));
     }
     verdict.getFallbackIndexesList().forEach(index -> parts.add("fallback " + index));
-    verdict.getSupersededIndexesList().forEach(index -> parts.add("superseded " + index));
-    verdict.getRecomputedIndexesList().forEach(index -> parts.add("recomputed " + index));
+    verdict.getNewFallbackIndexesList().forEach(index -> parts.add("new fallback " + index));
+    verdict.getConflictingIndexesList().forEach(index -> parts.add("conflicting " + index));
+    if (verdict.hasClaim()) {
+      parts.add(formatClaim(verdict.getClaim()));
+    }
+    if (verdict.hasStamp()) {
+      parts.add(
+          "stamp(home_key=%x, sequence=%x, origin=%x)"
+              .formatted(
+                  verdict.getStamp().getHomeKey(),
+                  verdict.getStamp().getSequence(),
+                  verdict.getStamp().getOrigin()));
+    }
     List<Redirect> redirects = new ArrayList<>(verdict.getRedirectsList());
     redirects.addAll(verdict.getDependencyRedirectsList());
     for (Redirect redirect : redirects) {

@@ -187,10 +187,10 @@ class ForgedCauseTest {
     rep.advanceBase();
     long backupTimestamp = scenario.getLastTimestamp();
     office.commit(ensure(BOLT, "price"));
-    Upload retry = rep.retry(first).signReceipt().commit();
+    Upload retry = rep.retry(first).commit();
     scenario.restoreBackup(backupTimestamp);
     rep.resend(retry).setOperationIndex(1).reject(ErrorCode.BASE_LOST, NODE_MISSING);
-    assertResult(true, "expected {COMMITTED}");
+    assertResult(true, "expected {COMMITTED, claim");
   }
 
   private Upload retryPin(ByteString targetId) {

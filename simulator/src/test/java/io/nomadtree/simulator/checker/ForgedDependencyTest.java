@@ -7,25 +7,22 @@ import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.simulator.checker.Scenario.Upload;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Forged parts of a verdict on which its retry or resend depends. */
+/** Forged parts of a verdict on which its retry depends. */
 class ForgedDependencyTest {
   private final Scenario scenario = new Scenario();
   private final Scenario.Device office = scenario.addDevice("office");
   private final Scenario.Device rep = scenario.addDevice("rep");
 
   @ParameterizedTest
-  @ValueSource(strings = {"correct", "missing", "committed", "dependsOn", "otherStore", "receipt"})
+  @ValueSource(strings = {"correct", "missing", "committed", "dependsOn", "otherStore", "claim"})
   void verdictListsEachFailedCreator(String variant) {
     Upload rival = office.commit(delete(TERMS));
     Upload foreign = refuseOrder(scenario.addDevice("other"), "4710", rival);
@@ -42,55 +39,29 @@ class ForgedDependencyTest {
           default -> List.of(second);
         };
     dependencies.forEach(upload -> refund.verdict.addOtherDependencies(upload.transaction.getId()));
-    if (variant.equals("receipt")) {
-      refund.verdict.getReceiptBuilder();
+    if (variant.equals("claim")) {
+      refund.markViewLost();
     }
 
     refund.failWith(NODE_MISSING, first);
 
-    assertAccepted(variant.equals("correct"));
+    scenario.assertJudged(variant.equals("correct"));
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"BASE_LOST", "FAILED_BEFORE_RESTORE", "PARTLY_LOST", "HISTORY_PRUNED"})
-  void errorCodeExcusesNoReceiptWithoutARestore(ErrorCode code) {
+  @EnumSource(names = {"BASE_LOST", "FAILED_BEFORE_RESTORE", "AMENDMENT_REFUSED", "HISTORY_PRUNED"})
+  void errorCodeExcusesNoClaimWithoutARestore(ErrorCode code) {
     Upload order = rep.send(insert(ACME, "4711"));
-    order.verdict.getReceiptBuilder();
+    order.markViewLost();
 
     order.reject(code);
 
-    assertAccepted(false);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"correct", "secondHash", "otherIndex", "timestamp", "epoch", "fallback"})
-  void receiptDescribesOnlyItsCommit(String variant) {
-    Upload deletion = rep.send(delete(ACME)).signReceipt();
-    Receipt.Builder receipt = deletion.verdict.getReceiptBuilder();
-    ByteString hash = deletion.transaction.getOperations(0).getDelete().getObservedHash();
-    receipt.addDiscardsBuilder().setHash(hash);
-    switch (variant) {
-      case "secondHash" -> receipt.addDiscardsBuilder();
-      case "otherIndex" -> receipt.getDiscardsBuilder(0).setOperationIndex(1);
-      case "timestamp" -> receipt.setTimestamp(receipt.getTimestamp() + 1);
-      case "epoch" -> receipt.setEpoch(2);
-      case "fallback" -> receipt.addFallbackIndexes(0);
-      default -> {}
-    }
-
-    deletion.commit();
-
-    assertAccepted(variant.equals("correct"));
+    scenario.assertJudged(false);
   }
 
   private static Upload refuseOrder(Scenario.Device author, String name, Upload rival) {
     return author
         .send(insert(TERMS, name), insert(ACME, name))
         .refuse(NODE_ENDED, rival.getOperation(0));
-  }
-
-  private void assertAccepted(boolean expected) {
-    CheckResult result = scenario.check();
-    assertThat(result.isPassed()).as(result.formatSummary()).isEqualTo(expected);
   }
 }

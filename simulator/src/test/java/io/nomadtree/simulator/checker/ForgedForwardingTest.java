@@ -1,7 +1,5 @@
 package io.nomadtree.simulator.checker;
 
-import static io.nomadtree.simulator.checker.Operations.delete;
-import static io.nomadtree.simulator.checker.Operations.ensure;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
@@ -11,20 +9,16 @@ import static io.nomadtree.simulator.checker.Scenario.BOLT_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.EAST;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static io.nomadtree.simulator.checker.Scenario.WEST;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.simulator.checker.Scenario.Upload;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
-/** Forwarded work, with its correct and a forged verdict or receipt. */
+/** Forwarded work, with its correct and a forged verdict . */
 class ForgedForwardingTest {
   private final Scenario scenario = new Scenario();
   private final Scenario.Device office = scenario.addDevice("office");
@@ -56,7 +50,7 @@ class ForgedForwardingTest {
 
     sendOrder(namesake, target, isCommitted);
 
-    assertAccepted(isCommitted == variant.equals("unseen"));
+    scenario.assertJudged(isCommitted == variant.equals("unseen"));
   }
 
   @CartesianTest
@@ -70,39 +64,7 @@ class ForgedForwardingTest {
 
     sendOrder(ACME_CONTACT, buyer, isCommitted);
 
-    assertAccepted(isCommitted == isInside);
-  }
-
-  /** The first forwarded ensure leaves its tombstone under another ID than that of the namesake. */
-  @ParameterizedTest
-  @ValueSource(strings = {"correct", "missing", "requestedId", "liveChild"})
-  void receiptOfRepeatedForwardedEnsureListsEndedNamesake(String variant) {
-    ByteString namesake = commitOperation(ensure(EAST, "orders"));
-    ByteString requested = Scenario.getEnsuredId(TERMS, "orders");
-    commitOperation(delete(namesake));
-    ByteString inserted = commitOperation(insert(EAST, "orders"));
-    commitOperation(merge(TERMS, EAST));
-    sendEnsure("first", inserted).commit();
-    Upload second = sendEnsure("second", inserted).signReceipt();
-    Receipt.Builder receipt = second.verdict.getReceiptBuilder().addEndedNodes(TERMS);
-    switch (variant) {
-      case "correct" -> receipt.addEndedNodes(namesake);
-      case "requestedId" -> receipt.addEndedNodes(namesake).addEndedNodes(requested);
-      case "liveChild" -> receipt.addEndedNodes(namesake).addEndedNodes(inserted);
-      default -> {}
-    }
-
-    second.commit();
-
-    assertAccepted(variant.equals("correct"));
-  }
-
-  private Upload sendEnsure(String author, ByteString target) {
-    return scenario
-        .addDevice(author)
-        .send(ensure(TERMS, "orders"))
-        .addRedirect(0, TERMS, EAST)
-        .addRedirect(0, Scenario.getEnsuredId(TERMS, "orders"), target);
+    scenario.assertJudged(isCommitted == isInside);
   }
 
   private ByteString commitOperation(Operation operation) {
@@ -125,10 +87,5 @@ class ForgedForwardingTest {
     } else {
       order.reject(ErrorCode.NOT_AUTHORIZED);
     }
-  }
-
-  private void assertAccepted(boolean expected) {
-    CheckResult result = scenario.check();
-    assertThat(result.isPassed()).as(result.formatSummary()).isEqualTo(expected);
   }
 }

@@ -114,7 +114,7 @@ class ForgedHistoryTest {
   void rejectsCommittedOrderResentAsFailed() {
     Scenario.Upload order = rep.commit(insert(ACME, "order"));
     scenario.restoreBackup(SETUP_TIMESTAMP);
-    rep.sendAsFailed(order.transaction).reject(ErrorCode.FAILED_BEFORE_RESTORE);
+    rep.resendAsFailed(order).reject(ErrorCode.FAILED_BEFORE_RESTORE);
     assertRejected();
   }
 
@@ -230,7 +230,7 @@ class ForgedHistoryTest {
     rep.advanceBase();
     Scenario.Upload deletion = rep.commit(delete(ACME));
     scenario.restoreBackup(backupTimestamp);
-    rep.send(deletion.transaction).commit();
+    rep.resend(deletion).commit();
     scenario.assertLoses("discards");
   }
 

@@ -101,7 +101,7 @@ class ForgedPinnedReferenceTest {
     newcomer.commit(set(TERMS, "days", 60));
     newcomer.advanceBase();
     newcomer.commit(setPin(deletion.getBase()));
-    rep.send(deletion).commit();
+    rep.send(deletion).markViewLost().commit();
     scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
   }
 

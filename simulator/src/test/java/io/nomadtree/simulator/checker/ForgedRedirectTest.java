@@ -1,15 +1,13 @@
 package io.nomadtree.simulator.checker;
 
 import static io.nomadtree.protocol.ErrorCode.BASE_LOST;
-import static io.nomadtree.protocol.GuardFailure.NODE_MISSING;
 import static io.nomadtree.protocol.GuardFailure.NODE_REDIRECTED;
 import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
-import static io.nomadtree.simulator.checker.Scenario.SETUP_TIMESTAMP;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Redirect;
@@ -27,12 +25,9 @@ class ForgedRedirectTest {
   private Upload order;
 
   @BeforeEach
-  void commitOrder() {
-    Upload counter = scenario.addDevice("lost").commit(insert(TERMS, "counter"));
-    rep.advanceBase();
-    order =
-        rep.send(add(counter.getNodeId(0), "n", 1), insert(ACME, "4711")).signReceipt().commit();
-    office.advanceBase();
+  void refuseOrder() {
+    order = scenario.refuseAfter(office, rep, insert(ACME, "4711"));
+    office.commit(set(TERMS, "days", null));
   }
 
   @CartesianTest
@@ -40,66 +35,63 @@ class ForgedRedirectTest {
       @Values(strings = {"missed", "seen", "withoutOrder", "withoutSource", "selfRedirect"})
           String variant,
       @Values(booleans = {false, true}) boolean isCommitted) {
-    ByteString node = variant.equals("withoutOrder") ? TERMS : order.getNodeId(1);
+    ByteString node = variant.equals("withoutOrder") ? TERMS : order.getNodeId(0);
     ByteString account = variant.equals("withoutSource") ? BOLT : ACME;
-    if (variant.equals("seen")) {
-      restoreAndRedirectOrder(BOLT);
-      office.advanceBase();
-    }
-    Transaction refund = office.save(add(account, "refund", 7), add(node, "refunds", 1));
-    if (!variant.equals("seen")) {
-      restoreAndRedirectOrder(variant.equals("selfRedirect") ? ACME : BOLT);
-    }
-    Upload upload = office.send(refund);
+    long cut = scenario.getLastTimestamp();
+    Scenario.Device clerk = scenario.addDevice("clerk");
+    scenario.addDevice("lost").retry(order).commit();
+    clerk.advanceBase();
+    Transaction refund = variant.equals("seen") ? null : saveRefund(clerk, account, node);
+    scenario.restoreBackup(cut);
+    redirectOrder(variant.equals("selfRedirect") ? ACME : BOLT);
+    clerk.download();
 
+    Upload upload =
+        refund == null
+            ? clerk.send(saveRefund(clerk, account, node))
+            : clerk.send(refund).markViewLost();
     if (isCommitted) {
       upload.commit();
     } else {
-      upload.verdict.addDependencyRedirects(createRedirect(ACME, BOLT));
-      upload.setEffectiveBase(0).reject(BASE_LOST, NODE_REDIRECTED);
+      upload.reject(BASE_LOST, NODE_REDIRECTED);
     }
 
-    assertAccepted(isCommitted != variant.equals("missed"));
+    scenario.assertJudged(isCommitted != variant.equals("missed"));
   }
 
   @CartesianTest
   void verdictListsTheMissedRedirects(
       @Values(strings = {"correct", "missing", "otherTarget", "invented"}) String variant) {
-    Transaction refund = office.save(add(ACME, "refund", 7), add(order.getNodeId(1), "refunds", 1));
-    restoreAndRedirectOrder(BOLT);
-    Upload upload = office.send(refund).setEffectiveBase(0);
+    Transaction refund = saveRefund(rep, ACME, order.getNodeId(0));
+    Upload retry = redirectOrder(BOLT);
+
+    Upload upload = rep.send(refund);
+    upload.verdict.addOtherDependencies(order.transaction.getId());
     if (!variant.equals("missing")) {
       upload.verdict.addDependencyRedirects(
           createRedirect(ACME, variant.equals("otherTarget") ? TERMS : BOLT));
     }
     if (variant.equals("invented")) {
-      upload.verdict.addDependencyRedirects(createRedirect(order.getNodeId(1), TERMS));
+      upload.verdict.addDependencyRedirects(createRedirect(order.getNodeId(0), TERMS));
     }
+    upload.refuse(NODE_REDIRECTED, retry.getOperation(1).toBuilder().setAuthor("rep").build());
 
-    upload.reject(BASE_LOST, NODE_REDIRECTED);
-
-    assertAccepted(variant.equals("correct"));
+    scenario.assertJudged(variant.equals("correct"));
   }
 
-  private void restoreAndRedirectOrder(ByteString account) {
-    scenario.restoreBackup(SETUP_TIMESTAMP);
-    rep.resend(order).setEffectiveBase(0).reject(BASE_LOST, NODE_MISSING);
-    rep.advanceBase();
-    Transaction.Builder retry = rep.saveRetry(order).toBuilder();
-    retry.getOperationsBuilder(1).getAddBuilder().setNode(TERMS);
-    retry.getOperationsBuilder(2).getInsertBuilder().setParent(account);
-    retry
-        .addRedirects(createRedirect(order.getNodeId(0), TERMS))
-        .addRedirects(createRedirect(ACME, account));
-    rep.send(retry.build()).commit();
+  private static Transaction saveRefund(
+      Scenario.Device author, ByteString account, ByteString node) {
+    return author.save(add(account, "refund", 7), add(node, "refunds", 1));
+  }
+
+  private Upload redirectOrder(ByteString account) {
+    office.advanceBase();
+    Transaction.Builder retry = office.saveRetry(order).toBuilder();
+    retry.getOperationsBuilder(1).getInsertBuilder().setParent(account);
+    return office.send(retry.addRedirects(createRedirect(ACME, account)).build()).commit();
   }
 
   private static Redirect createRedirect(ByteString source, ByteString target) {
     return Redirect.newBuilder().setFrom(source).setTo(target).build();
-  }
-
-  private void assertAccepted(boolean expected) {
-    CheckResult result = scenario.check();
-    assertThat(result.isPassed()).as(result.formatSummary()).isEqualTo(expected);
   }
 }

@@ -2,244 +2,305 @@ package io.nomadtree.simulator.checker;
 
 import static io.nomadtree.protocol.ErrorCode.BASE_LOST;
 import static io.nomadtree.protocol.GuardFailure.NODE_MISSING;
-import static io.nomadtree.protocol.GuardFailure.VALUE_CHANGED;
+import static io.nomadtree.protocol.GuardFailure.SUCCESSOR_CONFLICT;
 import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.delete;
 import static io.nomadtree.simulator.checker.Operations.ensure;
+import static io.nomadtree.simulator.checker.Operations.expectEquals;
 import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.max;
 import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
+import static io.nomadtree.simulator.checker.Operations.min;
+import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.EAST;
 import static io.nomadtree.simulator.checker.Scenario.SETUP_TIMESTAMP;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.nomadtree.simulator.checker.Scenario.WEST;
+import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
-/** Work that returns before what its view had shown, with its correct and a forged verdict. */
+/**
+ * Clauses 3 and 4 of the rule for recovered work. In each case the guard of the resend holds, so
+ * that only its successor can stop it.
+ */
 class ForgedSuccessorTest {
+  private static final ByteString BOLT_ORDERS = getEnsuredId(BOLT, "orders");
+
   private final Scenario scenario = new Scenario();
   private final Scenario.Device office = scenario.addDevice("office");
   private final Scenario.Device rep = scenario.addDevice("rep");
-  private final Scenario.Device westRep =
-      scenario.addDevice(Credentials.newBuilder().setAuthor("west").addWritePaths("/west").build());
+  private final Scenario.Device clerk = scenario.addDevice("clerk");
 
-  @CartesianTest
-  void editWaitsOnlyForAnOwnWaitingWrite(
-      @Values(strings = {"edit", "order", "orderWithFirstValue", "unobserved", "otherField"})
-          String variant,
-      @Values(booleans = {false, true}) boolean isCommitted) {
-    Upload waiting = sendPendingOrder(set(ACME, variant.equals("otherField") ? "other" : "n", 7));
-    waiting.reject(BASE_LOST, NODE_MISSING);
-    rep.download();
-    if (variant.equals("unobserved")) {
-      rep.observeNothing();
-    }
-    Operation edit = set(ACME, "n", variant.equals("orderWithFirstValue") ? null : 5);
-    Upload upload =
-        variant.startsWith("order") ? rep.send(edit, insert(ACME, "4712")) : rep.send(edit);
+  /** The resend, and its successor. Operation 0 of the latter conflicts. */
+  static Stream<Arguments> listConflicts() {
+    return Stream.of(
+        createCase("set, set", set(ACME, "phone", "1"), set(ACME, "phone", "1")),
+        createCase("add, set", add(ACME, "stock", 0), set(ACME, "stock", 40)),
+        createCase("set, add", set(ACME, "stock", 10), add(ACME, "stock", 0)),
+        createCase("add, max", add(ACME, "stock", 1), max(ACME, "stock", 5)),
+        createCase("max, min", max(ACME, "stock", 12), min(ACME, "stock", 20)),
+        createCase("move, move", move(ACME, WEST), move(ACME, WEST)),
+        createCase("rename, rename", rename(ACME, "acme"), rename(ACME, "acme")),
+        createCase("delete, ensure", delete(ACME_ORDERS), ensure(ACME, "orders")),
+        createCase("ensure, delete", ensure(ACME, "orders"), delete(ACME_ORDERS)),
+        createCase("delete, removal of an absent field", delete(ACME), set(ACME_NOTE, "a", null)),
+        createCase("delete, rename of a descendant", delete(ACME), rename(ACME_CONTACT, "contact")),
+        createCase("merge, ensure", mergeWithChildren(ACME, BOLT), ensure(ACME, "orders")),
+        createCase("merge, move of a child", mergeWithChildren(ACME, BOLT), move(ACME_NOTE, ACME)));
+  }
 
-    if (isCommitted) {
-      upload.commit();
-    } else {
-      upload.verdict.setError(waiting.verdict.getError()).getReceiptBuilder();
-      upload.setEffectiveBase(0).failWith(VALUE_CHANGED, waiting);
-    }
+  static Stream<Arguments> listCommutingPairs() {
+    return Stream.of(
+        createCase("add, add", add(ACME, "stock", 1), add(ACME, "stock", 2)),
+        createCase("max, max", max(ACME, "stock", 11), max(ACME, "stock", 12)),
+        createCase("min, min", min(ACME, "stock", 9), min(ACME, "stock", 8)),
+        createCase("ensure, ensure", ensure(BOLT, "orders"), ensure(BOLT, "orders")),
+        createCase("other fields", set(ACME, "phone", "2"), set(ACME, "stock", 2)),
+        createCase("move, rename", move(ACME, EAST), rename(ACME, "apex")),
+        createCase("sibling inserts", insert(ACME, "4711"), insert(ACME, "4712")),
+        createCase("expect, set", expectEquals(ACME, "phone", "1"), set(ACME, "phone", "1")));
+  }
 
-    assertAccepted(
-        isCommitted != (variant.equals("edit") || variant.equals("orderWithFirstValue")));
+  @ParameterizedTest
+  @MethodSource("listConflicts")
+  void acceptsResendThatWaitsForItsSuccessor(Operation lost, Operation later) {
+    Race race = resendBehind(lost, later);
+    race.resend.waitFor(race.successor.getOperation(0), 0);
+    scenario.assertPasses();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listConflicts")
+  void reportsResendThatPassesItsSuccessor(Operation lost, Operation later) {
+    resendBehind(lost, later).resend.commit();
+    assertConflictIsMissed();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommutingPairs")
+  void acceptsResendThatCommutesWithItsSuccessor(Operation lost, Operation later) {
+    resendBehind(lost, later).resend.commit();
+    scenario.assertPasses();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommutingPairs")
+  void reportsResendThatWaitsNeedlessly(Operation lost, Operation later) {
+    Race race = resendBehind(lost, later);
+    race.resend.waitFor(race.successor.getOperation(0), 0);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
+  }
+
+  @Test
+  void reportsDeleteThatPassesAMergeIntoItsNode() {
+    Upload lost = rep.commit(delete(ACME_ORDERS));
+
+    commitSuccessor(merge(TERMS, ACME_ORDERS));
+    rep.resend(lost).commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void reportsDeleteThatPassesTheDepartureOfAFormerChild() {
+    Upload lost = rep.commit(delete(BOLT));
+    commitSuccessor(move(ACME_NOTE, BOLT), move(ACME_NOTE, ACME));
+    rep.resend(lost).commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void reportsMergeThatReopensWhatASuccessorHasDeleted() {
+    Upload lost = rep.commit(mergeWithChildren(ACME, BOLT));
+    commitSuccessor(ensure(BOLT, "orders"), delete(BOLT_ORDERS));
+    rep.resend(lost).commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void reportsInsertThatASuccessorsMergeForwards() {
+    resendBehind(insert(TERMS, "4711"), merge(TERMS, BOLT))
+        .resend
+        .addRedirect(0, TERMS, BOLT)
+        .commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void reportsInsertIntoANodeThatASuccessorHasEndedAndNewWorkHasReopened() {
+    Upload lost = rep.commit(insert(ACME_ORDERS, "4711"));
+
+    commitSuccessor(delete(ACME_ORDERS));
+    commitNewWork(ensure(ACME, "orders"));
+    rep.resend(lost).commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void reportsInsertThatIsForwardedToANodeWhichASuccessorHasEnded() {
+    Upload lost = rep.commit(insert(TERMS, "4711"));
+    commitSuccessor(delete(ACME_ORDERS));
+    commitNewWork(ensure(ACME, "orders"), merge(TERMS, ACME_ORDERS));
+    rep.resend(lost).addRedirect(0, TERMS, ACME_ORDERS).commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void reportsSupersededAdditionThatANewMergeForwards() {
+    Upload lost = rep.commit(add(TERMS, "count", 0));
+
+    commitSuccessor(set(TERMS, "count", 40));
+    commitNewWork(merge(TERMS, BOLT));
+    rep.resend(lost).addRedirect(0, TERMS, BOLT).commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void acceptsAdditionThatANewMergeForwards() {
+    Upload lost = rep.commit(add(TERMS, "count", 1));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    commitNewWork(set(TERMS, "count", 40), merge(TERMS, BOLT));
+    rep.resend(lost).addRedirect(0, TERMS, BOLT).commit();
+    scenario.assertPasses();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusalThatNoRestoreCausedIsNoWaitingWork(boolean hasRestore) {
-    if (hasRestore) {
-      scenario.restoreBackup(SETUP_TIMESTAMP);
-      office.advanceBase();
-      rep.advanceBase();
-    }
-    Upload rival = office.commit(set(TERMS, "days", 30));
-    Upload refusal = rep.send(set(TERMS, "days", 60), set(ACME, "stock", 7));
-    refusal.verdict.getReceiptBuilder();
-    refusal.refuse(VALUE_CHANGED, rival.getOperation(0));
-
-    rep.send(set(ACME, "stock", 5)).failWith(VALUE_CHANGED, refusal);
-
-    assertAccepted(false);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"correct", "missing", "inventedBase"})
-  void waitingEditGetsAReceiptWithoutAPendingBase(String variant) {
-    Upload waiting = sendPendingOrder(set(ACME, "stock", 7)).reject(BASE_LOST, NODE_MISSING);
-    rep.download();
-    Upload edit = rep.send(set(ACME, "stock", 5));
-    edit.verdict.setError(waiting.verdict.getError());
-    if (!variant.equals("missing")) {
-      long base = variant.equals("correct") ? 0 : edit.transaction.getBase();
-      edit.verdict.getReceiptBuilder().setPendingBase(base);
-    }
-
-    edit.setEffectiveBase(0).failWith(VALUE_CHANGED, waiting);
-
-    assertAccepted(variant.equals("correct"));
-  }
-
-  @CartesianTest
-  void orderWaitsOnlyBehindASeenMergeOfAnEnsuredNode(
-      @Values(strings = {"seen", "unseen", "inserted"}) String variant,
-      @Values(booleans = {false, true}) boolean isCommitted) {
-    ByteString parent = variant.equals("inserted") ? ACME_CONTACT : ACME_ORDERS;
-    downloadLostCommit(rep);
-    Upload merge = office.send(merge(parent, BOLT)).signReceipt().commit();
-    if (!variant.equals("unseen")) {
-      rep.advanceBase();
-    }
-    Transaction order = rep.save(insert(parent, "4711"));
+  void onlyALaterFirstCommitMakesAResendASuccessor(boolean isLater) {
+    Upload first = rep.commit(add(ACME, "stock", 1));
+    Upload second = clerk.commit(max(ACME, "stock", 5));
     scenario.restoreBackup(SETUP_TIMESTAMP);
-    office.resend(merge).commit();
 
-    if (isCommitted) {
-      rep.send(order).addRedirect(0, parent, BOLT).commit();
-    } else {
-      rep.send(order).setEffectiveBase(0).reject(BASE_LOST);
-    }
+    (isLater ? clerk.resend(second) : rep.resend(first)).commit();
+    (isLater ? rep.resend(first) : clerk.resend(second)).commit();
 
-    assertAccepted(isCommitted != variant.equals("seen"));
-  }
-
-  @CartesianTest
-  void onlySuccessorSupersedesAnEnsureWithoutAnInsert(
-      @Values(strings = {"seen", "unseen", "withInsert"}) String variant,
-      @Values(booleans = {false, true}) boolean isSuperseded) {
-    downloadLostCommit(rep);
-    Operation other = variant.equals("withInsert") ? insert(BOLT, "4711") : add(BOLT, "n", 1);
-    Upload ensure = office.send(ensure(ACME, "orders"), other).signReceipt().commit();
-    commitPendingWork(delete(ACME_ORDERS), !variant.equals("unseen"));
-    Upload resend = office.resend(ensure);
-    if (isSuperseded) {
-      resend.verdict.addSupersededIndexes(0);
-    }
-
-    resend.commit();
-
-    assertAccepted(isSuperseded == variant.equals("seen"));
-  }
-
-  @CartesianTest
-  void resentWriteFailsOnlyBehindASuccessorOfAnotherKind(
-      @Values(strings = {"seen", "unseen", "alike"}) String variant,
-      @Values(booleans = {false, true}) boolean isCommitted) {
-    downloadLostCommit(rep);
-    Operation write =
-        variant.equals("alike") ? add(ACME, "stock", 2) : Operations.max(ACME, "stock", 12);
-    Upload original = office.send(write).signReceipt().commit();
-    commitPendingWork(add(ACME, "stock", 5), !variant.equals("unseen"));
-
-    if (isCommitted) {
-      office.resend(original).commit();
-    } else {
-      office.resend(original).reject(BASE_LOST, VALUE_CHANGED);
-    }
-
-    assertAccepted(isCommitted != variant.equals("seen"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, false"})
-  void onlyMergeAboveAProvenBaseForwardsARetryOutOfItsGrants(
-      boolean isProven, boolean isMergeSeen) {
-    if (isMergeSeen) {
-      office.commit(merge(ACME_CONTACT, BOLT));
-    }
-    long backupTimestamp = scenario.getLastTimestamp();
-    Upload account = office.send(insert(ACME, "branch")).signReceipt().commit();
-    westRep.advanceBase();
-    Transaction order =
-        westRep.save(add(account.getNodeId(0), "n", 1), insert(ACME_CONTACT, "4711"));
-    scenario.restoreBackup(backupTimestamp);
-    Upload first = westRep.send(order).setEffectiveBase(0);
-    if (isProven) {
-      first
-          .verdict
-          .getReceiptBuilder()
-          .setPendingBase(order.getBase())
-          .setPinnedBase(backupTimestamp)
-          .setPinnedBaseSignature(ByteString.copyFromUtf8("signature"));
-    }
-    first.reject(BASE_LOST, NODE_MISSING);
-    office.resend(account).commit();
-    if (!isMergeSeen) {
-      office.advanceBase();
-      office.commit(merge(ACME_CONTACT, BOLT));
-    }
-    westRep.advanceBase();
-
-    Upload retry = westRep.resend(westRep.saveRetry(first), first.verdict.getReceipt());
-    retry.verdict.clearReceipt();
-    retry.addRedirect(2, ACME_CONTACT, BOLT).commit();
-
-    assertAccepted(isProven && !isMergeSeen);
+    scenario.assertJudged(!isLater);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resentRenameGivesNoGrantOnTheParentOfALaterMove(boolean isMoveSeen) {
-    Scenario.Device clerk = scenario.addDevice("clerk");
-    Upload rename = clerk.send(Operations.rename(BOLT, "cole")).signReceipt().commit();
-    westRep.advanceBase();
-    Upload move = office.send(Operations.move(BOLT, Scenario.WEST)).signReceipt().commit();
-    if (isMoveSeen) {
-      westRep.advanceBase();
-    }
-    Transaction order = westRep.save(insert(BOLT, "4711"));
-    scenario.restoreBackup(SETUP_TIMESTAMP);
-    office.resend(move).commit();
-    clerk.resend(rename).commit();
+  void pendingWorkIsASuccessorOnlyOfTheCommitsAtItsBase(boolean hasSeenCommit) {
+    clerk.commit(set(TERMS, "days", 30));
     office.advanceBase();
-    office.commit(Operations.move(BOLT, Scenario.EAST));
-
-    westRep.send(order).commit();
-
-    assertAccepted(isMoveSeen);
-  }
-
-  /** Sends an order of the rep for an account that the restore has lost, without its verdict. */
-  private Upload sendPendingOrder(Operation edit) {
-    ByteString account = office.commit(insert(ACME, "branch")).getNodeId(0);
-    rep.advanceBase();
-    Transaction order = rep.save(insert(account, "4711"), edit);
-    scenario.restoreBackup(SETUP_TIMESTAMP);
-    return rep.send(order).setEffectiveBase(0);
-  }
-
-  private void downloadLostCommit(Scenario.Device device) {
-    scenario.addDevice("clerk").commit(set(TERMS, "days", 30));
-    device.advanceBase();
-  }
-
-  private void commitPendingWork(Operation operation, boolean isSuccessor) {
-    if (isSuccessor) {
-      rep.advanceBase();
+    Upload lost = rep.commit(add(ACME, "stock", 1));
+    if (hasSeenCommit) {
+      office.advanceBase();
     }
-    Transaction pending = rep.save(operation);
+    Transaction pending = office.save(max(ACME, "stock", 5));
     scenario.restoreBackup(SETUP_TIMESTAMP);
-    rep.send(pending).commit();
+
+    office.send(pending).markViewLost().commit();
+    rep.resend(lost).commit();
+
+    scenario.assertJudged(!hasSeenCommit);
   }
 
-  private void assertAccepted(boolean expected) {
-    CheckResult result = scenario.check();
-    assertThat(result.isPassed()).as(result.formatSummary()).isEqualTo(expected);
+  @Test
+  void reportsRetryThatPassesALaterWriteOfItsStore() {
+    Upload account = clerk.commit(insert(BOLT, "branch"));
+    rep.advanceBase();
+    Transaction order = rep.save(insert(account.getNodeId(0), "4711"), add(ACME, "stock", 1));
+    Transaction count = rep.save(max(ACME, "stock", 40));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    Upload waiting = rep.send(order).markViewLost().reject(BASE_LOST, NODE_MISSING);
+    rep.send(count).markViewLost().commit();
+    clerk.resend(account).commit();
+
+    rep.retryOnServer(waiting).commit();
+
+    assertConflictIsMissed();
+  }
+
+  @Test
+  void reportsResendThatPassesASuccessorInTheBackupOfASecondRestore() {
+    Upload lost = rep.commit(add(ACME, "stock", 0));
+    commitSuccessor(set(ACME, "stock", 40));
+    scenario.restoreBackup(scenario.getLastTimestamp());
+    rep.resend(lost).commit();
+    assertConflictIsMissed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"correct", "partialList", "needlessIndex", "otherWrite", "noWrite"})
+  void verdictListsEachConflictAndNamesASuccessorOfTheFirst(String variant) {
+    Upload lost = rep.commit(add(ACME, "stock", 0), insert(ACME, "4711"), set(ACME, "phone", "1"));
+    Upload successor = commitSuccessor(set(ACME, "stock", 40), set(ACME, "phone", "2"));
+    Upload resend = rep.resend(lost);
+
+    switch (variant) {
+      case "partialList" -> resend.waitFor(successor.getOperation(0), 0);
+      case "needlessIndex" -> resend.waitFor(successor.getOperation(0), 0, 1, 2);
+      case "otherWrite" -> resend.waitFor(successor.getOperation(1), 0, 2);
+      case "noWrite" -> {
+        resend.verdict.addAllConflictingIndexes(List.of(0, 2));
+        resend.reject(BASE_LOST, SUCCESSOR_CONFLICT);
+      }
+      default -> resend.waitFor(successor.getOperation(0), 0, 2);
+    }
+
+    // The set of the phone also fails its guard, at which the list may end.
+    scenario.assertJudged(variant.equals("correct") || variant.equals("partialList"));
+  }
+
+  @Test
+  void reportsListThatOmitsAConflict() {
+    Upload lost = rep.commit(add(ACME, "stock", 0), add(ACME, "visits", 1));
+    Upload successor = commitSuccessor(set(ACME, "stock", 40), max(ACME, "visits", 0));
+    rep.resend(lost).waitFor(successor.getOperation(0), 0);
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "conflicting 1");
+  }
+
+  private record Race(Upload resend, Upload successor) {}
+
+  private static Arguments createCase(String name, Operation lost, Operation later) {
+    return argumentSet(name, lost, later);
+  }
+
+  private Race resendBehind(Operation lost, Operation later) {
+    Upload first = rep.commit(lost);
+    Upload successor = commitSuccessor(later);
+    return new Race(rep.resend(first), successor);
+  }
+
+  /**
+   * Restores the initial tree, and commits {@code operations} as observed on it, with an origin
+   * above all lost commits.
+   */
+  private Upload commitSuccessor(Operation... operations) {
+    Transaction work = office.save(operations);
+    long origin = scenario.getLastTimestamp() + 1;
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    Claim claim = Claim.newBuilder().setTimestamp(origin).build();
+    return office.sendWithClaim(work, claim).setClaim(claim, origin).commit();
+  }
+
+  private void commitNewWork(Operation... operations) {
+    Scenario.Device newcomer = scenario.addDevice("newcomer");
+    newcomer.advanceBase();
+    newcomer.commit(operations);
+  }
+
+  private void assertConflictIsMissed() {
+    scenario.assertViolates(Promise.SERIALIZABLE, "SUCCESSOR_CONFLICT");
   }
 }

@@ -118,6 +118,12 @@ final class Operations {
         .build();
   }
 
+  static Operation dismiss(TransactionId transaction) {
+    return Operation.newBuilder()
+        .setResolve(Resolve.newBuilder().setTransaction(transaction).setDismissed(true))
+        .build();
+  }
+
   /** Returns the add or expect {@code operation} with {@code set} as its fallback. */
   static Operation addFallback(Operation operation, Operation set) {
     Operation.Builder builder = operation.toBuilder();

@@ -20,7 +20,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Subscription;
-import io.nomadtree.protocol.Transaction;
 import org.junit.jupiter.api.Test;
 
 /** Retries, and resends after a restore. */
@@ -80,15 +79,15 @@ class ReplayedWorkTest {
 
   @Test
   void commitsResendsWithLostViewByEqualityOnly() {
-    Transaction first = rep.commit(set(ACME, "phone", "2")).transaction;
+    Scenario.Upload first = rep.commit(set(ACME, "phone", "2"));
     office.advanceBase();
-    Transaction second = office.commit(set(ACME, "phone", "1")).transaction;
+    Scenario.Upload second = office.commit(set(ACME, "phone", "1"));
     scenario.restoreBackup(SETUP_TIMESTAMP);
-    Scenario.Upload early =
-        office.send(second).setEffectiveBase(0).reject(ErrorCode.BASE_LOST, VALUE_CHANGED);
-    rep.send(first).commit();
+
+    Scenario.Upload early = office.resend(second).reject(ErrorCode.BASE_LOST, VALUE_CHANGED);
+    rep.resend(first).commit();
     office.advanceBase();
-    office.retry(early).commit();
+    office.retry(early).inheritFrom(early).commit();
     office.sync(
         Subscription.newBuilder().setPath("/west/acme").setDepth(0).build(),
         scenario.getLastTimestamp(),
@@ -103,42 +102,30 @@ class ReplayedWorkTest {
   void reportsResentDeleteOfOrderThatOnlyLostCommitHadMovedOut() {
     rep.commit(move(ACME_NOTE, BOLT));
     office.advanceBase();
-    Transaction delete = office.commit(delete(ACME)).transaction;
+    Scenario.Upload delete = office.commit(delete(ACME));
     scenario.restoreBackup(SETUP_TIMESTAMP);
-    office.send(delete).commit();
+    office.resend(delete).commit();
     scenario.assertViolates(Promise.SERIALIZABLE, "BASE_LOST");
     scenario.assertLoses("discards");
   }
 
   @Test
-  void treatsViewWithLostVerdictAsLost() {
-    Transaction first = rep.commit(set(ACME, "phone", "2")).transaction;
-    rep.receiveVerdicts();
-    Transaction second = rep.save(set(ACME, "fax", "2"));
-    scenario.restoreBackup(SETUP_TIMESTAMP);
-    Scenario.Upload unseen = office.commit(set(ACME, "fax", "3"));
-    rep.send(first).commit();
-    rep.send(second).refuse(VALUE_CHANGED, unseen.getOperation(0));
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "BASE_LOST");
-  }
-
-  @Test
   void requiresErrorForTransactionThatFailedBeforeRestore() {
-    Transaction refused = scenario.refuseAfter(office, rep).transaction;
+    Scenario.Upload refused = scenario.refuseAfter(office, rep);
     scenario.restoreBackup(SETUP_TIMESTAMP);
-    rep.sendAsFailed(refused).reject(ErrorCode.FAILED_BEFORE_RESTORE);
+    rep.resendAsFailed(refused).reject(ErrorCode.FAILED_BEFORE_RESTORE);
     scenario.assertPasses();
 
     scenario.restoreBackup(SETUP_TIMESTAMP);
-    rep.sendAsFailed(refused).commit();
+    rep.resendAsFailed(refused).commit();
     scenario.assertViolates(Promise.SERIALIZABLE, "FAILED_BEFORE_RESTORE");
   }
 
   @Test
   void reportsSecondCommitOfTransactionInBackup() {
-    Transaction order = rep.commit(add(ACME, "stock", 1)).transaction;
+    Scenario.Upload order = rep.commit(add(ACME, "stock", 1));
     scenario.restoreBackup(scenario.getLastTimestamp());
-    rep.send(order).commit();
+    rep.resend(order).commit();
     scenario.assertViolates(Promise.EXACTLY_ONCE, "has two verdicts");
   }
 

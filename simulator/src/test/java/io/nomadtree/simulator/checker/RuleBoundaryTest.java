@@ -294,7 +294,7 @@ class RuleBoundaryTest {
       Transaction edit = rep.save(set(ACME, "terms", createPinnedTerms(20)));
       scenario.restoreBackup(SETUP_TIMESTAMP);
       rep.download();
-      rep.send(edit).commit();
+      rep.send(edit).markViewLost().commit();
       rep.sync(
           Subscription.newBuilder().setPath("/west/acme").setDepth(0).build(),
           scenario.getLastTimestamp(),

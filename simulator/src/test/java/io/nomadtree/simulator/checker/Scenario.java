@@ -6,8 +6,10 @@ import static io.nomadtree.simulator.checker.Operations.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.view.Observations;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
@@ -18,13 +20,13 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
-import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.protocol.VerdictStatus;
@@ -116,6 +118,20 @@ final class Scenario {
     return new Device(credentials.getAuthor(), credentials, ++lastHomeKey);
   }
 
+  /** Returns a resolve of {@code original}, a first attempt, and replays of its operations. */
+  static List<Operation> listReplayedOperations(Upload original) {
+    List<Operation> operations =
+        new ArrayList<>(List.of(Operations.resolve(original.transaction.getId())));
+    for (Operation operation : original.transaction.getOperationsList()) {
+      Operation.Builder copy = operation.toBuilder().setIsReplayed(true);
+      if (operation.hasInsert()) {
+        copy.getInsertBuilder().setId(original.getNodeId(operations.size() - 1));
+      }
+      operations.add(copy.build());
+    }
+    return operations;
+  }
+
   long getLastTimestamp() {
     return lastTimestamp;
   }
@@ -159,6 +175,12 @@ final class Scenario {
   void assertPasses() {
     CheckResult result = check();
     assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
+  }
+
+  /** Asserts that the history passes if and only if {@code isCorrect}. */
+  void assertJudged(boolean isCorrect) {
+    CheckResult result = check();
+    assertThat(result.isPassed()).as(result.formatSummary()).isEqualTo(isCorrect);
   }
 
   /** Asserts that there is exactly one violation, besides those that the displayed views show. */
@@ -256,40 +278,66 @@ final class Scenario {
 
     /** Saves a retry that replays all operations of {@code original}, a first attempt. */
     Transaction saveRetry(Upload original) {
-      TransactionId id = original.transaction.getId();
-      List<Operation> operations = new ArrayList<>(List.of(Operations.resolve(id)));
-      for (Operation operation : original.transaction.getOperationsList()) {
-        Operation.Builder copy = operation.toBuilder().setIsReplayed(true);
-        if (operation.hasInsert()) {
-          copy.getInsertBuilder().setId(original.getNodeId(operations.size() - 1));
-        }
-        operations.add(copy.build());
-      }
-      return save(Transaction.newBuilder().setFirstAttempt(id), operations);
+      return saveRetry(original, listReplayedOperations(original));
+    }
+
+    /** {@code operations} include the resolve. */
+    Transaction saveRetry(Upload original, List<Operation> operations) {
+      return save(
+          Transaction.newBuilder().setFirstAttempt(original.transaction.getId()), operations);
     }
 
     Upload send(Transaction transaction) {
+      SyncRequest.Builder request = SyncRequest.newBuilder();
+      if (transaction.getEpoch() != 0 && transaction.getEpoch() != epoch) {
+        request.putClaims(transaction.getId().getNonce(), Claim.getDefaultInstance());
+      }
+      return send(transaction, request);
+    }
+
+    /** Sends {@code original}, a commit, again with its claim, which the verdict repeats. */
+    Upload resend(Upload original) {
+      Claim claim = Claims.findClaim(original.transaction, original.verdict.build());
+      return sendWithClaim(original.transaction, claim).setClaim(claim, claim.getTimestamp());
+    }
+
+    Upload sendWithClaim(Transaction transaction, Claim claim) {
+      return send(
+          transaction, SyncRequest.newBuilder().putClaims(transaction.getId().getNonce(), claim));
+    }
+
+    /** Sends work of an earlier epoch as an SDK before 0.4.0 does. */
+    Upload sendWithoutClaim(Transaction transaction) {
       return send(transaction, SyncRequest.newBuilder());
     }
 
-    /** Sends {@code original} again with the receipt of its verdict. */
-    Upload resend(Upload original) {
-      return resend(original.transaction, original.verdict.getReceipt());
+    /** Sends {@code original}, a failure, again. It presents a claim if it was waiting. */
+    Upload resendAsFailed(Upload original) {
+      long nonce = original.transaction.getId().getNonce();
+      SyncRequest.Builder request = SyncRequest.newBuilder().addFailedNonces(nonce);
+      if (original.verdict.hasClaim()) {
+        request.putClaims(nonce, original.verdict.getClaim());
+      }
+      return send(original.transaction, request);
     }
 
-    /** Presents {@code receipt}, and makes the verdict repeat it. */
-    Upload resend(Transaction transaction, Receipt receipt) {
-      Upload upload =
-          send(
-              transaction,
-              SyncRequest.newBuilder().putReceipts(transaction.getId().getNonce(), receipt));
-      upload.verdict.setReceipt(receipt);
+    /** Returns the server's own retry of {@code waiting}, which no device sends. */
+    Upload retryOnServer(Upload waiting) {
+      return retryOnServer(waiting, listReplayedOperations(waiting));
+    }
+
+    Upload retryOnServer(Upload waiting, List<Operation> operations) {
+      Transaction retry =
+          Transaction.newBuilder()
+              .setId(TransactionId.newBuilder().setHomeKey(homeKey).setNonce(++lastNonce))
+              .setFirstAttempt(operations.getFirst().getResolve().getTransaction())
+              .setBase(lastTimestamp)
+              .setEpoch(epoch)
+              .addAllOperations(operations)
+              .build();
+      Upload upload = new Upload(this, retry).inheritFrom(waiting);
+      upload.isServerRetry = true;
       return upload;
-    }
-
-    Upload sendAsFailed(Transaction transaction) {
-      return send(
-          transaction, SyncRequest.newBuilder().addFailedNonces(transaction.getId().getNonce()));
     }
 
     private Upload send(Transaction transaction, SyncRequest.Builder request) {
@@ -375,6 +423,7 @@ final class Scenario {
     final Transaction transaction;
     final Verdict.Builder verdict;
     private final Device device;
+    private boolean isServerRetry;
 
     private Upload(Device device, Transaction transaction) {
       this.device = device;
@@ -413,15 +462,35 @@ final class Scenario {
       return this;
     }
 
-    /** Gives the verdict the signed receipt of a first commit, with the redirects so far. */
-    Upload signReceipt() {
+    /** Gives the verdict {@code claim}, and a stamp of its own with {@code origin}. */
+    Upload setClaim(Claim claim, long origin) {
       verdict
-          .getReceiptBuilder()
-          .setEpoch(verdict.getEpoch())
-          .setTimestamp(verdict.getTimestamp())
-          .addAllRedirects(verdict.getRedirectsList())
-          .setSignature(ByteString.copyFromUtf8("signature"));
+          .setClaim(claim)
+          .getStampBuilder()
+          .setHomeKey(device.homeKey)
+          .setSequence(verdict.getTimestamp())
+          .setOrigin(origin);
       return this;
+    }
+
+    /** Makes the verdict that of pending work whose view is lost. */
+    Upload markViewLost() {
+      return setClaim(Claim.getDefaultInstance(), transaction.getBase());
+    }
+
+    /** Gives the verdict of a retry the stamp and the claimed timestamp of {@code waiting}. */
+    Upload inheritFrom(Upload waiting) {
+      verdict
+          .setStamp(waiting.verdict.getStamp())
+          .setClaim(waiting.verdict.getClaim().toBuilder().clearFallbackIndexes());
+      return this;
+    }
+
+    /** Makes it wait, because the operations at {@code indexes} conflict. */
+    Upload waitFor(CommittedOperation successor, Integer... indexes) {
+      verdict.setConflict(successor).addAllConflictingIndexes(List.of(indexes));
+      return setOperationIndex(indexes[0])
+          .reject(ErrorCode.BASE_LOST, GuardFailure.SUCCESSOR_CONFLICT);
     }
 
     Upload commit() {
@@ -435,9 +504,6 @@ final class Scenario {
 
     Upload reject(ErrorCode code) {
       verdict.setError(ErrorDetail.newBuilder().setCode(code));
-      if (code == ErrorCode.BASE_LOST && !verdict.hasReceipt()) {
-        verdict.getReceiptBuilder().setPendingBase(transaction.getBase());
-      }
       return deliver(VerdictStatus.INVALID);
     }
 
@@ -494,8 +560,13 @@ final class Scenario {
           && commits.stream().noneMatch(other -> other.transaction.equals(transaction))) {
         commits.add(this);
       }
-      device.recorder.recordVerdicts(
-          VerdictBatch.newBuilder().addVerdicts(verdict.setStatus(status)).build());
+      verdict.setStatus(status);
+      if (isServerRetry) {
+        device.recorder.recordStoredRetry(
+            TransactionRecord.newBuilder().setTransaction(transaction).setVerdict(verdict).build());
+      } else {
+        device.recorder.recordVerdicts(VerdictBatch.newBuilder().addVerdicts(verdict).build());
+      }
       return this;
     }
   }

@@ -1,0 +1,147 @@
+package io.nomadtree.simulator.checker;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Redirect;
+import io.nomadtree.simulator.checker.Fact.Aspect;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds the successors with which the next operation of recovered work conflicts, by clauses 3 and
+ * 4 of the rule. Use an instance for one operation.
+ */
+final class SuccessorSearch {
+  private final ModelTree tree;
+  private final Chain chain;
+  private final Recovery recovery;
+  private final Operation operation;
+  private final Set<Write> successors = new LinkedHashSet<>();
+
+  private SuccessorSearch(ModelTree tree, Chain chain) {
+    this.tree = tree;
+    this.chain = chain;
+    recovery = Objects.requireNonNull(chain.getRecovery());
+    operation = chain.getOperation();
+  }
+
+  static List<Write> listConflicts(ModelTree tree, Chain chain, Evaluation evaluation) {
+    SuccessorSearch search = new SuccessorSearch(tree, chain);
+    ModelOperations.listNamedNodes(search.operation).forEach(search::checkUse);
+    evaluation.getPassedNodes().forEach(node -> search.checkUse(node.getId()));
+    evaluation.getRedirects().stream().map(Redirect::getTo).forEach(search::checkUse);
+    Outcome outcome =
+        Objects.requireNonNullElseGet(
+            evaluation.getOutcome(),
+            () -> Outcome.createPlain(chain.getTransaction(), chain.getIndex()));
+    if (!outcome.runsFallback()) {
+      search.checkWrites(outcome.nodeId(), evaluation);
+    }
+    return List.copyOf(search.successors);
+  }
+
+  /** {@code nodeId} is the node that the operation creates or acts on, after forwarding. */
+  private void checkWrites(ByteString nodeId, Evaluation evaluation) {
+    Stream<ByteString> passedIds = evaluation.getCounterparts().stream().map(ModelNode::getId);
+    switch (operation.getKindCase()) {
+      case ENSURE -> {
+        checkEnsure(nodeId);
+        passedIds
+            .map(parent -> Identifiers.getEnsuredId(parent, operation.getEnsure().getName()))
+            .forEach(this::checkEnsure);
+      }
+      case SET, REPOINT, MAX, MIN -> checkWrite(FieldOperation.of(operation).getFact());
+      case ADD ->
+          Stream.concat(Stream.of(nodeId), passedIds)
+              .forEach(id -> checkWrite(Fact.ofField(id, operation.getAdd().getField())));
+      case MOVE -> checkWrite(Fact.of(nodeId, Aspect.PARENT));
+      case RENAME -> checkWrite(Fact.of(nodeId, Aspect.NAME));
+      case DELETE, MERGE -> {
+        if (evaluation.getOutcome() != null && tree.getNode(nodeId).isLive()) {
+          checkEnding(tree.getNode(nodeId));
+        }
+      }
+      case INSERT, EXPECT, EXPECT_CHILDREN, RESOLVE, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void checkEnding(ModelNode top) {
+    if (!operation.getMerge().getWithChildren()) {
+      top.listSubtree().forEach(this::checkAllFacts);
+      if (operation.hasMerge()) {
+        checkEnsure(operation.getMerge().getInto());
+      }
+      return;
+    }
+    Expansion expansion = Expansion.create(tree, top, tree.getNode(operation.getMerge().getInto()));
+    for (Expansion.Pair pair : expansion.pairs()) {
+      checkAllFacts(pair.source());
+      checkEnsure(pair.destinationId());
+      if (pair.isCopy()) {
+        pair.source()
+            .getValues()
+            .keySet()
+            .forEach(field -> checkWrite(Fact.ofField(pair.destinationId(), field)));
+      }
+    }
+    expansion.moves().keySet().forEach(child -> checkWrite(Fact.of(child.getId(), Aspect.PARENT)));
+  }
+
+  private void checkAllFacts(ModelNode node) {
+    addSuccessors(node.streamVersions().map(PositionVersion::write));
+    addSuccessors(tree.listImplicitEnsures(node.getId()).stream());
+    node.getFields().keySet().forEach(field -> checkWrite(Fact.ofField(node.getId(), field)));
+    checkWrite(Fact.of(node.getId(), Aspect.CHILDREN));
+  }
+
+  private void checkWrite(Fact fact) {
+    int kind = operation.getKindCase().getNumber();
+    addSuccessors(
+        tree.listHistories(fact).stream()
+            .flatMap(history -> history.getVersionsAbove(0).stream())
+            .map(Version::write)
+            .filter(write -> !write.isRelative() || write.kind().getNumber() != kind));
+  }
+
+  /** Of the writes of an existence, only inserts and endings are not ensures. */
+  private void checkEnsure(ByteString nodeId) {
+    checkUse(nodeId);
+    addSuccessors(
+        streamVersions(nodeId)
+            .map(PositionVersion::write)
+            .filter(write -> write.kind() == OperationKind.INSERT));
+  }
+
+  private void checkUse(ByteString nodeId) {
+    addSuccessors(
+        streamVersions(nodeId)
+            .filter(version -> !version.position().isLive())
+            .map(PositionVersion::write));
+  }
+
+  private Stream<PositionVersion> streamVersions(ByteString nodeId) {
+    return Stream.ofNullable(tree.findNode(nodeId)).flatMap(ModelNode::streamVersions);
+  }
+
+  private void addSuccessors(Stream<Write> writes) {
+    writes.filter(write -> isSuccessor(write) && !isPassed(write)).forEach(successors::add);
+  }
+
+  private boolean isSuccessor(Write write) {
+    Recovery other = write.transaction().getRecovery();
+    return other != null
+        && !write.transaction().equals(chain.getEntry())
+        && recovery.precedes(other);
+  }
+
+  /** An applied operation passes the successors that had committed at the retry's base. */
+  private boolean isPassed(Write successor) {
+    return chain.getTransaction().hasFirstAttempt()
+        && !operation.getIsReplayed()
+        && successor.getTimestamp() <= chain.getBase();
+  }
+}
