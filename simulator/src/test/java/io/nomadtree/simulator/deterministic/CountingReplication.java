@@ -8,11 +8,15 @@ import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.WriteBatch;
+import io.nomadtree.server.topology.ClusterMaps;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
-/** Counts the snapshot installations and the deletions of one node's replicas. */
+/**
+ * Counts the snapshot installations and the deletions of one node's replicas, and taps their
+ * decisions.
+ */
 record CountingReplication(Replication delegate, Coverage coverage) implements Replication {
   @Override
   public ReplicatedLog startReplica(
@@ -20,7 +24,8 @@ record CountingReplication(Replication delegate, Coverage coverage) implements R
       GroupPlacement placement,
       Scheduler scheduler,
       ReplicatedStateMachine stateMachine) {
-    return delegate.startReplica(groupId, placement, scheduler, new LoadCounter(stateMachine));
+    return delegate.startReplica(
+        groupId, placement, scheduler, new LoadCounter(groupId, stateMachine));
   }
 
   @Override
@@ -46,10 +51,12 @@ record CountingReplication(Replication delegate, Coverage coverage) implements R
 
   /** Counts every load of a store after the first. */
   private final class LoadCounter implements ReplicatedStateMachine {
+    private final int groupId;
     private final ReplicatedStateMachine stateMachine;
     private boolean isLoaded;
 
-    LoadCounter(ReplicatedStateMachine stateMachine) {
+    LoadCounter(int groupId, ReplicatedStateMachine stateMachine) {
+      this.groupId = groupId;
       this.stateMachine = stateMachine;
     }
 
@@ -64,6 +71,9 @@ record CountingReplication(Replication delegate, Coverage coverage) implements R
 
     @Override
     public void apply(ByteString entry, WriteBatch batch) {
+      if (groupId != ClusterMaps.METADATA_GROUP_ID) {
+        coverage.getDecisions().addEntry(entry);
+      }
       stateMachine.apply(entry, batch);
     }
 

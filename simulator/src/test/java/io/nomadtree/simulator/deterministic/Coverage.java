@@ -10,6 +10,11 @@ import java.util.TreeMap;
 final class Coverage {
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<PageCache> pageCaches = new ArrayList<>();
+  private final DecisionTap decisions = new DecisionTap();
+
+  DecisionTap getDecisions() {
+    return decisions;
+  }
 
   void count(String event) {
     counts.merge(event, 1L, Long::sum);

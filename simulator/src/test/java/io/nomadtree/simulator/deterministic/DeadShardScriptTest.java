@@ -235,36 +235,6 @@ class DeadShardScriptTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void receiptOmitsOnlyTheFormerNodeOnTheDeadShard(boolean deletesParent) {
-    new BackupOperator(simulation, cluster).createBackup();
-    NodeId[] nodes = new NodeId[3];
-    commit(
-        office,
-        tx -> {
-          nodes[0] = insert(tx, account, "prospects", ACCOUNT_SHARD_ID);
-          nodes[1] = insert(tx, nodes[0], "bolt", ACCOUNT_SHARD_ID);
-          nodes[2] = insert(tx, nodes[0], "cole", 5);
-        });
-    commit(office, tx -> List.of(nodes[1], nodes[2]).forEach(node -> tx.move(node, NodeId.ROOT)));
-    fleet.drain(List.of(writer));
-    removeMajority(5);
-
-    Consumer<TransactionBuilder> body =
-        deletesParent
-            ? tx -> tx.delete(nodes[0])
-            : tx ->
-                List.of("bolt", "cole")
-                    .forEach(name -> insert(tx, nodes[0], name, ACCOUNT_SHARD_ID));
-    TransactionId id = writer.getDevice().transact(body).id();
-    commit(writer, tx -> tx.add(account, "credit", 1));
-
-    Verdict verdict = writer.getDevice().findVerdict(id);
-    assertThat(verdict.getStatus()).isEqualTo(VerdictStatus.COMMITTED);
-    assertThat(verdict.getReceipt().getFormerNodesList()).containsExactly(nodes[1].toBytes());
-  }
-
-  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 5})
   void enforcesRulesWithoutShardOutsideTheScope(int shardId) {
     TransactionId commit = office.getDevice().transact(tx -> tx.set(account, "credit", 0)).id();

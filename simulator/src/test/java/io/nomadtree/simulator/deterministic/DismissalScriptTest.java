@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Retry;
-import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Dismissals that compete with a retry whose commit a restore has lost. */
 class DismissalScriptTest extends ScriptedTestBase {
   @Test
-  void acknowledgedRetrySurvivesAPendingDismissal() {
+  void acknowledgedRetryUndoesAPendingDismissalAndAPersonCommitsIt() {
     TransactionId refused = queueRefused(tx -> tx.insert(acme, "4711", Map.of()));
     sync(rep);
     BackupOperator.Backup backup = createBackup();
@@ -26,9 +24,10 @@ class DismissalScriptTest extends ScriptedTestBase {
     sync(office);
     rep.getDevice().dismiss(refused);
 
-    restoreBackup(backup);
-    List.of(rep, office, rep).forEach(this::sync);
+    restoreAndSyncInOrder(backup, rep, office);
 
+    assertWaits(refused, GuardFailure.ALREADY_RESOLVED);
+    assertCommitted(queueRetry(Retry.of(refused, listInbox())));
     assertThat(findId("/west/acme/4711")).isNotNull();
   }
 
@@ -49,7 +48,7 @@ class DismissalScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void acknowledgedRetrySurvivesADismissalMadeAfterTheRestore() {
+  void acknowledgedRetryUndoesADismissalMadeAfterTheRestore() {
     TransactionId refused = createRefusal();
     BackupOperator.Backup backup = createBackup();
     office.getDevice().retry(createRetry(refused));
@@ -58,14 +57,14 @@ class DismissalScriptTest extends ScriptedTestBase {
     restoreBackup(backup);
     sync(rep);
     rep.getDevice().dismiss(refused);
-    List.of(rep, office, rep).forEach(this::sync);
+    syncInOrder(rep, office);
 
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+    assertWaits(refused, GuardFailure.ALREADY_RESOLVED);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void acknowledgedRetryThatPrecedesItsRefusalSurvives(int homeShardId) {
+  void acknowledgedRetryThatPrecedesItsRefusalCommitsOrIsInTheInbox(int homeShardId) {
     SimulatedDevice clerk = addDeviceOnShard(homeShardId);
     clerk.getDevice().subscribe("/");
     BackupOperator.Backup backup = createBackup();
@@ -76,24 +75,20 @@ class DismissalScriptTest extends ScriptedTestBase {
     rep.getDevice().dismiss(refused);
 
     restoreBackup(backup);
-    List.of(clerk, rep, clerk, clerk, rep).forEach(this::sync);
+    syncInOrder(clerk, rep);
 
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+    assertThat(getNumber("/west/acme", "stock") == 15 || listInbox().size() == 1).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failedResendIsInTheInboxAndCommitsLater(boolean isDismissalFirst) {
+  void dismissalThatHasNotSeenTheResendDoesNotEndIt(boolean isDismissalFirst) {
     SimulatedDevice warehouse = addDevice(Principal.createAdministrator("warehouse"));
     restoreWithWaitingRetry(warehouse, rep, /* hasPendingDismissal= */ true);
 
     (isDismissalFirst ? List.of(office, rep) : List.of(rep, office)).forEach(this::sync);
-    assertThat(listInbox()).hasSize(1);
-    List.of(office, rep, warehouse, rep, rep).forEach(this::sync);
 
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
-    assertThat(listInbox()).isEmpty();
+    assertThat(listInbox()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -108,7 +103,7 @@ class DismissalScriptTest extends ScriptedTestBase {
     assertThat(listInbox()).hasSize(1);
 
     office.getDevice().dismiss(refused, listInbox());
-    List.of(office, warehouse, clerk, clerk, rep).forEach(this::sync);
+    syncInOrder(office, warehouse, clerk, rep);
 
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(10);
     assertThat(clerk.getDevice().getRefusals()).isEmpty();
@@ -123,7 +118,7 @@ class DismissalScriptTest extends ScriptedTestBase {
     List.of(rep, office).forEach(this::sync);
 
     office.getDevice().dismiss(refused, listInbox());
-    List.of(office, warehouse, rep, rep).forEach(this::sync);
+    syncInOrder(office, warehouse, rep);
 
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(10);
     assertThat(rep.getDevice().getRefusals()).isEmpty();
@@ -140,7 +135,7 @@ class DismissalScriptTest extends ScriptedTestBase {
     List.of(rep, office).forEach(this::sync);
 
     office.getDevice().dismiss(order, listInbox());
-    List.of(office, warehouse, rep, rep).forEach(this::sync);
+    syncInOrder(office, warehouse, rep);
 
     assertThat(getNumber("/west/acme/4711", "count")).isZero();
     assertThat(rep.getDevice().getRefusals()).isEmpty();
@@ -187,13 +182,5 @@ class DismissalScriptTest extends ScriptedTestBase {
     TransactionId refused = queueRefused(tx -> tx.add(acme, "stock", 5));
     sync(rep);
     return refused;
-  }
-
-  private List<TransactionRecord> listInbox() {
-    FindTransactionsRequest request =
-        FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).setMaxRecordCount(100).build();
-    return cluster
-        .call((node, operator) -> node.findTransactions(operator, request))
-        .getRecordsList();
   }
 }

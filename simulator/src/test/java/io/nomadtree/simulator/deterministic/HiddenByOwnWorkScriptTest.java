@@ -80,7 +80,7 @@ class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
     TransactionId edit = queue(tx -> tx.set(acme, "stock", 0));
 
     restoreBackup(backup);
-    List.of(office, copy, rep).forEach(this::sync);
+    syncInOrder(office, copy, rep);
 
     assertThat(getVerdict(edit).getGuardFailure()).isEqualTo(GuardFailure.VALUE_CHANGED);
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(expectedStock);
@@ -101,7 +101,7 @@ class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
     rep.removeUnsentObservations();
 
     restoreBackup(backup);
-    List.of(office, copy, rep).forEach(this::sync);
+    syncInOrder(office, copy, rep);
 
     assertThat(getVerdict(read).getGuardFailure()).isEqualTo(GuardFailure.CHILDREN_CHANGED);
   }

@@ -9,6 +9,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.simulator.checker.HistoryEvent;
@@ -47,6 +48,11 @@ final class HistoryPrinter {
       if (printedMessages.add(verdict)) {
         text.append("  verdict %s%n".formatted(formatValue(verdict)));
       }
+    }
+    TransactionRecord retry = event.getStoredRetry();
+    if (event.hasStoredRetry() && printedMessages.add(retry.getVerdict())) {
+      appendTransaction("the server", retry.getTransaction());
+      text.append("  verdict %s%n".formatted(formatValue(retry.getVerdict())));
     }
     if (event.hasReplica()) {
       text.append(

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timestamp above the last commit stays valid on a node whose time is below it or unknown. */
 class IssuedTimestampScriptTest extends ScriptedTestBase {
@@ -71,6 +72,22 @@ class IssuedTimestampScriptTest extends ScriptedTestBase {
         .extracting(error -> Futures.toError(error).getCode())
         .isEqualTo(ErrorCode.FUTURE_TIMESTAMP);
     deliverClockMessages();
+  }
+
+  /** The clocks of the restored cluster start a minute behind the lost commit. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsALostTimestampAboveTheDateOfTheRestore() {
+    BackupOperator.Backup backup = createBackup();
+    simulation.runFor(60_000);
+    long lostTimestamp = getVerdict(queue(tx -> tx.add(acme, "stock", 5))).getTimestamp();
+    ReadRequest request = ReadRequest.newBuilder().setPath("/").setTimestamp(lostTimestamp).build();
+
+    restoreBackup(backup);
+    simulation.runFor(120_000);
+
+    assertThatThrownBy(() -> cluster.call((node, operator) -> node.read(operator, request)))
+        .hasMessageContaining("a restore has lost");
   }
 
   private ReadResponse readAccount(Consumer<ReadRequest.Builder> timeSetter) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.NodeReference;
-import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.GuardFailure;
@@ -16,7 +15,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work on an order that a retry has redirected from acme to bolt. */
 class RedirectScriptTest extends ScriptedTestBase {
@@ -103,37 +101,6 @@ class RedirectScriptTest extends ScriptedTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retriesOfAnEarlierSdkMissNoRedirectOfAnotherStoreAfterARestore(boolean isUpgraded) {
-    BackupOperator.Backup backup = createBackup();
-    commit(addDevice(Principal.createAdministrator("lost")), tx -> tx.add(acme, "stock", 5));
-    sync(office);
-    TransactionId id =
-        commit(
-            office,
-            tx -> {
-              order = tx.insert(acme, "order", Map.of());
-              tx.add(acme, "stock", -15, Bounds.atLeast(0));
-            });
-    sync(rep);
-    TransactionId refund = queueRefund(order);
-    rep.removeUnsentObservations();
-    rep.omitReceipts();
-    restoreAndSyncInOrder(backup, office);
-    commit(office, tx -> tx.add(bolt, "stock", 5));
-    office.getDevice().retry(Retry.of(id, office.getDevice().getRefusals()).redirect(acme, bolt));
-    List.of(office, rep).forEach(this::sync);
-
-    TransactionId retry = queueRawRefundRetry(/* namesFirstAttempt= */ false, refund);
-    sync(rep);
-    TransactionId secondRetry = queueRawRefundRetry(isUpgraded, retry, refund);
-
-    assertThat(List.of(retry, secondRetry))
-        .extracting(each -> getVerdict(each).getGuardFailure())
-        .containsOnly(GuardFailure.NODE_REDIRECTED);
-  }
-
-  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void workThatHasSeenTheRedirectCanNameTheOldAccount(int syncCount) {
     BackupOperator.Backup backup = createBackup();
@@ -158,36 +125,6 @@ class RedirectScriptTest extends ScriptedTestBase {
 
     assertThat(getNumber("/west/acme", "refund")).isEqualTo(7);
     assertThat(office.getDevice().getRefusals()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void refundOfAnotherDeviceThatNamesNoInsertedNodeDoesNotCreditTheOldAccount() {
-    BackupOperator.Backup backup = createBackup();
-    commit(addDevice(Principal.createAdministrator("lost")), tx -> tx.add(acme, "credit", 7));
-    sync(rep);
-    TransactionId id =
-        commit(
-            rep,
-            tx -> {
-              order = tx.ensure(acme, "order");
-              tx.add(acme, "credit", -7, Bounds.atLeast(0));
-            });
-    sync(office);
-    commit(
-        office,
-        tx -> {
-          tx.set(order, "status", "void");
-          tx.add(acme, "refund", 7);
-        });
-    restoreAndSyncInOrder(backup, rep);
-    commit(rep, tx -> tx.add(bolt, "credit", 7));
-    queueRetry(createRetry(id).redirect(acme, bolt));
-    commit(rep, tx -> tx.ensure(acme, "order"));
-
-    List.of(office, rep).forEach(this::sync);
-
-    assertThat(getNode("/west/acme").getDecimal("refund")).isNull();
   }
 
   /** Queues a retry as SDK 0.2.0 does, or without {@code namesFirstAttempt} as SDK 0.1.0 does. */

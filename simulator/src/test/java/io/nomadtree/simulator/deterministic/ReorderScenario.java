@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 
 /**
  * Devices commit conflicting work of every kind, with recurring values, partial scopes and retries
- * by others. One or two restores lose it, and they sync in a random order. The tree must become
+ * by others. Up to three restores lose it, and they sync in a random order. The tree must become
  * what it was, unless acknowledged work is in the inbox or a verdict reports a new fallback.
  *
  * <p>{@link #runWithRules} adds rules, and reps whose partial grants change.
@@ -92,8 +92,11 @@ final class ReorderScenario {
     fleet.drainAll();
     List<Node> expectedTree = readTree();
     Map<TransactionId, Verdict> expectedCommits = findCommits();
-    for (int count = random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
+    for (int count = 1 + random.nextInt(2) * random.nextInt(1, 3); count > 0; count--) {
       restoreBackup(backup);
+      if (count > 1 && random.nextBoolean()) {
+        backup = new BackupOperator(simulation, cluster).createBackup();
+      }
     }
 
     RunResult result = fleet.finishRun();
@@ -118,11 +121,7 @@ final class ReorderScenario {
               : failure.getGuardFailure();
       result.counts().put("seedsInInboxFor" + cause, 1L);
     } else if (commits.values().stream()
-        .anyMatch(
-            commit ->
-                commit.hasReceipt()
-                    && commit.getFallbackIndexesCount()
-                        > commit.getReceipt().getFallbackIndexesCount())) {
+        .anyMatch(commit -> commit.getNewFallbackIndexesCount() > 0)) {
       result.counts().put("seedsWithNewFallback", 1L);
     } else {
       assertThat(readTree())
@@ -167,6 +166,8 @@ final class ReorderScenario {
     fleet.restoreBackup(backup, simulation, cluster);
     for (int step = random.nextInt(8); step > 0; step--) {
       fleet.drain(List.of(pickDevice()));
+      // Up to 4 s, in which the server can retry waiting work.
+      simulation.runFor(random.nextInt(1 << random.nextInt(13)));
     }
   }
 
@@ -174,7 +175,7 @@ final class ReorderScenario {
   private static Verdict findFirstFailure(List<TransactionRecord> inbox) {
     return inbox.stream()
         .map(entry -> Resolutions.getLatestAttempt(entry).getVerdict())
-        .min(Comparator.comparingLong(verdict -> verdict.getReceipt().getTimestamp()))
+        .min(Comparator.comparingLong(verdict -> verdict.getStamp().getOrigin()))
         .orElseThrow();
   }
 

@@ -2,12 +2,12 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -104,7 +104,7 @@ class RuleScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void acknowledgedEditReturnsWhileItsSealIsStillInPlace() {
+  void recoveredEditsCommitOnceTheirSealIsLiftedAgain() {
     setRules("{'path':'/*/*','roles':'rep','sealed':{'field':'status','values':['blocked']}}");
     commit(office, tx -> tx.set(acme, "status", "blocked"));
     BackupOperator.Backup backup = createBackup();
@@ -115,114 +115,18 @@ class RuleScriptTest extends ScriptedTestBase {
     restoreBackup(backup);
 
     rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
-    assertViolation(pending);
-    assertCommitted(acknowledged);
-    List.of(office, rep).forEach(this::sync);
+    assertInvalid(acknowledged, ErrorCode.BASE_LOST);
+    assertInvalid(pending, ErrorCode.BASE_LOST);
+    syncInOrder(office, rep);
     assertThat(getNode("/west/acme/contact").getText("phone")).isEqualTo("3");
   }
 
-  @Test
-  void acknowledgedOrderReturnsAfterItsAccountWasArchived() {
-    assertCommitted(resendOrderBehindMove("'sealed':true"));
-  }
-
-  @Test
-  void sealHoldsForAResendIfItsAccountWasMovedSinceTheRestore() {
-    TransactionId order = resendOrderBehindMove("'sealed':true");
-    commit(office, tx -> tx.move(acme, bolt));
-
-    assertViolation(order);
-  }
-
-  @Test
-  void acknowledgedOrderReturnsAfterItsAccountCameUnderOtherPermissions() {
-    assertCommitted(resendOrderBehindMove("'allow':{}"));
-  }
-
-  @Test
-  void permissionsHoldForAResendIfItsAccountWasMovedSinceTheRestore() {
-    TransactionId order = resendOrderBehindMove("'allow':{}");
-    commit(office, tx -> tx.move(acme, bolt));
-
-    assertViolation(order);
-  }
-
-  @Test
-  void permissionsHoldForAResendIfBothPathsDenyIt() {
-    TransactionId order = resendOrderBehindMove("'allow':{}");
-    setRules("{'path':['/east/**','/west/**'],'roles':'rep','allow':{}}");
-
-    assertViolation(order);
-  }
-
-  @Test
-  void acknowledgedRenameAndMoveReturnAfterTheirAccountCameUnderOtherPermissions() {
-    restrictRepInEast("'allow':{}");
-    BackupOperator.Backup backup = createBackup();
-    TransactionId edit =
-        commit(
-            rep,
-            tx -> {
-              tx.rename(acme, "acme-ltd");
-              tx.move(contact, tx.insert(acme, "staff", Map.of()));
-              tx.set(contact, "phone", "2");
-            });
-    sync(office);
-    commit(office, tx -> tx.move(acme, east));
-    restoreAndSyncInOrder(backup, office);
-
-    assertCommitted(edit);
-    assertThat(getNode("/east/acme-ltd/staff/contact").getText("phone")).isEqualTo("2");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void acknowledgedOrderReturnsIfOnlyASupersededMoveHadPermittedIt() {
-    restrictRepInEast("'allow':{}");
-    BackupOperator.Backup backup = createBackup();
-    commit(office, tx -> tx.move(bolt, west));
-    sync(rep);
-    TransactionId order = commit(rep, tx -> tx.insert(bolt, "order", Map.of()));
-    SimulatedDevice manager = addDevice(Principal.createAdministrator("manager"));
-    commit(manager, tx -> tx.move(bolt, east));
-    restoreAndSyncInOrder(backup, manager, office);
-
-    assertCommitted(order);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void acknowledgedOrderReturnsAfterItsAccountCameUnderABound() {
-    assertCommitted(resendOrderBehindMove("'fields':{'stock':{'min':10}}"));
-  }
-
-  @Test
-  void boundHoldsForAResentAdditionAfterALaterMove() {
-    restrictRepInEast("'fields':{'stock':{'min':0}}");
-    BackupOperator.Backup backup = createBackup();
-    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
-    commit(buyer, tx -> tx.move(acme, east));
-    commit(buyer, tx -> tx.add(acme, "stock", 10));
-    sync(rep);
-    TransactionId order = commit(rep, tx -> tx.add(acme, "stock", -15));
-    sync(office);
-    commit(office, tx -> tx.move(acme, bolt));
-    restoreAndSyncInOrder(backup, office);
-
-    assertViolation(order);
-  }
-
-  private void restrictRepInEast(String restriction) {
+  @ParameterizedTest
+  @ValueSource(strings = {"'sealed':true", "'allow':{}", "'fields':{'stock':{'min':10}}"})
+  void resendWaitsIfALaterMoveHasPutItsAccountUnderARule(String restriction) {
     setRules("{'path':'/east/**','roles':'rep'," + restriction + "}");
     rep = addDevice(Principal.createAdministrator("sealed-rep").withRoles(List.of("rep")));
     rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
-  }
-
-  /**
-   * Returns an order that the rep's next sync resends, after a later move of its account to /east.
-   */
-  private TransactionId resendOrderBehindMove(String restriction) {
-    restrictRepInEast(restriction);
     BackupOperator.Backup backup = createBackup();
     TransactionId order =
         commit(
@@ -230,79 +134,27 @@ class RuleScriptTest extends ScriptedTestBase {
             tx -> {
               tx.insert(acme, "order", Map.of());
               tx.add(acme, "stock", -1);
-              tx.delete(contact);
             });
     commit(office, tx -> tx.move(acme, east));
-    restoreBackup(backup);
-    sync(office);
-    return order;
-  }
-
-  @Test
-  void boundDoesNotStopAResentAdditionThatALaterSetHasReplaced() {
-    setRules("{'path':'/*/*','fields':{'stock':{'min':0}}}");
-    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
-    BackupOperator.Backup backup = createBackup();
-    TransactionId order = commit(rep, tx -> tx.add(acme, "stock", -4));
-    sync(office);
-    commit(office, tx -> tx.set(acme, "stock", 0));
-    restoreBackup(backup);
-    sync(office);
-
-    assertCommitted(order);
-    assertThat(getNumber("/west/acme", "stock")).isZero();
-  }
-
-  @Test
-  void boundHoldsForAResentSetWithItsLaterAdditions() {
-    setRules("{'path':'/*/*','fields':{'stock':{'min':0}}}");
-
-    assertResentSetKeepsBound();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void boundOfALaterAdditionHoldsForAResentSet() {
-    assertResentSetKeepsBound();
-  }
-
-  @Test
-  void resentSetDoesNotWaitForAnAdditionThatNeedsItsTransaction() {
-    BackupOperator.Backup backup = createBackup();
-    commit(
-        rep,
-        tx -> {
-          tx.set(acme, "stock", 5);
-          tx.insert(acme, "purchase", Map.of());
-        });
-    NodeId purchase = getNode("/west/acme/purchase").id();
-    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
-    commit(
-        buyer,
-        tx -> {
-          tx.set(purchase, "status", "received");
-          tx.add(acme, "stock", 10);
-        });
-    commit(office, tx -> tx.add(acme, "stock", -8, Bounds.atLeast(0)));
-
-    restoreAndSyncInOrder(backup, office, rep, buyer);
-
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(7);
-  }
-
-  private void assertResentSetKeepsBound() {
-    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
-    BackupOperator.Backup backup = createBackup();
-    commit(rep, tx -> tx.set(acme, "stock", 5));
-    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
-    commit(buyer, tx -> tx.add(acme, "stock", 10));
-    commit(office, tx -> tx.add(acme, "stock", -8, Bounds.atLeast(0)));
 
     restoreAndSyncInOrder(backup, office, rep);
-    assertThat(getNumber("/west/acme", "stock")).isNotNegative();
 
-    List.of(buyer, rep, rep).forEach(this::sync);
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(7);
+    assertWaits(order, GuardFailure.GUARD_FAILURE_UNSPECIFIED);
+  }
+
+  @Test
+  void resentAdditionWaitsForTheRestockThatKeepsARulesBound() {
+    setRules("{'path':'/*/*','fields':{'stock':{'min':0}}}");
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.add(acme, "stock", 10));
+    TransactionId order = commit(rep, tx -> tx.add(acme, "stock", -15));
+
+    restoreAndSyncInOrder(backup, rep);
+    assertWaits(order, GuardFailure.GUARD_FAILURE_UNSPECIFIED);
+    syncInOrder(office, rep);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(5);
   }
 
   @Test
@@ -465,25 +317,22 @@ class RuleScriptTest extends ScriptedTestBase {
     assertViolation(order);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void pendingCopyOfALostPriceCommitsAlthoughThePriceHasChangedAgain(boolean isRepFirst) {
+  @Test
+  void resentCopyOfALostPriceCommitsOnceThatPriceHasReturned() {
     NodeId product = shareProduct("prices");
     setRules(COPY_RULE);
     BackupOperator.Backup backup = createBackup();
     share(tx -> tx.set(product, "price", 7));
-    queuePricedLine(product, 7);
-    commit(office, tx -> tx.set(product, "price", 8));
+    assertCommitted(queuePricedLine(product, 7));
 
-    restoreBackup(backup);
-    List.of(isRepFirst ? rep : office, office, rep, rep).forEach(this::sync);
+    restoreAndSyncInOrder(backup, rep, office);
 
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertInboxIsEmpty();
     assertThat(getNumber("/west/acme/line", "price")).isEqualTo(7);
   }
 
   @Test
-  void pendingCopyOfAPriceThatNeverExistedIsAViolationAfterARestore() {
+  void pendingCopyOfAPriceThatNeverExistedWaitsAfterARestore() {
     NodeId product = shareProduct("prices");
     setRules(COPY_RULE);
     rep.getDevice().subscribe("/west");
@@ -491,28 +340,10 @@ class RuleScriptTest extends ScriptedTestBase {
     share(tx -> tx.set(product, "price", 7));
     TransactionId order = queuePricedLine(product, 1);
 
-    restoreBackup(backup);
-    List.of(office, rep, rep).forEach(this::sync);
+    restoreAndSyncInOrder(backup, office, rep);
 
-    assertViolation(order);
+    assertWaits(order, GuardFailure.GUARD_FAILURE_UNSPECIFIED);
     assertThat(findId("/west/acme/line")).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void pendingCopyCommitsAlthoughTheResendOfItsPriceWasSuperseded() {
-    NodeId product = shareProduct("prices");
-    setRules(COPY_RULE);
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.set(product, "price", 7));
-    queuePricedLine(product, 7);
-    SimulatedDevice buyer = addDevice(Principal.createAdministrator("buyer"));
-    commit(buyer, tx -> tx.set(product, "price", 8));
-
-    restoreBackup(backup);
-    List.of(buyer, office, rep, rep).forEach(this::sync);
-
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
   }
 
   private TransactionId queuePricedLine(NodeId product, int price) {

@@ -10,11 +10,14 @@ import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
@@ -74,7 +77,7 @@ abstract class ScriptedTestBase {
   void checkHistory() {
     CheckResult result = fleet.finish();
     assertThat(result.isPassed())
-        .as(() -> result.formatSummary() + "\n" + HistoryPrinter.formatHistory(fleet.getEvents()))
+        .as(() -> result.formatSummary() + "\n" + formatHistory())
         .isTrue();
   }
 
@@ -122,12 +125,56 @@ abstract class ScriptedTestBase {
     fleet.restoreBackup(backup, simulation, cluster);
   }
 
-  /** Restores {@code backup}, and syncs {@code devices} in this order, three times over. */
   final void restoreAndSyncInOrder(BackupOperator.Backup backup, SimulatedDevice... devices) {
     restoreBackup(backup);
-    for (int round = 0; round < 3; round++) {
-      List.of(devices).forEach(this::sync);
-    }
+    syncInOrder(devices);
+  }
+
+  /** Syncs {@code devices} in this order, and again once the server has retried waiting work. */
+  final void syncInOrder(SimulatedDevice... devices) {
+    List.of(devices).forEach(this::sync);
+    fleet.awaitServerRetries();
+    List.of(devices).forEach(this::sync);
+  }
+
+  final List<TransactionRecord> listInbox() {
+    FindTransactionsRequest request =
+        FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).setMaxRecordCount(100).build();
+    return cluster
+        .call((node, operator) -> node.findTransactions(operator, request))
+        .getRecordsList();
+  }
+
+  /** Asserts that neither the cluster nor the rep or the office has unresolved work. */
+  final void assertInboxIsEmpty() {
+    assertThat(listInbox()).as(this::formatHistory).isEmpty();
+    assertThat(List.of(rep, office)).allMatch(device -> device.getDevice().getRefusals().isEmpty());
+  }
+
+  /**
+   * Asserts that the work of {@code id} is in the inbox as waiting, and returns its last verdict.
+   */
+  final Verdict assertWaits(TransactionId id, GuardFailure guard) {
+    List<Verdict> verdicts =
+        listInbox().stream()
+            .filter(entry -> entry.getTransaction().getId().equals(id))
+            .map(entry -> Resolutions.getLatestAttempt(entry).getVerdict())
+            .toList();
+    assertThat(verdicts)
+        .as(this::formatHistory)
+        .singleElement()
+        .returns(ErrorCode.BASE_LOST, verdict -> verdict.getError().getCode())
+        .returns(guard, Verdict::getGuardFailure);
+    return verdicts.getFirst();
+  }
+
+  final void assertWaitsFor(TransactionId id, TransactionId successor) {
+    assertThat(assertWaits(id, GuardFailure.SUCCESSOR_CONFLICT).getConflict().getTransaction())
+        .isEqualTo(successor);
+  }
+
+  private String formatHistory() {
+    return HistoryPrinter.formatHistory(fleet.getEvents());
   }
 
   /** Queues a transaction of the rep. */
@@ -188,7 +235,7 @@ abstract class ScriptedTestBase {
   }
 
   private ObjectAssert<Verdict> assertThatVerdict(TransactionId id) {
-    return assertThat(getVerdict(id)).as(() -> HistoryPrinter.formatHistory(fleet.getEvents()));
+    return assertThat(getVerdict(id)).as(this::formatHistory);
   }
 
   /** Plans the retry of one of the rep's refusals. */

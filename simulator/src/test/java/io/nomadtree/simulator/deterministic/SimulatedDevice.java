@@ -54,7 +54,7 @@ final class SimulatedDevice {
   private final Set<TransactionId> sentIds = new HashSet<>();
   private Simulation simulation;
   private SimulatedCluster cluster;
-  private long savedCount;
+
   private long nextRequestDelayMillis;
   private Principal principal;
   private Device device;
@@ -63,7 +63,7 @@ final class SimulatedDevice {
   private SimulatedLink link;
   private boolean isUpToDate;
   private String pinnedUrl;
-  private boolean omitsReceipts;
+  private boolean omitsClaims;
 
   SimulatedDevice(
       Simulation simulation,
@@ -94,27 +94,25 @@ final class SimulatedDevice {
     pinnedUrl = cluster.getUrls().get(nodeId - 1);
   }
 
-  /** Sends all later requests without receipts, as SDK 0.2.0 does. */
-  void omitReceipts() {
-    omitsReceipts = true;
+  /** Sends all later requests without claims, as the SDKs before 0.4.0 do. */
+  void omitClaims() {
+    omitsClaims = true;
   }
 
   private void openDevice() {
     device = Device.open(store, options);
     device.addChangeListener(
         cause -> {
-          if (cause == ChangeCause.TRANSACTION_SAVED || cause == ChangeCause.RETRY_QUEUED) {
-            views.recordNewEntries().forEach(entry -> countSave(entry.transaction(), cause));
+          if (cause == ChangeCause.TRANSACTION_SAVED) {
+            views.recordNewEntries().forEach(entry -> countSave(entry.transaction()));
           }
         });
   }
 
-  private void countSave(Transaction transaction, ChangeCause cause) {
-    savedCount++;
+  private void countSave(Transaction transaction) {
+
     List<Operation> operations = transaction.getOperationsList();
-    if (cause == ChangeCause.RETRY_QUEUED) {
-      coverage.count("automaticRetries");
-    } else if (transaction.hasFirstAttempt()) {
+    if (transaction.hasFirstAttempt()) {
       boolean isUnchanged = operations.stream().skip(1).allMatch(Operation::getIsReplayed);
       coverage.count(isUnchanged ? "unchangedRetries" : "consentedOrAmendedRetries");
     } else if (isSyncing()) {
@@ -123,10 +121,6 @@ final class SimulatedDevice {
     if (operations.stream().anyMatch(operation -> operation.getMerge().getWithChildren())) {
       coverage.count("mergesWithChildren");
     }
-  }
-
-  long getSavedCount() {
-    return savedCount;
   }
 
   static Credentials toCredentials(Principal principal) {
@@ -264,8 +258,8 @@ final class SimulatedDevice {
         new SimulatedLink(
             simulation,
             current,
-            omitsReceipts && request.message() instanceof SyncRequest sync
-                ? new SyncSession.Request(request.call(), sync.toBuilder().clearReceipts().build())
+            omitsClaims && request.message() instanceof SyncRequest sync
+                ? new SyncSession.Request(request.call(), sync.toBuilder().clearClaims().build())
                 : request,
             monitor,
             dropProbability,

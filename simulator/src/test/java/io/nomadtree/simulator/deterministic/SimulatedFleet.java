@@ -6,6 +6,7 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.SyncEnd;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
@@ -18,16 +19,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The devices of one run, with the history that they record. */
 final class SimulatedFleet {
   private static final long DRAIN_TIMEOUT_MILLIS = 120_000;
+
+  /** Above the longest interval between two passes of the server's retries. */
+  private static final long RETRY_INTERVAL_MILLIS = 70_000;
 
   private final Coverage coverage;
   private final InMemoryHistory history = new InMemoryHistory();
   private final List<SimulatedDevice> devices = new ArrayList<>();
   private Simulation simulation;
   private SimulatedCluster cluster;
+  private DeviceRecorder operator;
+  private int recordedRetryCount;
 
   SimulatedFleet(Simulation simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
@@ -41,14 +48,26 @@ final class SimulatedFleet {
    */
   void restoreBackup(
       BackupOperator.Backup backup, Simulation newSimulation, SimulatedCluster newCluster) {
-    EpochOrigin origin = new BackupOperator(newSimulation, newCluster).restoreBackup(backup);
+    restoreCluster(
+        () -> new BackupOperator(newSimulation, newCluster).restoreBackup(backup),
+        newSimulation,
+        newCluster);
+  }
+
+  /** As {@link #restoreBackup}. {@code restore} fills the cluster, and returns its origin. */
+  void restoreCluster(
+      Supplier<EpochOrigin> restore, Simulation newSimulation, SimulatedCluster newCluster) {
+    recordStoredRetries();
+    recordedRetryCount = 0;
+    newCluster.getCoverage().getDecisions().enable();
+    EpochOrigin origin = restore.get();
     // Devices can get verdicts in an epoch without completing a download that names its origin.
-    history
-        .openDevice(
+    operator =
+        history.openDevice(
             "operator-" + origin.getEpoch(),
-            SimulatedDevice.toCredentials(SimulatedCluster.OPERATOR))
-        .recordEpoch(
-            SyncEnd.newBuilder().setEpoch(origin.getEpoch()).addEpochOrigins(origin).build());
+            SimulatedDevice.toCredentials(SimulatedCluster.OPERATOR));
+    operator.recordEpoch(
+        SyncEnd.newBuilder().setEpoch(origin.getEpoch()).addEpochOrigins(origin).build());
     simulation = newSimulation;
     cluster = newCluster;
     devices.forEach(device -> device.switchCluster(newSimulation, newCluster));
@@ -59,6 +78,7 @@ final class SimulatedFleet {
   }
 
   List<HistoryEvent> getEvents() {
+    recordStoredRetries();
     return history.getEvents();
   }
 
@@ -99,18 +119,28 @@ final class SimulatedFleet {
     }
   }
 
-  /** Syncs all devices, until a round in which none has had anything to upload. */
+  /** Syncs all devices, until each has a replica with all that the server has retried. */
   void drainAll() {
     drain(devices);
-    long savedCount;
-    do {
-      savedCount = countSavedTransactions();
-      drain(devices);
-    } while (countSavedTransactions() > savedCount);
+    awaitServerRetries();
+    drain(devices);
   }
 
-  private long countSavedTransactions() {
-    return devices.stream().mapToLong(SimulatedDevice::getSavedCount).sum();
+  /** Lets time pass until the server has retried all waiting work that can commit. */
+  void awaitServerRetries() {
+    DecisionTap decisions = cluster.getCoverage().getDecisions();
+    for (int count = -1; decisions.hasWaitingWork() && count < decisions.listRetries().size(); ) {
+      assertThat(count).as("stored retries").isLessThan(10_000);
+      count = decisions.listRetries().size();
+      simulation.runFor(RETRY_INTERVAL_MILLIS);
+    }
+  }
+
+  private void recordStoredRetries() {
+    List<TransactionRecord> retries = cluster.getCoverage().getDecisions().listRetries();
+    for (; recordedRetryCount < retries.size(); recordedRetryCount++) {
+      operator.recordStoredRetry(retries.get(recordedRetryCount));
+    }
   }
 
   void awaitSyncs(List<SimulatedDevice> selected) {
@@ -132,7 +162,7 @@ final class SimulatedFleet {
       assertThat(i).as("seconds until no attempt holds locks").isLessThan(60);
       simulation.runFor(1000);
     }
-    return HistoryChecker.check(history.getEvents());
+    return HistoryChecker.check(getEvents());
   }
 
   RunResult finishRun() {

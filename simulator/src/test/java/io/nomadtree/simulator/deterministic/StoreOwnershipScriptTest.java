@@ -167,14 +167,14 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
   void cannotTakeAnIdOfAStoreThatTheBackupKnows() {
     commit(rep, tx -> tx.add(acme, "stock", -1));
 
-    assertResendWithoutReceiptCommits();
+    assertResendWithoutClaimCommits();
   }
 
   /** The backup has no transaction of the store. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void cannotTakeTheIdOfALostCommitWithoutAReceipt() {
-    assertResendWithoutReceiptCommits();
+  void cannotTakeTheIdOfALostCommitWithoutAClaim() {
+    assertResendWithoutClaimCommits();
   }
 
   @Test
@@ -191,8 +191,8 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
     assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.ID_REUSED);
   }
 
-  /** An SDK before 0.3.0 resends without a receipt. */
-  private void assertResendWithoutReceiptCommits() {
+  /** An SDK before 0.4.0 resends without a claim. */
+  private void assertResendWithoutClaimCommits() {
     BackupOperator.Backup backup = createBackup();
     Transaction victim = rep.getDevice().transact(tx -> tx.add(acme, "stock", -1)).transaction();
     sync(rep);
@@ -204,25 +204,6 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
     restoreBackup(backup);
 
     assertThat(verdict.getStatus()).as("%s", verdict).isEqualTo(VerdictStatus.COMMITTED);
-  }
-
-  @Test
-  void cannotUseTheReceiptOfAnotherTransaction() {
-    BackupOperator.Backup backup = createBackup();
-    TransactionId id = commit(rep, tx -> tx.add(acme, "stock", -1));
-    Verdict verdict = getVerdict(id);
-    restoreBackup(backup);
-    sync(rep);
-    Transaction edit = createSuccessor(id, verdict.getTimestamp(), acme);
-
-    VerdictBatch reply =
-        sendSync(
-            rep.getPrincipal(),
-            createRequest(id)
-                .addTransactions(edit)
-                .putReceipts(edit.getId().getNonce(), verdict.getReceipt()));
-
-    assertThat(reply.getVerdicts(0).getError().getCode()).isEqualTo(ErrorCode.BASE_LOST);
   }
 
   private static Transaction createSuccessor(TransactionId predecessor, long base, NodeId node) {

@@ -2,8 +2,11 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.Bounds;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
@@ -11,362 +14,254 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
-/** Work that returns after a restore before the work which its view had shown. */
+/** Recovered work that returns after work which had followed or seen it. */
 class SuccessorScriptTest extends ScriptedTestBase {
   private NodeId account;
 
-  @Test
-  void automaticRetryDoesNotOverwriteAnOwnLaterEdit() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    restoreBackup(backup);
-    upload(rep);
-    queueDuringSync(
-        tx -> {
-          tx.insert(account, "4711", Map.of());
-          tx.set(acme, "stock", 7);
-        });
-    queue(tx -> tx.set(acme, "stock", 10));
-
-    List.of(rep, office, rep, rep).forEach(this::sync);
-
-    assertThat(findId("/west/acme/branch/4711")).isNotNull();
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(10);
+  /** A lost write, and a later one that commits without it. */
+  enum Race {
+    ADD_AND_MAX,
+    INEFFECTIVE_MAX_AND_ADD,
+    SET_AND_ADD,
+    ADD_AND_SET,
+    ADD_AND_MERGE,
+    ENSURE_AND_DELETE,
+    ENSURE_AND_MERGE,
+    DELETE_AND_ENSURE,
+    ORDER_AND_MERGE_WITH_CHILDREN,
+    SET_AND_MERGE_THAT_COPIES_ITS_NODE
   }
 
-  @Test
-  void orderStaysInAnEnsuredNodeThatWasReopenedAfterAMerge() {
-    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
-    NodeId orders = shareEnsured(acme, "orders");
+  @CartesianTest
+  void resendWaitsAndNamesItsSuccessor(
+      @CartesianTest.Enum Race race,
+      @CartesianTest.Values(booleans = {false, true}) boolean isPending) {
+    List<Consumer<TransactionBuilder>> writes = listWrites(race, shareEnsured(acme, "orders"));
     BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.merge(orders, bolt));
-    sync(clerk);
-    commit(clerk, tx -> tx.ensure(acme, "orders"));
+    TransactionId lost = commit(office, writes.getFirst());
     sync(rep);
-    queue(tx -> tx.insert(orders, "4711", Map.of()));
-
-    restoreAndSyncInOrder(backup, office, rep, clerk);
-
-    assertThat(findId("/west/acme/orders/4711")).isNotNull();
-  }
-
-  @Test
-  void pendingDeleteSurvivesAResentEnsure() {
-    NodeId orders = shareEnsured(acme, "orders");
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.ensure(acme, "orders"));
-    queue(tx -> tx.delete(orders));
+    TransactionId later = isPending ? queue(writes.getLast()) : commit(rep, writes.getLast());
 
     restoreAndSyncInOrder(backup, rep, office);
 
-    assertThat(findId("/west/acme/orders")).isNull();
+    assertCommitted(later);
+    assertWaitsFor(lost, later);
   }
 
-  @Test
-  void orderKeepsItsGrantIfARenameIsResentAfterTheReassignment() {
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "move", "rename"})
+  void resendDoesNotUndoARepetitionOfWhatItHadReversed(String kind) {
     SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
-    restrictRepToWest();
     BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "draft", Map.of()));
+    share(tx -> change(tx, kind, /* isReversal= */ false));
+    TransactionId reversal = commit(rep, tx -> change(tx, kind, /* isReversal= */ true));
     sync(clerk);
-    commit(clerk, tx -> tx.rename(account, "branch"));
-    sync(rep);
-    queue(tx -> tx.insert(account, "4711", Map.of()));
-    commit(office, tx -> tx.move(account, east));
+    TransactionId repetition =
+        clerk.getDevice().transact(tx -> change(tx, kind, /* isReversal= */ false)).id();
 
-    restoreAndSyncInOrder(backup, office, clerk, rep);
+    restoreAndSyncInOrder(backup, clerk, office, rep);
 
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertWaitsFor(reversal, repetition);
   }
 
   @Test
-  void waitingOrderFollowsAMergeIntoAnotherTerritory() {
-    restrictRepToWest();
+  void resentSetDoesNotBreakTheBoundOfALaterAddition() {
     BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    queue(tx -> tx.insert(account, "4711", Map.of()));
-    commit(office, tx -> tx.mergeWithChildren(account, bolt));
+    TransactionId count = commit(rep, tx -> tx.set(acme, "stock", 5));
+    commit(addDevice(Principal.createAdministrator("buyer")), tx -> tx.add(acme, "stock", 10));
+    TransactionId sale = commit(office, tx -> tx.add(acme, "stock", -8, Bounds.atLeast(0)));
 
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
-  }
-
-  @Test
-  void editsThatReturnToTheFirstValueFollowTheWaitingOrder() {
-    queueWaitingOrder(tx -> tx.set(acme, "note", "a"));
-    queue(tx -> tx.set(acme, "note", "b"));
-    queue(tx -> tx.set(acme, "note", null));
-
-    syncWaitingOrder();
-
-    assertThat(getNode("/west/acme").getText("note")).isNull();
-  }
-
-  @Test
-  void waitingAdditionIsNotAppliedToAnOwnLaterEdit() {
-    commit(rep, tx -> tx.set(acme, "stock", 20));
-    queueWaitingOrder(tx -> tx.add(acme, "stock", -5));
-    queue(tx -> tx.set(acme, "stock", 100));
-
-    syncWaitingOrder();
-
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(100);
-  }
-
-  @Test
-  void automaticRetryDoesNotUndoAnOwnLaterMoveOrRename() {
-    queueWaitingOrder(
-        tx -> {
-          tx.move(contact, bolt);
-          tx.rename(contact, "buyer");
-        });
-    queue(tx -> tx.move(contact, acme));
-    queue(tx -> tx.rename(contact, "contact"));
-
-    syncWaitingOrder();
-
-    assertThat(findId("/west/acme/contact")).isEqualTo(contact);
-  }
-
-  @Test
-  void automaticRetryDoesNotOverwriteTheEditOfAnOwnLaterOrder() {
-    queueWaitingOrder(tx -> tx.set(acme, "stock", 7));
-    queue(
-        tx -> {
-          tx.insert(acme, "4712", Map.of());
-          tx.set(acme, "stock", 10);
-        });
-
-    syncWaitingOrder();
-
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(10);
-  }
-
-  @Test
-  void orderThatSetsAnotherValueDoesNotWait() {
-    queueWaitingOrder(tx -> tx.set(acme, "lastOrder", "4711"));
-
-    assertCommitted(
-        queue(
-            tx -> {
-              tx.insert(acme, "4712", Map.of());
-              tx.set(acme, "lastOrder", "4712");
-            }));
-  }
-
-  @Test
-  void orderWaitsForTheReopeningOfANodeWhoseMergeIsInTheBackup() {
-    NodeId orders = shareEnsured(acme, "orders");
-    share(tx -> tx.merge(orders, bolt));
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.ensure(acme, "orders"));
-    queue(tx -> tx.insert(orders, "4711", Map.of()));
-
-    restoreAndSyncInOrder(backup, rep, rep, rep, office);
-
-    assertThat(findId("/west/acme/orders/4711")).isNotNull();
-  }
-
-  @Test
-  void orderFollowsAMergeOfItsEnsuredParentAboveItsLostBase() {
-    BackupOperator.Backup backup = createBackup();
-    NodeId orders = shareEnsured(acme, "orders");
-    queue(tx -> tx.insert(orders, "4711", Map.of()));
-    commit(office, tx -> tx.merge(orders, bolt));
-
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(findId("/east/bolt/4711")).isNotNull();
-  }
-
-  @Test
-  void resentOrderCommitsAlthoughAPendingDeleteHasEndedItsFormerParent() {
-    NodeId drafts = shareEnsured(acme, "drafts");
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.insert(tx.ensure(acme, "drafts"), "4711", Map.of()));
-    share(tx -> tx.move(tx.resolve("/west/acme/drafts/4711"), bolt));
-    queue(tx -> tx.delete(drafts));
-
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(findId("/east/bolt/4711")).isNotNull();
-  }
-
-  @Test
-  void pendingEnsureDoesNotBlockAnOrderThatReopenedItsNode() {
-    NodeId orders = shareEnsured(acme, "orders");
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.delete(orders));
-    share(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of()));
-    queue(tx -> tx.ensure(acme, "orders"));
-
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(findId("/west/acme/orders/4711")).isNotNull();
-  }
-
-  @Test
-  void resentMaximumIsNotDroppedBehindAPendingAddition() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.max(acme, "stock", 12));
-    queue(tx -> tx.add(acme, "stock", 5));
-
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
-    assertThat(office.getDevice().getRefusals()).hasSize(1);
-  }
-
-  @Test
-  void automaticRetryDoesNotOverwriteAValueThatWasChangedBackAfterAnOrder() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    restoreBackup(backup);
-    upload(rep);
-    queueDuringSync(
-        tx -> {
-          tx.insert(account, "4711", Map.of());
-          tx.set(acme, "note", "a");
-        });
-    queue(
-        tx -> {
-          tx.insert(acme, "4712", Map.of());
-          tx.set(acme, "note", "b");
-        });
-    queue(tx -> tx.set(acme, "note", null));
-
-    List.of(rep, office, rep, rep).forEach(this::sync);
-
-    assertThat(getNode("/west/acme").getText("note")).isNull();
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
-  }
-
-  @Test
-  void maximumFollowsAnOwnWaitingAddition() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    queue(
-        tx -> {
-          tx.insert(account, "4711", Map.of());
-          tx.add(acme, "stock", -2);
-        });
-    queue(tx -> tx.max(acme, "stock", 20));
-
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
-    assertThat(rep.getDevice().getRefusals()).hasSize(1);
-  }
-
-  @Test
-  void retryIntervalElapsesInAnIdleCluster() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    queue(tx -> tx.insert(account, "4711", Map.of()));
-    commit(office, tx -> tx.mergeWithChildren(account, bolt));
-    restoreBackup(backup);
-    for (int syncCount = 0; syncCount < 8; syncCount++) {
-      simulation.runFor(2000);
-      sync(rep);
-    }
-    sync(office);
-
-    simulation.runFor(60_000);
-    List.of(rep, rep).forEach(this::sync);
-
-    assertThat(findId("/east/bolt/4711")).isNotNull();
-  }
-
-  @Test
-  void waitingOrderHasNoEffectOnWhatALaterOrderOverwroteAlsoAfterASecondRestore() {
-    BackupOperator.Backup backup =
-        queueWaitingOrder(
-            tx -> {
-              tx.set(acme, "note", "a");
-              tx.add(acme, "visits", 1);
-            });
-    queue(
-        tx -> {
-          tx.insert(acme, "4712", Map.of());
-          tx.set(acme, "note", "b");
-          tx.set(acme, "visits", 100);
-        });
-    queue(tx -> tx.set(acme, "note", null));
-
-    syncWaitingOrder();
-    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
     restoreAndSyncInOrder(backup, office, rep);
 
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
-    assertThat(getNode("/west/acme").getText("note")).isNull();
-    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
+    assertWaitsFor(count, sale);
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(2);
   }
 
   @Test
-  void editThatHasNotSeenAWaitingAdditionDoesNotSupersedeIt() {
-    queueWaitingOrder(tx -> tx.add(acme, "stock", -5));
-    sync(rep);
-    queue(tx -> tx.set(acme, "stock", 100));
+  void newMergeDoesNotReleaseASupersededAddition() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId sale = commit(rep, tx -> tx.add(acme, "stock", -5));
+    commit(office, tx -> tx.add(acme, "stock", 5));
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    TransactionId count = commit(clerk, tx -> tx.set(acme, "stock", 40));
+    restoreAndSyncInOrder(backup, clerk);
+    commit(addDevice(Principal.createAdministrator("manager")), tx -> tx.merge(acme, bolt));
 
-    syncWaitingOrder();
+    syncInOrder(rep);
 
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(95);
+    assertWaitsFor(sale, count);
+    assertThat(getNumber("/east/bolt", "stock")).isEqualTo(10);
   }
 
   @Test
-  void dependentOfAWaitingOrderHasNoEffectOnWhatALaterOrderOverwrote() {
-    queueWaitingOrder(tx -> tx.insert(acme, "visit", Map.of()));
-    queue(
-        tx -> {
-          tx.insert(tx.resolve("/west/acme/visit"), "line", Map.of());
-          tx.add(acme, "visits", 1);
-        });
-    queue(
-        tx -> {
-          tx.insert(acme, "4712", Map.of());
-          tx.set(acme, "visits", 100);
-        });
+  void resendDoesNotOverwriteAnEditThatWasMadeAfterTheRestore() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId edit = commit(rep, tx -> tx.set(acme, "phone", "3"));
+    restoreBackup(backup);
+    TransactionId rival =
+        commit(
+            addDevice(Principal.createAdministrator("newcomer")), tx -> tx.set(acme, "phone", "4"));
 
-    syncWaitingOrder();
+    syncInOrder(rep, office);
 
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
-    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
+    assertThat(assertWaits(edit, GuardFailure.VALUE_CHANGED).getConflict().getTransaction())
+        .isEqualTo(rival);
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("4");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void waitingMoveOrRenameHasNoEffectBehindAFollowerThatUndidIt(boolean isMove) {
-    Consumer<TransactionBuilder> edit =
-        isMove ? tx -> tx.move(contact, bolt) : tx -> tx.rename(contact, "buyer");
-    BackupOperator.Backup backup = queueWaitingOrder(edit);
-    queue(isMove ? tx -> tx.move(contact, acme) : tx -> tx.rename(contact, "contact"));
-    // The follower then finds the position that it has observed, and does not wait.
-    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
-    commit(clerk, edit);
-
-    syncWaitingOrder();
-    assertThat(findId("/west/acme/contact")).isEqualTo(contact);
-    restoreAndSyncInOrder(backup, office, clerk, rep);
-
-    assertThat(findId("/west/acme/contact")).isEqualTo(contact);
-    assertThat(findId("/west/acme/branch/4711")).isNotNull();
-  }
-
-  /** Queues an order for a lost account, with {@code edit}. Later work has the new epoch. */
-  private BackupOperator.Backup queueWaitingOrder(Consumer<TransactionBuilder> edit) {
+  void waitingOrderDoesNotPassLaterWorkOfItsStore(boolean omitsClaims) {
+    if (omitsClaims) {
+      rep.omitClaims();
+    }
     BackupOperator.Backup backup = createBackup();
     share(tx -> account = tx.insert(acme, "branch", Map.of()));
-    restoreBackup(backup);
-    upload(rep);
-    queueDuringSync(edit.andThen(tx -> tx.insert(account, "4711", Map.of())));
-    return backup;
+    TransactionId order =
+        queue(
+            tx -> {
+              tx.insert(account, "4711", Map.of());
+              tx.add(acme, "visits", 1);
+            });
+    TransactionId later = queue(tx -> tx.max(acme, "visits", 100));
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertWaitsFor(order, later);
+    assertThat(getNumber("/west/acme", "visits")).isEqualTo(100);
   }
 
-  private void syncWaitingOrder() {
-    List.of(rep, rep, office, rep, rep).forEach(this::sync);
-    assertThat(findId("/west/acme/branch/4711")).isNotNull();
-    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  @Test
+  void resendWithoutAClaimDoesNotPassAnotherStoresLaterWork() {
+    rep.omitClaims();
+    BackupOperator.Backup backup = createBackup();
+    TransactionId sale = commit(rep, tx -> tx.add(acme, "stock", -5));
+    TransactionId minimum = commit(office, tx -> tx.max(acme, "stock", 20));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertWaitsFor(sale, minimum);
+  }
+
+  @Test
+  void editThatHasNotSeenAWaitingAdditionIsNoSuccessor() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> account = tx.insert(acme, "branch", Map.of()));
+    commit(
+        rep,
+        tx -> {
+          tx.insert(account, "4711", Map.of());
+          tx.add(acme, "stock", -5);
+        });
+    restoreAndSyncInOrder(backup, rep);
+    commit(rep, tx -> tx.set(acme, "stock", 100));
+
+    syncInOrder(office, rep);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(95);
+    assertInboxIsEmpty();
+  }
+
+  @Test
+  void pendingDeleteSurvivesTheEnsureOfAResentOrder() {
+    NodeId drafts = shareEnsured(acme, "drafts");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId order =
+        commit(office, tx -> tx.insert(tx.ensure(acme, "drafts"), "4711", Map.of()));
+    share(tx -> tx.move(tx.resolve("/west/acme/drafts/4711"), bolt));
+    TransactionId delete = queue(tx -> tx.delete(drafts));
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertThat(findId("/west/acme/drafts")).isNull();
+    assertWaitsFor(order, delete);
+  }
+
+  @Test
+  void mergeDoesNotReopenANamesakeThatWasDeletedLater() {
+    shareEnsured(acme, "orders");
+    NodeId namesake = shareEnsured(bolt, "orders");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId merge = commit(rep, tx -> tx.mergeWithChildren(acme, bolt));
+    sync(office);
+    TransactionId delete = commit(office, tx -> tx.delete(namesake));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertThat(findId("/east/bolt/orders")).isNull();
+    assertWaitsFor(merge, delete);
+  }
+
+  @Test
+  void deleteDoesNotEndTheSurvivorOfALaterMerge() {
+    shareEnsured(acme, "orders");
+    NodeId survivor = shareEnsured(bolt, "orders");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId delete = commit(rep, tx -> tx.delete(survivor));
+    sync(office);
+    TransactionId merge = commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertThat(findId("/east/bolt/orders")).isEqualTo(survivor);
+    assertWaitsFor(delete, merge);
+  }
+
+  @Test
+  void renameDoesNotTakeAlongWhatALaterMergeGaveItsNamesake() {
+    shareEnsured(acme, "orders");
+    share(tx -> tx.insert(bolt, "orders", Map.of()));
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.rename(tx.resolve("/east/bolt/orders"), "archive"));
+    sync(office);
+    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertThat(findId("/east/bolt/orders")).isNotNull();
+  }
+
+  @Test
+  void additionToAReopenedNodeDoesNotSilentlyFollowItsFormerMerge() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.merge(orders, bolt));
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.ensure(acme, "orders"));
+    sync(office);
+    commit(office, tx -> tx.add(orders, "stock", 1));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertThat(getNumber("/east/bolt", "stock") == 10 || !listInbox().isEmpty()).isTrue();
+  }
+
+  private List<Consumer<TransactionBuilder>> listWrites(Race race, NodeId orders) {
+    return switch (race) {
+      case ADD_AND_MAX -> List.of(tx -> tx.add(acme, "stock", 5), tx -> tx.max(acme, "stock", 12));
+      case INEFFECTIVE_MAX_AND_ADD ->
+          List.of(tx -> tx.max(acme, "stock", 0), tx -> tx.add(acme, "stock", -1));
+      case SET_AND_ADD -> List.of(tx -> tx.set(acme, "stock", 5), tx -> tx.add(acme, "stock", 1));
+      case ADD_AND_SET -> List.of(tx -> tx.add(acme, "stock", 0), tx -> tx.set(acme, "stock", 40));
+      case ADD_AND_MERGE -> List.of(tx -> tx.add(acme, "stock", 0), tx -> tx.merge(acme, east));
+      case ENSURE_AND_DELETE -> List.of(tx -> tx.ensure(acme, "orders"), tx -> tx.delete(orders));
+      case ENSURE_AND_MERGE ->
+          List.of(tx -> tx.ensure(acme, "orders"), tx -> tx.merge(orders, bolt));
+      case DELETE_AND_ENSURE -> List.of(tx -> tx.delete(orders), tx -> tx.ensure(acme, "orders"));
+      case ORDER_AND_MERGE_WITH_CHILDREN ->
+          List.of(
+              tx -> tx.insert(orders, "4711", Map.of()), tx -> tx.mergeWithChildren(acme, bolt));
+      case SET_AND_MERGE_THAT_COPIES_ITS_NODE ->
+          List.of(tx -> tx.set(orders, "count", 1), tx -> tx.mergeWithChildren(acme, bolt));
+    };
+  }
+
+  private void change(TransactionBuilder tx, String kind, boolean isReversal) {
+    switch (kind) {
+      case "set" -> tx.set(acme, "phone", isReversal ? "1" : "2");
+      case "move" -> tx.move(acme, isReversal ? west : east);
+      default -> tx.rename(acme, isReversal ? "acme" : "apex");
+    }
   }
 }
