@@ -242,8 +242,19 @@ public final class RuleChecker {
               + copy.getPaths(0)
               + " that field \""
               + copy.getReference()
-              + "\" pins");
+              + "\" pins"
+              + (isSourceHidden(copy, reference) ? ", and this token may not read that node" : ""));
     }
+  }
+
+  private boolean isSourceHidden(CopySource copy, Reference reference) {
+    long timestamp = tree.getSourceTimestamp(reference, /* isAtBase= */ false);
+    RuleTree.Source source =
+        reference.getPinned()
+            ? tree.findSource(NodeId.of(reference.getNode()), copy.getField(), timestamp)
+            : null;
+    RuleTree.Position position = source == null ? null : source.position();
+    return position != null && !tree.mayReadSource(position, timestamp);
   }
 
   private boolean isCopy(FieldConstraint constraint, Value value, Reference reference) {
@@ -271,7 +282,10 @@ public final class RuleChecker {
       return true;
     }
     RuleTree.Position position = source.position();
-    if (position == null || !Values.areEqual(source.value(), value)) {
+    // The grant comes first, so that the result confirms no guess of a hidden value.
+    if (position == null
+        || !tree.mayReadSource(position, timestamp)
+        || !Values.areEqual(source.value(), value)) {
       return false;
     }
     if (timestamp != sourceTimestamp) {

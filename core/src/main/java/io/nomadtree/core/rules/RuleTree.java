@@ -48,6 +48,13 @@ public interface RuleTree {
 
   @Nullable Source findSource(NodeId node, String field, long timestamp);
 
+  /**
+   * Returns whether the author may read a source that had {@code position} at {@code timestamp}.
+   */
+  default boolean mayReadSource(Position position, long timestamp) {
+    return true;
+  }
+
   /** Returns the position that an ancestor of a source had at {@code timestamp}. */
   @Nullable Position findPastPosition(NodeId node, long timestamp);
 }

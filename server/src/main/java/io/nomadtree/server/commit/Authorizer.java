@@ -14,7 +14,9 @@ import io.nomadtree.server.validation.AccessCheck;
 import io.nomadtree.server.validation.Chain;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,10 @@ final class Authorizer implements AccessCheck {
   /** The recorded grants on the tree at the base. Null also if they equal the token's. */
   private @Nullable PathGrants recordedAtBase;
 
+  /** The token's and the recorded grants on the tree at {@link #pastTimestamp}, or none yet. */
+  private List<PathGrants> pastGrants = List.of();
+
+  private long pastTimestamp;
   private long base = -1;
   private int structureVersion;
 
@@ -76,6 +82,7 @@ final class Authorizer implements AccessCheck {
     if (queued.base() != base) {
       base = queued.base();
       pinned = upload.getPinnedGrants(base);
+      pastGrants = List.of();
       Grants recorded = pinned.grants();
       currentAtBase =
           recorded == null ? null : new PathGrants(upload.grants(), this::getPositionAtBase);
@@ -156,6 +163,42 @@ final class Authorizer implements AccessCheck {
   @Override
   public boolean allowsUnseenMerge(NodeId mergedNode, String childName, Grants.Right right) {
     return pinned.grants() != null && allows(mergedNode, childName, right);
+  }
+
+  /**
+   * Returns whether the token, or the grants that its pin recorded for the base, may read the child
+   * {@code name} of {@code parent} on the tree at {@code timestamp}.
+   */
+  boolean allowsPastRead(NodeId parent, String name, long timestamp) {
+    if (pastGrants.isEmpty() || timestamp != pastTimestamp) {
+      Function<NodeId, @Nullable Position> positions =
+          node -> {
+            Header header = getPastHeader(node, timestamp);
+            return new Position(header.parent(), header.name());
+          };
+      pastTimestamp = timestamp;
+      pastGrants =
+          Stream.concat(Stream.of(upload.grants()), Stream.ofNullable(pinned.grants()))
+              .map(grants -> new PathGrants(grants, positions))
+              .toList();
+    }
+    for (PathGrants grants : pastGrants) {
+      if (grants.allows(parent, name, Grants.Right.READ)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the header that an ancestor of a pinned node had at {@code timestamp}. */
+  Header getPastHeader(NodeId node, long timestamp) {
+    NodeHistory history = getAncestorHistory(node, timestamp);
+    Header header = history.getAt(timestamp);
+    if (header != null) {
+      return header;
+    }
+    // A timestamp below the horizon can precede the ancestors that the node had there.
+    return history.isEmpty() ? tree.getHeader(node) : history.headers().getFirst();
   }
 
   NodeHistory getLockedHistory(NodeId node) {

@@ -74,15 +74,19 @@ record RuleFacts(
   @Override
   public @Nullable Position findPastPosition(NodeId node, long timestamp) {
     try {
-      NodeHistory history = authorizer.getAncestorHistory(node, timestamp);
-      Header header = history.getAt(timestamp);
-      if (header == null) {
-        // A timestamp below the horizon can precede the ancestors that the source had there.
-        header = history.isEmpty() ? tree.getHeader(node) : history.headers().getFirst();
-      }
+      Header header = authorizer.getPastHeader(node, timestamp);
       return new Position(header.parent(), header.name());
     } catch (MissingFact _) {
       return null;
+    }
+  }
+
+  @Override
+  public boolean mayReadSource(Position position, long timestamp) {
+    try {
+      return authorizer.allowsPastRead(position.parent(), position.name(), timestamp);
+    } catch (MissingFact _) {
+      return true;
     }
   }
 
