@@ -2,6 +2,7 @@ package io.nomadtree.cli.transactions;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.cli.ArchiveWarning;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
@@ -70,6 +71,7 @@ final class BulkCommand implements Callable<Integer> {
     long unresolvedCount = 0;
     do {
       JsonNode page = client.post("/v1/inbox/bulk", request);
+      ArchiveWarning.printIfUnarchived(spec, page);
       for (JsonNode result : page.get("results")) {
         output.println(formatResult(result));
         if (result.hasNonNull("message")) {

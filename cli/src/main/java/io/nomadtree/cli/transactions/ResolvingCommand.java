@@ -2,6 +2,7 @@ package io.nomadtree.cli.transactions;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.cli.ArchiveWarning;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.device.EndpointConnection;
 import io.nomadtree.client.ServerClient;
@@ -54,6 +55,7 @@ abstract class ResolvingCommand implements Callable<Integer> {
   final JsonNode postAction(String action, ObjectNode request)
       throws IOException, InterruptedException {
     JsonNode reply = client.post("/v1/inbox/" + action, request);
+    ArchiveWarning.printIfUnarchived(spec, reply);
     for (JsonNode verdict : reply.get("verdicts")) {
       getOutput().println(explainer.explain(loadRecord(verdict.get("transaction").textValue())));
     }

@@ -59,6 +59,10 @@ public final class Trials {
   }
 
   private static boolean isStored(Trial trial, Verdict verdict) {
+    if (trial.getStampSequence() != 0
+        && trial.getStampSequence() != verdict.getStamp().getSequence()) {
+      return false;
+    }
     return verdict.getStatus() == VerdictStatus.COMMITTED
         ? trial.getStoresCommit()
         : trial.hasKnownCause()

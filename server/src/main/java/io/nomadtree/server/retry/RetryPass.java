@@ -5,7 +5,6 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.commit.Trials;
@@ -139,7 +138,8 @@ final class RetryPass {
         .thenComposeAsync(
             response ->
                 response.hasWork()
-                    ? uploadRetry(response.getWork()).thenApply(this::recordVerdict)
+                    ? uploadRetry(next.entry, response.getWork())
+                        .thenApply(verdict -> recordVerdict(next.entry, verdict))
                     : CompletableFuture.completedFuture(false),
             leadership.getEnvironment().getBulkPool())
         .thenCompose(
@@ -150,19 +150,19 @@ final class RetryPass {
                         .thenAccept(_ -> {}));
   }
 
-  private CompletableFuture<Verdict> uploadRetry(WaitingWork work) {
-    TransactionId attemptId = work.getTransaction().getId();
+  private CompletableFuture<Verdict> uploadRetry(WaitingEntry entry, WaitingWork work) {
+    long homeKey = work.getTransaction().getId().getHomeKey();
     long nonce = leadership.getEnvironment().nextRandomLong() | 1;
     // At this base the grants and rules are checked as they were at the attempt's upload.
     Epochs epochs = leadership.getState().getEpochs();
     long base = epochs.getBase(work.getTransaction());
     Transaction.Builder envelope =
         Transaction.newBuilder()
-            .setId(TransactionIds.create(attemptId.getHomeKey(), nonce))
+            .setId(TransactionIds.create(homeKey, nonce))
             .setBase(base)
             .setEpoch(base == 0 ? 0 : epochs.getCurrent());
     Trial.Builder trial =
-        Trial.newBuilder().setStoresCommit(true).setWaitingNonce(attemptId.getNonce());
+        Trial.newBuilder().setStoresCommit(true).setStampSequence(entry.getSequence());
     if (work.hasLastCause()) {
       trial.setKnownCause(work.getLastCause());
     }
@@ -175,14 +175,17 @@ final class RetryPass {
         trial.build());
   }
 
-  /** Returns whether a later retry can still commit, as it can once its author is reinstated. */
-  private boolean recordVerdict(Verdict verdict) {
+  /** Returns whether a later retry can still commit. */
+  private boolean recordVerdict(WaitingEntry entry, Verdict verdict) {
+    if (verdict.getStamp().getSequence() != entry.getSequence()) {
+      // The first attempt of a resent retry can belong to a store that has not returned yet.
+      return verdict.getError().getCode() == ErrorCode.NOT_FOUND;
+    }
     if (verdict.getStatus() == VerdictStatus.COMMITTED) {
       commitCount++;
       knownPast = Math.max(knownPast, verdict.getTimestamp());
     }
-    return WaitingIndex.isRetryable(verdict)
-        || verdict.getError().getCode() == ErrorCode.DEVICE_REVOKED;
+    return WaitingIndex.isRetryable(verdict);
   }
 
   private CompletableFuture<RetryResponse> callShard(
