@@ -1,4 +1,4 @@
-# Three assumptions about MicroRaft and RocksDB
+# Assumptions about libraries
 
 Each was checked against the library: MicroRaft 0.9 in its sources, and RocksDB 11.8 by experiment and
 in the sources of earlier versions. All three were wrong. None could give a wrong answer or lose an
@@ -49,3 +49,9 @@ reading them.
 Reaching 32 sorted runs takes several hundred megabytes of writes, so the agent of `LibraryFaultTest` flushes before each write
 instead. strace then fails one compaction with `ENOSPC`, and stalls the later ones. At `f144a83` the store grows past the
 limit of 48 files, and the follower with the store exception keeps running. Both tests fail there.
+
+## Vert.x does not chunk over HTTP/1.0
+
+`ReplyWriter` sent every reply above 32 KiB with `setChunked`. Vert.x ignores that for HTTP/1.0, which nginx uses toward a node by default, and ends the reply by closing the connection.
+A protobuf message that is cut between two fields is valid, so an aborted `/v1/read` could look like a last page. A test on a raw socket confirmed that the reply had no length. A reply
+that is whole before its first byte now states `Content-Length`. The streamed ones, frames and JSON, mark their own end.

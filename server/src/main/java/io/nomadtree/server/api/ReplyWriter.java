@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
@@ -121,6 +122,9 @@ final class ReplyWriter {
         isDrainScheduled = false;
         return false;
       }
+      if (!response.headWritten()) {
+        selectFraming();
+      }
       slice = pending.substring(0, Math.min(pending.size(), SLICE_BYTES));
       pending = pending.substring(slice.size());
       isLastSlice = hasLastPart && pending.isEmpty();
@@ -134,9 +138,6 @@ final class ReplyWriter {
     if (isLastSlice) {
       endResponse(wrapBytes(slice));
     } else {
-      if (!response.headWritten()) {
-        response.setChunked(true);
-      }
       unfinishedWriteCount++;
       var _ = response.write(wrapBytes(slice)).onComplete(_ -> finishWrite());
     }
@@ -144,6 +145,18 @@ final class ReplyWriter {
       unblockedWrite.complete(null);
     }
     return true;
+  }
+
+  /**
+   * A whole reply states its length, so that a client notices a cut also over HTTP/1.0, which has
+   * no chunks. A streamed reply marks its own end, with a last frame or a closing bracket.
+   */
+  private void selectFraming() {
+    if (hasLastPart) {
+      response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(pending.size()));
+    } else {
+      response.setChunked(true);
+    }
   }
 
   private void finishWrite() {

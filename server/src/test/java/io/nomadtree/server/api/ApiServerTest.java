@@ -1,5 +1,6 @@
 package io.nomadtree.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,30 @@ class ApiServerTest {
       HttpResponse<byte[]> response = api.sendRequest(request).get();
       assertThat(response.headers().firstValue("Content-Type")).hasValue("application/x-protobuf");
       assertThat(ReadResponse.parseFrom(response.body()).getNodes(0).getName()).isEqualTo(path);
+    }
+  }
+
+  /** HTTP/1.0 has no chunks, and a protobuf message that is cut between two fields is valid. */
+  @Test
+  void statesTheLengthOfALargeReplyOverHttp10() throws Exception {
+    byte[] body = ReadRequest.newBuilder().setPath("x".repeat(200_000)).build().toByteArray();
+    String requestHead =
+        String.join(
+            "\r\n",
+            "POST /v1/read HTTP/1.0",
+            "Authorization: Bearer " + api.token,
+            "Content-Type: application/x-protobuf",
+            "Content-Length: " + body.length,
+            "\r\n");
+
+    try (Socket socket = api.openConnection()) {
+      socket.getOutputStream().write(requestHead.getBytes(ISO_8859_1));
+      socket.getOutputStream().write(body);
+      String[] reply =
+          new String(socket.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);
+
+      assertThat(reply[1].length()).isGreaterThan(200_000);
+      assertThat(reply[0].lines()).contains("content-length: " + reply[1].length());
     }
   }
 
